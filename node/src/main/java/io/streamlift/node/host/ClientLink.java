@@ -1,0 +1,13 @@
+package io.streamlift.node.host;
+
+import io.streamlift.protocol.client.Response;
+import java.util.List;
+
+/** The way back to one client. Shards call it from their own loops, so at the same time. */
+public interface ClientLink {
+    /** Sends one turn's answers, in order, and keeps the list. Does nothing once the connection has closed. */
+    void send(List<Response> responses);
+
+    /** False while the client is not taking what it was sent. */
+    boolean isWritable();
+}

@@ -1,0 +1,34 @@
+package io.streamlift.node.host;
+
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryRequest;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * One shard's world: a single-threaded loop, clocks, links to peers and the registry. Only {@link #execute} may be
+ * called from other threads. An exception that escapes a task is a broken invariant, and must stop the node.
+ */
+public interface Host extends Executor {
+    /** Runs the task on the loop, later, after the input that is already waiting. Tasks run in the order given. */
+    @Override
+    void execute(Runnable task);
+
+    void schedule(long delayMillis, Runnable task);
+
+    /** A monotonic clock, for timeouts and pacing only. */
+    long nanoTime();
+
+    /** The time of day, for stamping events and forgetting their ids. */
+    long wallMillis();
+
+    /** Sends a frame, connecting if need be. It may be lost, but never reaches a node with another id. */
+    void send(NodeInfo peer, byte[] frame);
+
+    /** Bytes given to {@link #send} for that peer that have not left this machine. */
+    long backlogBytes(int peer);
+
+    /** Asks the registry. The callback runs exactly once, on the loop, within a few seconds. */
+    void ask(RegistryRequest request, Consumer<RegistryReply> reply);
+}

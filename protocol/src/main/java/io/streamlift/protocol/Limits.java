@@ -1,0 +1,29 @@
+package io.streamlift.protocol;
+
+/** The sizes that every party enforces. */
+public final class Limits {
+    public static final int MAX_NAME_BYTES = 255;
+    public static final int MAX_TYPE_BYTES = 255;
+    public static final int MAX_METADATA_BYTES = 65_535;
+
+    /** Type, metadata and data of one event together. */
+    public static final int MAX_EVENT_BYTES = 1 << 20;
+
+    /** One append, as encoded. */
+    public static final int MAX_APPEND_BYTES = 4 << 20;
+
+    /** One frame on any connection. */
+    public static final int MAX_FRAME_BYTES = 16 << 20;
+
+    public static final int MAX_READ_EVENTS = 10_000;
+
+    /** A page ends early once it holds this much, but always holds at least one event. */
+    public static final int PAGE_BYTES = 1 << 20;
+
+    public static final int MAX_FACTOR = 5;
+
+    /** How long event ids are remembered: the two minutes of P6, and slack for clocks that disagree. */
+    public static final long ID_MEMORY_MILLIS = 150_000;
+
+    private Limits() {}
+}

@@ -1,0 +1,66 @@
+package io.streamlift.protocol.client;
+
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamName;
+
+/** A client's message to a node. Its id, unique on the connection, comes back in every answer. */
+public sealed interface Request {
+    /** As an expected position: append wherever the stream ends. */
+    long ANY_POSITION = -1;
+
+    /** As the start of a backward read or of a subscription: the stream's end when the request is served. */
+    long END = -1;
+
+    long id();
+
+    /** A request that the stream's own shard serves. */
+    sealed interface ForStream extends Request {
+        StreamName stream();
+    }
+
+    /** A request that must reach the stream's leader. */
+    sealed interface Routed extends ForStream {
+        /** The highest epoch the client has seen for the stream, or 0. A node that knows less asks the registry. */
+        int epoch();
+
+        /**
+         * Set when the client cannot reach the node it was sent to, or is being sent in circles. The node then checks
+         * with the registry and the quorum instead of trusting what it remembers, and may own a new stream.
+         */
+        boolean insist();
+    }
+
+    /** Stores the events atomically. {@code expected} is the position the first must get, or {@link #ANY_POSITION}. */
+    record Append(long id, StreamName stream, int epoch, boolean insist, long expected, EventBlock events)
+            implements Routed {}
+
+    /** Asks for up to {@code limit} events starting at {@code from}, inclusive in either direction. */
+    record Read(long id, StreamName stream, int epoch, boolean insist, long from, int limit, boolean backward)
+            implements Routed {}
+
+    /**
+     * Opens a tail, creating the stream if need be. It is answered by {@code Subscribed}, then by deliveries for as
+     * long as it has credit, until a redirect or a failure ends it. A delivery may overdraw the credit.
+     */
+    record Subscribe(long id, StreamName stream, int epoch, boolean insist, long from, int creditBytes)
+            implements Routed {}
+
+    /** Lets the subscription with this id be sent that many more bytes of encoded events. Not answered. */
+    record Credit(long id, StreamName stream, int bytes) implements ForStream {}
+
+    /** Ends the subscription with this id. Not answered. */
+    record Unsubscribe(long id, StreamName stream) implements ForStream {}
+
+    /** Asks what this very node holds of the stream. */
+    record Inspect(long id, StreamName stream) implements ForStream {}
+
+    /** Answered by {@code Pong}; shows that the node is alive. */
+    record Ping(long id) implements Request {}
+
+    /** Answered by {@code View}. */
+    record FetchView(long id) implements Request {}
+
+    /** Passed on to the registry, and answered by {@code Administered}. */
+    record Administer(long id, AdminRequest request) implements Request {}
+}

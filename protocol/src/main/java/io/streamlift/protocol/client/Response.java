@@ -1,0 +1,57 @@
+package io.streamlift.protocol.client;
+
+import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.stream.EventBlock;
+
+/** A node's answer to the request with the same id. */
+public sealed interface Response {
+    long id();
+
+    record Appended(long id, long firstPosition, long nextPosition) implements Response {}
+
+    /** The append was not stored: the stream's committed end is not the expected position. */
+    record WrongPosition(long id, long nextPosition) implements Response {}
+
+    /**
+     * Events in rising order, whichever way they were read. Size may cut a page short; only an empty page says that
+     * there is nothing more in that direction.
+     */
+    record Page(long id, long firstPosition, EventBlock events) implements Response {}
+
+    /** The tail is open, and its first delivery will start at this position. */
+    record Subscribed(long id, long from) implements Response {}
+
+    record Delivery(long id, long firstPosition, EventBlock events) implements Response {}
+
+    /**
+     * Ask elsewhere. Ends a subscription.
+     *
+     * @param record the newest this node knows, or {@link StreamRecord#NONE}
+     * @param leader the node to ask, or {@link NodeList#NOBODY} if this one cannot serve and knows no better: then try
+     *     the other members of the quorum, insisting
+     * @param maybeStored whether this attempt wrote the append, so that its outcome is unknown
+     */
+    record Redirect(long id, StreamRecord record, int leader, boolean maybeStored) implements Response {}
+
+    /** The request failed here. Ends a subscription. */
+    record Failure(long id, ErrorCode code, String message) implements Response {}
+
+    /**
+     * One node's copy of a stream.
+     *
+     * @param rank orders copies: the best has the highest, compared as unsigned bytes
+     * @param waitsFor the members that must vouch for this copy before its vote counts; empty once it is proven
+     */
+    record Inspected(
+            long id, StreamRecord record, boolean leading, long committedEnd, long end, byte[] rank, NodeList waitsFor)
+            implements Response {}
+
+    record Pong(long id, long viewVersion) implements Response {}
+
+    record View(long id, ClusterView view) implements Response {}
+
+    record Administered(long id, RegistryReply reply) implements Response {}
+}

@@ -1,0 +1,20 @@
+package io.streamlift.protocol.registry;
+
+/**
+ * Work that the registry has for one node, listed for as long as any of it remains.
+ *
+ * @param capBytesPerSecond the most this node may copy for it, or 0 for no cap
+ * @param paced false if the operator asked for copying that ignores foreground latency
+ */
+public record Job(long id, Kind kind, long capBytesPerSecond, boolean paced) {
+    /** What the streams of a job need, most urgent first. */
+    public enum Kind {
+        /** They have a member that is retired or long down. */
+        REPAIR,
+        /** Their records left the node out, and it has not yet said that it dropped them. */
+        DROP,
+        /** They are in mid-move, and no running job selects them. */
+        FINISH,
+        WAVE
+    }
+}

@@ -1,0 +1,70 @@
+package io.streamlift.protocol.registry;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** What only a node may ask of the registry. Any of them can be answered {@code Unavailable} or {@code Rejected}. */
+public sealed interface NodeRequest extends RegistryRequest {
+    /**
+     * Asks to start. Answered {@code Booted}, or {@code Retired} if the disk is old, damaged or already retired.
+     *
+     * @param token made up when the data directory was created; an unknown token is a new node
+     * @param cluster the cluster the directory belongs to, or null if it has never booted
+     * @param lastBoot the last boot number saved on the disk, or 0
+     * @param position where the disk's journal ends
+     * @param registryPosition the highest that the node had saved
+     */
+    record Boot(
+            UUID token,
+            @Nullable UUID cluster,
+            String name,
+            String zone,
+            String address,
+            String http,
+            int lastBoot,
+            long position,
+            boolean damaged,
+            long registryPosition)
+            implements NodeRequest {}
+
+    /**
+     * Reports a live node and its disk. Answered {@code Pulse} once committed, or {@code Retired}.
+     *
+     * @param sequence rises within a boot; {@code shunned} and {@code farewell} are taken only from the highest
+     * @param shunned the peers the node has had no dealings with since this position, and will have none with until a
+     *     later heartbeat without them is committed
+     * @param farewell marks the last heartbeat of a boot, after which the node does nothing
+     * @param proven whether the node has compared its replicas with every peer it had to
+     * @param registryPosition the highest the node has seen; a registry leader that is behind it has lost data
+     */
+    record Heartbeat(
+            Witness disk,
+            long sequence,
+            NodeList shunned,
+            boolean farewell,
+            boolean proven,
+            long viewVersion,
+            long registryPosition,
+            long usedBytes,
+            long freeBytes)
+            implements NodeRequest {}
+
+    /**
+     * Answered {@code Records}, in order. A record may be stale unless {@code fresh} is set, but
+     * {@link StreamRecord#NONE} is always the result of a linearizable read.
+     */
+    record Lookup(List<StreamName> streams, boolean fresh) implements NodeRequest {}
+
+    /**
+     * Witnesses the sender's disk and applies each change on its own. Answered {@code Records}: for each change in
+     * order, the stream's record afterwards, whether or not the change applied. Rejected whole if the sender is
+     * retired or has booted again. The list may be empty.
+     */
+    record Change(Witness sender, List<RecordChange> changes) implements NodeRequest {}
+
+    /** Asks for the node's next streams in a job, in name order after {@code after}. Answered {@code Work}. */
+    record FindWork(int node, long job, @Nullable StreamName after, int limit) implements NodeRequest {}
+}

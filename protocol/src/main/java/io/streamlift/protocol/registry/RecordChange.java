@@ -1,0 +1,28 @@
+package io.streamlift.protocol.registry;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.List;
+
+/** One compare-and-set on a stream's record. Those that name an epoch apply only to it, and raise it by one. */
+public sealed interface RecordChange {
+    StreamName stream();
+
+    /** Creates the stream if it does not exist, at the default factor, with the sender first in its quorum. */
+    record Create(StreamName stream) implements RecordChange {}
+
+    /** Sets {@code next} on a settled record. */
+    record Plan(StreamName stream, int epoch, NodeList next) implements RecordChange {}
+
+    /**
+     * Makes {@code next} the quorum, and witnesses the disks relied on. Refused if any of them is retired or has booted
+     * again, or if a member of {@code next} is not among them.
+     */
+    record Promote(StreamName stream, int epoch, List<Witness> reliedOn) implements RecordChange {}
+
+    /** Clears {@code next} and keeps the quorum. */
+    record Abort(StreamName stream, int epoch) implements RecordChange {}
+
+    /** Says that the sender has durably dropped its copy as of this epoch. Leaves the record as it is. */
+    record Dropped(StreamName stream, int epoch) implements RecordChange {}
+}

@@ -1,0 +1,12 @@
+package io.streamlift.protocol.registry;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.StreamName;
+
+/**
+ * One stream of a job.
+ *
+ * @param target the quorum to plan; empty if the record is already moving, or only has to be learnt
+ */
+public record WorkItem(StreamName stream, StreamRecord record, NodeList target) {}

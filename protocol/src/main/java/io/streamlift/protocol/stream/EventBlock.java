@@ -1,0 +1,192 @@
+package io.streamlift.protocol.stream;
+
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.wire.Bytes;
+import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+
+/**
+ * Consecutive events in encoded form, which nodes store and ship without decoding.
+ *
+ * <p>Each is a 32-byte header (id 16, time 8, flags 1, type length 1, metadata length 2, data length 4) and then
+ * its type, metadata and data. Methods that take an {@code offset} want the start of an event: 0 for the first,
+ * and {@link #after} for each next one.
+ */
+public final class EventBlock {
+    public static final EventBlock EMPTY = new EventBlock(new byte[0], 0);
+    public static final int HEADER_BYTES = 32;
+
+    private static final int TIME = 16;
+    private static final int SHAPE = 24;
+    private static final int DATA_LENGTH = 28;
+    private static final int JSON_FLAG = 1 << 24;
+
+    private final byte[] bytes;
+    private final int count;
+
+    private EventBlock(byte[] bytes, int count) {
+        this.bytes = bytes;
+        this.count = count;
+    }
+
+    /** Encodes events with no time yet. Throws {@link IllegalArgumentException} if one is over a limit. */
+    public static EventBlock of(List<Event> events) {
+        WireWriter out = new WireWriter(
+                events.isEmpty() ? 0 : 2 * HEADER_BYTES + events.get(0).data().length);
+        for (Event event : events) {
+            byte[] type = event.type().getBytes(StandardCharsets.UTF_8);
+            requireAtMost("type", type.length, Limits.MAX_TYPE_BYTES);
+            requireAtMost("metadata", event.metadata().length, Limits.MAX_METADATA_BYTES);
+            requireAtMost(
+                    "content",
+                    (long) type.length + event.metadata().length + event.data().length,
+                    Limits.MAX_EVENT_BYTES);
+            out.uuid(event.id());
+            out.fixed64(0);
+            out.fixed32((event.json() ? JSON_FLAG : 0) | type.length << 16 | event.metadata().length);
+            out.fixed32(event.data().length);
+            out.raw(type, 0, type.length);
+            out.raw(event.metadata(), 0, event.metadata().length);
+            out.raw(event.data(), 0, event.data().length);
+        }
+        return new EventBlock(out.toByteArray(), events.size());
+    }
+
+    /** Checks that the bytes are whole events, and keeps the array. */
+    public static EventBlock decode(byte[] bytes) {
+        int count = 0;
+        for (int offset = 0; offset < bytes.length; count++) {
+            long content = bytes.length - offset < HEADER_BYTES ? Long.MAX_VALUE : contentBytes(bytes, offset);
+            if (content > bytes.length - offset - HEADER_BYTES) {
+                throw new MalformedException("event " + count + " is cut short");
+            }
+            offset += HEADER_BYTES + (int) content;
+        }
+        return count == 0 ? EMPTY : new EventBlock(bytes, count);
+    }
+
+    public static EventBlock concat(List<EventBlock> blocks) {
+        if (blocks.size() == 1) {
+            return blocks.get(0);
+        }
+        int size = 0;
+        int count = 0;
+        for (EventBlock block : blocks) {
+            size += block.bytes.length;
+            count += block.count;
+        }
+        byte[] bytes = new byte[size];
+        int offset = 0;
+        for (EventBlock block : blocks) {
+            System.arraycopy(block.bytes, 0, bytes, offset, block.bytes.length);
+            offset += block.bytes.length;
+        }
+        return new EventBlock(bytes, count);
+    }
+
+    public static EventBlock read(WireReader in) {
+        return decode(in.bytes());
+    }
+
+    public void write(WireWriter out) {
+        out.bytes(bytes);
+    }
+
+    public int count() {
+        return count;
+    }
+
+    public int sizeBytes() {
+        return bytes.length;
+    }
+
+    /** The encoded events, which the caller must not change. */
+    public byte[] bytes() {
+        return bytes;
+    }
+
+    /** The offset of the event that follows the one at this offset, or {@link #sizeBytes()} after the last. */
+    public int after(int offset) {
+        return offset + HEADER_BYTES + (int) contentBytes(bytes, offset);
+    }
+
+    public long idHigh(int offset) {
+        return Bytes.getLong(bytes, offset);
+    }
+
+    public long idLow(int offset) {
+        return Bytes.getLong(bytes, offset + Long.BYTES);
+    }
+
+    public long timeMillis(int offset) {
+        return Bytes.getLong(bytes, offset + TIME);
+    }
+
+    /** The time of the last event. The block must not be empty. */
+    public long lastTimeMillis() {
+        return timeMillis(skip(0, count - 1));
+    }
+
+    /** Gives every event its time, in place. Only for the leader, before anyone else holds the block. */
+    public void stamp(long timeMillis) {
+        for (int offset = 0; offset < bytes.length; offset = after(offset)) {
+            Bytes.putLong(bytes, offset + TIME, timeMillis);
+        }
+    }
+
+    /** The events with indexes from {@code from} up to {@code toExclusive}. */
+    public EventBlock slice(int from, int toExclusive) {
+        Objects.checkFromToIndex(from, toExclusive, count);
+        if (toExclusive - from == count) {
+            return this;
+        }
+        int start = skip(0, from);
+        return new EventBlock(Arrays.copyOfRange(bytes, start, skip(start, toExclusive - from)), toExclusive - from);
+    }
+
+    public List<StoredEvent> toEvents(long firstPosition) {
+        List<StoredEvent> events = new ArrayList<>(count);
+        for (int offset = 0; offset < bytes.length; offset = after(offset)) {
+            int shape = Bytes.getInt(bytes, offset + SHAPE);
+            int type = offset + HEADER_BYTES;
+            int metadata = type + (shape >>> 16 & 0xff);
+            int data = metadata + (shape & 0xffff);
+            Event event = new Event(
+                    new UUID(idHigh(offset), idLow(offset)),
+                    new String(bytes, type, metadata - type, StandardCharsets.UTF_8),
+                    Arrays.copyOfRange(bytes, metadata, data),
+                    Arrays.copyOfRange(bytes, data, after(offset)),
+                    (shape & JSON_FLAG) != 0);
+            events.add(new StoredEvent(firstPosition + events.size(), timeMillis(offset), event));
+        }
+        return events;
+    }
+
+    private int skip(int start, int events) {
+        int offset = start;
+        for (int i = 0; i < events; i++) {
+            offset = after(offset);
+        }
+        return offset;
+    }
+
+    private static long contentBytes(byte[] bytes, int offset) {
+        int shape = Bytes.getInt(bytes, offset + SHAPE);
+        return (shape >>> 16 & 0xff)
+                + (shape & 0xffff)
+                + Integer.toUnsignedLong(Bytes.getInt(bytes, offset + DATA_LENGTH));
+    }
+
+    private static void requireAtMost(String part, long size, int limit) {
+        if (size > limit) {
+            throw new IllegalArgumentException("an event's " + part + " has " + size + " bytes; the limit is " + limit);
+        }
+    }
+}

@@ -1,0 +1,14 @@
+package io.streamlift.storage;
+
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ties a data directory to one node of one cluster.
+ *
+ * @param token made up when the directory is created, so that joining can be repeated safely
+ * @param cluster null until the first boot
+ * @param boot the last boot number the registry issued to this directory, or 0
+ * @param registryPosition the highest the node had seen when this was saved
+ */
+public record Identity(UUID token, @Nullable UUID cluster, int boot, long registryPosition) {}

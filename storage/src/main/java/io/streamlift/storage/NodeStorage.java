@@ -1,0 +1,46 @@
+package io.streamlift.storage;
+
+import io.streamlift.protocol.stream.StreamName;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's data directory. The blocking methods are for start-up, in the order given, before any shard exists; each
+ * throws {@link DamagedException} if what it needs fails its checksum.
+ */
+public interface NodeStorage {
+    /** Who the directory belongs to, or null if it is blank. Data with no identity beside it is damage. */
+    @Nullable
+    Identity identity();
+
+    /** Replaces the identity, atomically and durably. May also be called while shards run. */
+    void save(Identity identity);
+
+    /**
+     * Hands over every batch that may not be sealed yet, oldest first, makes them all durable, and returns the position
+     * at which the journal ends. A torn tail is left out.
+     */
+    long replay(Consumer<byte[]> batches);
+
+    /** A replica's sealed state, or null if there is none. */
+    byte @Nullable [] loadNow(StreamName stream);
+
+    void sealNow(List<Seal> seals);
+
+    /** Says that everything replayed has been sealed: the journal may be recycled once those seals are durable. */
+    void finishReplay();
+
+    /** Moves everything out of the way, deleting nothing, and leaves a blank directory. */
+    void setAside();
+
+    /** Opens one shard's access. Its callbacks run on {@code loop}. */
+    ShardStorage openShard(Executor loop);
+
+    /** Bytes that the directory takes. Cheap, approximate, and callable from any thread. */
+    long usedBytes();
+
+    /** Bytes left on its disk. Cheap, approximate, and callable from any thread. */
+    long freeBytes();
+}

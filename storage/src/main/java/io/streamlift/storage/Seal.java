@@ -1,0 +1,21 @@
+package io.streamlift.storage;
+
+import io.streamlift.protocol.stream.StreamName;
+import java.util.List;
+
+/**
+ * A snapshot of one replica, which takes the place of its records in the journal.
+ *
+ * @param dropHistory whether to delete all the stream's chunks and ids first
+ * @param chunks committed events to add. They normally continue the stream's history. To mend damage they may also
+ *     overlap it, on other boundaries, and reads must then prefer whichever copy is intact
+ * @param unsettled whether {@link ShardStorage#scanUnsettled} should list the replica
+ * @param wasUnsettled what the previous seal said, so that the list is only written when it changes
+ */
+public record Seal(
+        StreamName stream,
+        byte[] state,
+        boolean dropHistory,
+        List<Chunk> chunks,
+        boolean unsettled,
+        boolean wasUnsettled) {}

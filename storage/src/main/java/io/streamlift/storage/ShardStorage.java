@@ -1,0 +1,59 @@
+package io.streamlift.storage;
+
+import io.streamlift.protocol.stream.StreamName;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's access to the disk. Only the shard's loop calls it, nothing blocks, and callbacks come later on that
+ * loop. A failed write or flush, or a damaged state, stops the node instead of calling back.
+ */
+public interface ShardStorage {
+    /**
+     * Adds a batch to the journal, whole or not at all. Callbacks come in order, once the batch is flushed, with a
+     * journal position at or after its end. A shard's batches are numbered from 0 in the order of these calls.
+     */
+    void journal(byte[] batch, LongConsumer durable);
+
+    /**
+     * Applies the seals, each atomically and in order, but not before every batch journalled so far is durable.
+     * Reads begun after the callback see them.
+     *
+     * @param sealedBatches with these seals, the shard's batches numbered below this are no longer needed for recovery
+     */
+    void seal(List<Seal> seals, long sealedBatches, Runnable applied);
+
+    /** Fetches sealed states, in order; null stands for a stream that has none. */
+    void load(List<StreamName> streams, Consumer<List<byte @Nullable []>> loaded);
+
+    /**
+     * Fetches consecutive whole chunks that overlap the positions {@code from} up to {@code toExclusive}, all of which
+     * have been sealed. It starts at the low end, or at the high end if {@code backward}, and stops once it has
+     * {@code maxBytes}. The list is in rising order either way. It stops short of a chunk that is missing or fails its
+     * checksum, so an empty list means damage at the starting end (or that the copy was dropped meanwhile).
+     *
+     * @param background whether the read may wait behind those that a client is waiting for
+     */
+    void readHistory(
+            StreamName stream,
+            long from,
+            long toExclusive,
+            boolean backward,
+            int maxBytes,
+            boolean background,
+            Consumer<List<Chunk>> read);
+
+    /**
+     * Fetches the ids of the sealed events below {@code toExclusive} whose time is {@code sinceMillis} or later, and
+     * perhaps of some earlier ones, without reading payloads. Gives null if they are damaged.
+     */
+    void readIds(StreamName stream, long toExclusive, long sinceMillis, Consumer<@Nullable SealedIds> read);
+
+    /** Lists sealed states of all shards in name order, after {@code after}. Fewer than the limit means the end. */
+    void scanStates(@Nullable StreamName after, int limit, Consumer<List<SealedState>> scanned);
+
+    /** As {@link #scanStates}, but only of replicas whose last seal was unsettled, and without visiting the others. */
+    void scanUnsettled(@Nullable StreamName after, int limit, Consumer<List<SealedState>> scanned);
+}
