@@ -1,0 +1,157 @@
+package io.streamlift.protocol.client;
+
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/** One request as bytes. All of a request is read before any of it is judged, so that a bad one can be skipped. */
+final class RequestCodec {
+    private static final int APPEND = 1;
+    private static final int READ = 2;
+    private static final int SUBSCRIBE = 3;
+    private static final int CREDIT = 4;
+    private static final int UNSUBSCRIBE = 5;
+    private static final int INSPECT = 6;
+    private static final int PING = 7;
+    private static final int FETCH_VIEW = 8;
+    private static final int ADMINISTER = 9;
+
+    private static final int INSIST = 1;
+    private static final int HAS_POSITION = 2;
+    private static final int BACKWARD = 4;
+
+    /** A request was read to its end, and breaks a rule. */
+    static final class Rejection extends RuntimeException {
+        private final long id;
+        private final ErrorCode code;
+
+        Rejection(long id, ErrorCode code, @Nullable String reason) {
+            super(reason, null, false, false);
+            this.id = id;
+            this.code = code;
+        }
+
+        Response.Failure answer() {
+            return new Response.Failure(id, code, String.valueOf(getMessage()));
+        }
+    }
+
+    private RequestCodec() {}
+
+    static void write(Request request, WireWriter out) {
+        if (request instanceof Request.Append append) {
+            writeRouted(APPEND, append, 0, append.expected(), out);
+            append.events().write(out);
+        } else if (request instanceof Request.Read read) {
+            writeRouted(READ, read, read.backward() ? BACKWARD : 0, read.from(), out);
+            out.varint(read.limit());
+        } else if (request instanceof Request.Subscribe subscribe) {
+            writeRouted(SUBSCRIBE, subscribe, 0, subscribe.from(), out);
+            out.varint(subscribe.creditBytes());
+        } else if (request instanceof Request.Credit credit) {
+            writeHead(CREDIT, credit, out);
+            out.varint(credit.bytes());
+        } else if (request instanceof Request.Administer administer) {
+            writeHead(ADMINISTER, administer, out);
+            throw new IllegalArgumentException("registry messages have no encoding");
+        } else if (request instanceof Request.ForStream) {
+            writeHead(request instanceof Request.Inspect ? INSPECT : UNSUBSCRIBE, request, out);
+        } else {
+            writeHead(request instanceof Request.Ping ? PING : FETCH_VIEW, request, out);
+        }
+    }
+
+    static Request read(WireReader in) {
+        int kind = in.u8();
+        long id = in.varlong();
+        return switch (kind) {
+            case APPEND, READ, SUBSCRIBE -> readRouted(kind, id, in);
+            case CREDIT -> {
+                byte[] name = in.bytes();
+                int bytes = in.varint();
+                yield new Request.Credit(id, name(id, name), bytes);
+            }
+            case UNSUBSCRIBE -> new Request.Unsubscribe(id, name(id, in.bytes()));
+            case INSPECT -> new Request.Inspect(id, name(id, in.bytes()));
+            case PING -> new Request.Ping(id);
+            case FETCH_VIEW -> new Request.FetchView(id);
+            default -> throw new MalformedException("unknown kind of request " + kind);
+        };
+    }
+
+    private static void writeHead(int kind, Request request, WireWriter out) {
+        out.u8(kind);
+        out.varint(request.id());
+        if (request instanceof Request.ForStream forStream) {
+            forStream.stream().write(out);
+        }
+    }
+
+    private static void writeRouted(int kind, Request.Routed request, int flags, long position, WireWriter out) {
+        writeHead(kind, request, out);
+        out.varint(request.epoch());
+        out.u8(flags | (request.insist() ? INSIST : 0) | (position >= 0 ? HAS_POSITION : 0));
+        if (position >= 0) {
+            out.varint(position);
+        }
+    }
+
+    private static Request readRouted(int kind, long id, WireReader in) {
+        byte[] name = in.bytes();
+        int epoch = in.varint();
+        int flags = in.u8();
+        boolean insist = (flags & INSIST) != 0;
+        long position = (flags & HAS_POSITION) != 0 ? in.varlong() : Request.END;
+        if (kind == APPEND) {
+            byte[] events = in.bytes();
+            return new Request.Append(id, name(id, name), epoch, insist, position, events(id, events));
+        }
+        int amount = in.varint();
+        if (kind == SUBSCRIBE) {
+            return new Request.Subscribe(id, name(id, name), epoch, insist, position, amount);
+        }
+        boolean backward = (flags & BACKWARD) != 0;
+        if (amount < 1 || amount > Limits.MAX_READ_EVENTS) {
+            throw new Rejection(id, ErrorCode.INVALID, "a read takes 1 to " + Limits.MAX_READ_EVENTS + " events");
+        }
+        if (position == Request.END && !backward) {
+            throw new Rejection(id, ErrorCode.INVALID, "a forward read needs a position");
+        }
+        return new Request.Read(id, name(id, name), epoch, insist, position, amount, backward);
+    }
+
+    private static StreamName name(long id, byte[] utf8) {
+        try {
+            return StreamName.decode(utf8);
+        } catch (MalformedException e) {
+            throw new Rejection(id, ErrorCode.INVALID, e.getMessage());
+        }
+    }
+
+    private static EventBlock events(long id, byte[] bytes) {
+        if (bytes.length == 0) {
+            throw new Rejection(id, ErrorCode.INVALID, "an append needs at least one event");
+        }
+        if (bytes.length > Limits.MAX_APPEND_BYTES) {
+            throw new Rejection(
+                    id, ErrorCode.TOO_LARGE, "an append takes " + Limits.MAX_APPEND_BYTES + " bytes at most");
+        }
+        EventBlock events;
+        try {
+            events = EventBlock.decode(bytes);
+        } catch (MalformedException e) {
+            throw new Rejection(id, ErrorCode.INVALID, e.getMessage());
+        }
+        for (int offset = 0; bytes.length - offset > Limits.MAX_EVENT_BYTES; offset = events.after(offset)) {
+            if (events.after(offset) - offset - EventBlock.HEADER_BYTES > Limits.MAX_EVENT_BYTES) {
+                throw new Rejection(
+                        id, ErrorCode.TOO_LARGE, "an event takes " + Limits.MAX_EVENT_BYTES + " bytes at most");
+            }
+        }
+        return events;
+    }
+}

@@ -1,0 +1,108 @@
+package io.streamlift.protocol.client;
+
+import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+
+/** One response as bytes. */
+final class ResponseCodec {
+    private static final int APPENDED = 1;
+    private static final int WRONG_POSITION = 2;
+    private static final int PAGE = 3;
+    private static final int SUBSCRIBED = 4;
+    private static final int DELIVERY = 5;
+    private static final int REDIRECT = 6;
+    private static final int FAILURE = 7;
+    private static final int INSPECTED = 8;
+    private static final int PONG = 9;
+    private static final int VIEW = 10;
+    private static final int ADMINISTERED = 11;
+
+    private static final ErrorCode[] CODES = ErrorCode.values();
+
+    private ResponseCodec() {}
+
+    static void write(Response response, WireWriter out) {
+        if (response instanceof Response.Appended appended) {
+            writeHead(APPENDED, response, out);
+            out.varint(appended.firstPosition());
+            out.varint(appended.nextPosition());
+        } else if (response instanceof Response.Delivery delivery) {
+            writeHead(DELIVERY, response, out);
+            out.varint(delivery.firstPosition());
+            delivery.events().write(out);
+        } else if (response instanceof Response.Page page) {
+            writeHead(PAGE, response, out);
+            // An empty page has no first position, so whatever stands there must not stop it from being sent.
+            out.varint(page.events().count() == 0 ? Math.max(0, page.firstPosition()) : page.firstPosition());
+            page.events().write(out);
+        } else if (response instanceof Response.WrongPosition wrong) {
+            writeHead(WRONG_POSITION, response, out);
+            out.varint(wrong.nextPosition());
+        } else if (response instanceof Response.Subscribed subscribed) {
+            writeHead(SUBSCRIBED, response, out);
+            out.varint(subscribed.from());
+        } else if (response instanceof Response.Redirect redirect) {
+            writeHead(REDIRECT, response, out);
+            redirect.record().write(out);
+            out.varint(redirect.leader());
+            out.bool(redirect.maybeStored());
+        } else if (response instanceof Response.Failure failure) {
+            writeHead(FAILURE, response, out);
+            out.u8(failure.code().ordinal());
+            out.string(failure.message());
+        } else if (response instanceof Response.Inspected inspected) {
+            writeHead(INSPECTED, response, out);
+            inspected.record().write(out);
+            out.bool(inspected.leading());
+            out.varint(inspected.committedEnd());
+            out.varint(inspected.end());
+            out.bytes(inspected.rank());
+            inspected.waitsFor().write(out);
+        } else if (response instanceof Response.Pong pong) {
+            writeHead(PONG, response, out);
+            out.varint(pong.viewVersion());
+        } else if (response instanceof Response.View view) {
+            writeHead(VIEW, response, out);
+            view.view().write(out);
+        } else {
+            writeHead(ADMINISTERED, response, out);
+            throw new IllegalArgumentException("registry messages have no encoding");
+        }
+    }
+
+    static Response read(WireReader in) {
+        int kind = in.u8();
+        long id = in.varlong();
+        return switch (kind) {
+            case APPENDED -> new Response.Appended(id, in.varlong(), in.varlong());
+            case WRONG_POSITION -> new Response.WrongPosition(id, in.varlong());
+            case PAGE -> new Response.Page(id, in.varlong(), EventBlock.read(in));
+            case SUBSCRIBED -> new Response.Subscribed(id, in.varlong());
+            case DELIVERY -> new Response.Delivery(id, in.varlong(), EventBlock.read(in));
+            case REDIRECT -> new Response.Redirect(id, StreamRecord.read(in), in.varint(), in.bool());
+            case FAILURE -> new Response.Failure(id, in.oneOf(CODES), in.string());
+            case INSPECTED ->
+                new Response.Inspected(
+                        id,
+                        StreamRecord.read(in),
+                        in.bool(),
+                        in.varlong(),
+                        in.varlong(),
+                        in.bytes(),
+                        NodeList.read(in));
+            case PONG -> new Response.Pong(id, in.varlong());
+            case VIEW -> new Response.View(id, ClusterView.read(in));
+            default -> throw new MalformedException("unknown kind of response " + kind);
+        };
+    }
+
+    private static void writeHead(int kind, Response response, WireWriter out) {
+        out.u8(kind);
+        out.varint(response.id());
+    }
+}

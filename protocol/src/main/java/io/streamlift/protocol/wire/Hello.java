@@ -1,0 +1,119 @@
+package io.streamlift.protocol.wire;
+
+import java.util.UUID;
+
+/**
+ * The payload of the first frame on a connection, sent by the side that connected and answered by a {@link Reply}.
+ * Addresses get reused, so the caller says whom it means to reach. It may send more frames without waiting: a side
+ * that refuses reads no further.
+ *
+ * @param cluster the cluster the caller belongs to, or {@link #ANY_CLUSTER} if it has not learned that yet
+ * @param from the caller's node id, or 0 if it is no node
+ * @param to the node id it expects at this address, or 0 for any
+ */
+public record Hello(int version, Role role, UUID cluster, int from, int to) {
+    public static final int VERSION = 1;
+    public static final UUID ANY_CLUSTER = new UUID(0, 0);
+
+    /** The largest frame to accept before the handshake is done. */
+    public static final int MAX_BYTES = 1024;
+
+    /** "SLFT" */
+    private static final int MAGIC = 0x534c4654;
+
+    /** What the frames after the handshake hold. The ordinal is the wire code. */
+    public enum Role {
+        CLIENT,
+        PEER,
+        REGISTRY_USER
+    }
+
+    /**
+     * Who answered, and whether it will go on. Every version of the protocol must be able to read this.
+     *
+     * @param refusal why the connection is about to be closed, or empty if it is accepted
+     */
+    public record Reply(int version, UUID cluster, int node, String refusal) {
+        public static Reply refuse(String reason) {
+            return new Reply(VERSION, ANY_CLUSTER, 0, reason);
+        }
+
+        public static Reply decode(byte[] payload) {
+            WireReader in = afterMagic(payload);
+            return new Reply(in.varint(), in.uuid(), in.varint(), in.string());
+        }
+
+        public boolean accepted() {
+            return refusal.isEmpty();
+        }
+
+        public byte[] encode() {
+            WireWriter out = withMagic();
+            out.varint(version);
+            out.uuid(cluster);
+            out.varint(node);
+            out.string(refusal);
+            return out.toByteArray();
+        }
+    }
+
+    public static Hello client(UUID cluster, int to) {
+        return new Hello(VERSION, Role.CLIENT, cluster, 0, to);
+    }
+
+    public static Hello peer(UUID cluster, int from, int to) {
+        return new Hello(VERSION, Role.PEER, cluster, from, to);
+    }
+
+    public static Hello registryUser(UUID cluster) {
+        return new Hello(VERSION, Role.REGISTRY_USER, cluster, 0, 0);
+    }
+
+    /** Later versions may add fields at the end, so that this one can still tell them why it refuses. */
+    public static Hello decode(byte[] payload) {
+        WireReader in = afterMagic(payload);
+        return new Hello(in.varint(), in.oneOf(Role.values()), in.uuid(), in.varint(), in.varint());
+    }
+
+    public byte[] encode() {
+        WireWriter out = withMagic();
+        out.varint(version);
+        out.u8(role.ordinal());
+        out.uuid(cluster);
+        out.varint(from);
+        out.varint(to);
+        return out.toByteArray();
+    }
+
+    /** The reply of the process with this identity. Whether it serves the role is for the process to check. */
+    public Reply answer(UUID ownCluster, int ownNode) {
+        return new Reply(VERSION, ownCluster, ownNode, objection(ownCluster, ownNode));
+    }
+
+    private String objection(UUID ownCluster, int ownNode) {
+        if (version != VERSION) {
+            return "this side speaks version " + VERSION + " of the protocol, not " + version;
+        }
+        if (role == Role.PEER && (cluster.equals(ANY_CLUSTER) || from == 0 || to == 0)) {
+            return "a peer must name its cluster, itself and the node it wants";
+        }
+        if (!cluster.equals(ANY_CLUSTER) && !cluster.equals(ownCluster)) {
+            return "this is cluster " + ownCluster + ", not " + cluster;
+        }
+        return to == 0 || to == ownNode ? "" : "this is node " + ownNode + ", not " + to;
+    }
+
+    private static WireWriter withMagic() {
+        WireWriter out = new WireWriter();
+        out.fixed32(MAGIC);
+        return out;
+    }
+
+    private static WireReader afterMagic(byte[] payload) {
+        WireReader in = new WireReader(payload);
+        if (in.fixed32() != MAGIC) {
+            throw new MalformedException("the other side does not speak the Streamlift protocol");
+        }
+        return in;
+    }
+}
