@@ -1,9 +1,80 @@
 package io.streamlift.protocol.registry;
 
 import io.streamlift.protocol.stream.StreamName;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
-/** What an operator may ask of the registry, through any node. */
+/**
+ * What an operator may ask of the registry, through any node. Nodes are named as the operator named them. Any request
+ * can be answered {@code Unavailable}, or {@code Rejected} with a sentence to show.
+ */
 public sealed interface AdminRequest extends RegistryRequest {
     /** Answered {@code Records} with the stream's current record. */
     record Describe(StreamName stream) implements AdminRequest {}
+
+    /** Answered {@code Cluster}. */
+    record Status() implements AdminRequest {}
+
+    /** Sets the factor of streams created from now on. Answered {@code Done}. */
+    record SetDefaultFactor(int factor) implements AdminRequest {}
+
+    /** Sets how long a node may be down before its streams are repaired. Answered {@code Done}. */
+    record SetGracePeriod(long millis) implements AdminRequest {}
+
+    /** Answered {@code Wave}. A repeat of the token gets the wave that it started. */
+    record StartWave(UUID token, WaveSpec spec) implements AdminRequest {}
+
+    /** Works out what a wave would move, a page at a time, and changes nothing. Answered {@code Estimate}. */
+    record DryRun(WaveSpec spec, @Nullable StreamName after) implements AdminRequest {}
+
+    /** Answered {@code Wave} or {@code NotFound}, as are the four requests that control a wave. */
+    record GetWave(long id) implements AdminRequest {}
+
+    /** Answered {@code Waves}. */
+    record ListWaves() implements AdminRequest {}
+
+    /** Plans no more moves until resumed. Moves that have begun are finished. */
+    record PauseWave(long id) implements AdminRequest {}
+
+    record ResumeWave(long id) implements AdminRequest {}
+
+    /** Ends a wave for good, and leaves each stream as far as it got. A drain's node takes streams again. */
+    record CancelWave(long id) implements AdminRequest {}
+
+    /** Sets the most that each node may copy for a wave, or removes the cap with 0. */
+    record SetWaveCap(long id, long capBytesPerSecond) implements AdminRequest {}
+
+    /** Starts a wave that moves everything off a node and keeps each stream's factor. Answered {@code Wave}. */
+    record Drain(UUID token, String node, long capBytesPerSecond) implements AdminRequest {}
+
+    /** Spreads the slots over all nodes, and starts a wave that moves streams to their slots. Answered {@code Wave}. */
+    record Rebalance(UUID token, long capBytesPerSecond) implements AdminRequest {}
+
+    /**
+     * Declares a node gone for good. Answered {@code Done}.
+     *
+     * @param force must be set if the node is up and holds streams, or if any stream would be lost
+     */
+    record Retire(String node, boolean force) implements AdminRequest {}
+
+    /** Answered {@code RestartSafety}. */
+    record CheckRestart(String node) implements AdminRequest {}
+
+    /** Answered {@code Streams}, in name order. */
+    record ListStreams(StreamCondition condition, @Nullable StreamName after, int limit) implements AdminRequest {}
+
+    /**
+     * Makes one node the whole quorum of a lost stream, accepting the loss of whatever its copy lacks. Applies only to
+     * that epoch. Answered {@code Records} with the new record.
+     */
+    record Recover(StreamName stream, int epoch, String node) implements AdminRequest {}
+
+    /**
+     * Lets a registry member of a new name join when it is started. Answered {@code Done}. Replacing a member needs no
+     * request: stop it, and start one of the same name on an empty directory.
+     */
+    record AddMember(String name) implements AdminRequest {}
+
+    /** Answered {@code Done}. */
+    record RemoveMember(String name) implements AdminRequest {}
 }

@@ -10,8 +10,12 @@ import org.jspecify.annotations.Nullable;
 public sealed interface NodeRequest extends RegistryRequest {
     /**
      * Asks to start. Answered {@code Booted}, or {@code Retired} if the disk is old, damaged or already retired.
+     * Answered {@code Unavailable}, to be asked again, while another process of that id or name may still be running.
+     * An old or damaged disk is only told so, since the request may be a late duplicate from a healthy one; its id is
+     * retired by the {@code Boot} of the new token that follows under the same name.
      *
      * @param token made up when the data directory was created; an unknown token is a new node
+     * @param attempt made up at each start of the process, and the same in every retry, which gets the same boot number
      * @param cluster the cluster the directory belongs to, or null if it has never booted
      * @param lastBoot the last boot number saved on the disk, or 0
      * @param position where the disk's journal ends
@@ -19,6 +23,7 @@ public sealed interface NodeRequest extends RegistryRequest {
      */
     record Boot(
             UUID token,
+            UUID attempt,
             @Nullable UUID cluster,
             String name,
             String zone,
@@ -31,7 +36,8 @@ public sealed interface NodeRequest extends RegistryRequest {
             implements NodeRequest {}
 
     /**
-     * Reports a live node and its disk. Answered {@code Pulse} once committed, or {@code Retired}.
+     * Reports a live node and its disk. Answered {@code Pulse} once committed, or {@code Retired}. Answered
+     * {@code Rejected} if the id has booted again since, or is unknown; that process must stop.
      *
      * @param sequence rises within a boot; {@code shunned} and {@code farewell} are taken only from the highest
      * @param shunned the peers the node has had no dealings with since this position, and will have none with until a

@@ -36,4 +36,26 @@ public sealed interface RegistryReply {
 
     /** Some of a job's streams, perhaps none. {@code resumeAfter} is null once the pass has reached the end. */
     record Work(List<WorkItem> items, @Nullable StreamName resumeAfter) implements RegistryReply {}
+
+    /** An operator's command took effect. The message says what happened, and what to do next if anything. */
+    record Done(String message) implements RegistryReply {}
+
+    record Cluster(ClusterStatus status) implements RegistryReply {}
+
+    record Wave(WaveStatus status) implements RegistryReply {}
+
+    /** Oldest first. */
+    record Waves(List<WaveStatus> waves) implements RegistryReply {}
+
+    /** One page of a dry run. {@code resumeAfter} is null on the last. */
+    record Estimate(WaveEstimate page, @Nullable StreamName resumeAfter) implements RegistryReply {}
+
+    /** One page of a listing, perhaps empty. {@code resumeAfter} is null on the last. */
+    record Streams(List<StreamEntry> streams, @Nullable StreamName resumeAfter) implements RegistryReply {}
+
+    /** Whether stopping a node would leave every stream that has a majority now with one, and if not, why. */
+    record RestartSafety(boolean safe, long streamsInterrupted, String reason) implements RegistryReply {}
+
+    /** What an operator's request names does not exist: a wave, so far. */
+    record NotFound(String reason) implements RegistryReply {}
 }

@@ -1,0 +1,114 @@
+package io.streamlift.protocol.registry;
+
+import io.streamlift.protocol.registry.AdminRequest.AddMember;
+import io.streamlift.protocol.registry.AdminRequest.CancelWave;
+import io.streamlift.protocol.registry.AdminRequest.CheckRestart;
+import io.streamlift.protocol.registry.AdminRequest.Describe;
+import io.streamlift.protocol.registry.AdminRequest.Drain;
+import io.streamlift.protocol.registry.AdminRequest.DryRun;
+import io.streamlift.protocol.registry.AdminRequest.GetWave;
+import io.streamlift.protocol.registry.AdminRequest.ListStreams;
+import io.streamlift.protocol.registry.AdminRequest.ListWaves;
+import io.streamlift.protocol.registry.AdminRequest.PauseWave;
+import io.streamlift.protocol.registry.AdminRequest.Rebalance;
+import io.streamlift.protocol.registry.AdminRequest.Recover;
+import io.streamlift.protocol.registry.AdminRequest.RemoveMember;
+import io.streamlift.protocol.registry.AdminRequest.ResumeWave;
+import io.streamlift.protocol.registry.AdminRequest.Retire;
+import io.streamlift.protocol.registry.AdminRequest.SetDefaultFactor;
+import io.streamlift.protocol.registry.AdminRequest.SetGracePeriod;
+import io.streamlift.protocol.registry.AdminRequest.SetWaveCap;
+import io.streamlift.protocol.registry.AdminRequest.StartWave;
+import io.streamlift.protocol.registry.AdminRequest.Status;
+import io.streamlift.protocol.stream.StreamName;
+
+/** Requests from 32. Numbers travel at fixed width, so that a negative one is rejected with a sentence. */
+final class AdminRequestCodec {
+    private AdminRequestCodec() {}
+
+    static void addTo(Union<RegistryRequest> codec) {
+        addCluster(codec);
+        addWaves(codec);
+        addStreams(codec);
+    }
+
+    private static void addCluster(Union<RegistryRequest> codec) {
+        codec.add(32, Status.class, in -> new Status(), (status, out) -> {});
+        codec.add(
+                33,
+                SetDefaultFactor.class,
+                in -> new SetDefaultFactor(in.fixed32()),
+                (set, out) -> out.fixed32(set.factor()));
+        codec.add(
+                34,
+                SetGracePeriod.class,
+                in -> new SetGracePeriod(in.fixed64()),
+                (set, out) -> out.fixed64(set.millis()));
+        codec.add(35, Retire.class, in -> new Retire(in.string(), in.bool()), (retire, out) -> {
+            out.string(retire.node());
+            out.bool(retire.force());
+        });
+        codec.add(36, CheckRestart.class, in -> new CheckRestart(in.string()), (ask, out) -> out.string(ask.node()));
+        codec.add(37, AddMember.class, in -> new AddMember(in.string()), (add, out) -> out.string(add.name()));
+        codec.add(
+                38,
+                RemoveMember.class,
+                in -> new RemoveMember(in.string()),
+                (remove, out) -> out.string(remove.name()));
+    }
+
+    private static void addWaves(Union<RegistryRequest> codec) {
+        codec.add(48, StartWave.class, in -> new StartWave(in.uuid(), WaveSpec.read(in)), (start, out) -> {
+            out.uuid(start.token());
+            start.spec().write(out);
+        });
+        codec.add(49, DryRun.class, in -> new DryRun(WaveSpec.read(in), Optionals.readName(in)), (run, out) -> {
+            run.spec().write(out);
+            Optionals.writeName(run.after(), out);
+        });
+        codec.add(50, GetWave.class, in -> new GetWave(in.fixed64()), (get, out) -> out.fixed64(get.id()));
+        codec.add(51, ListWaves.class, in -> new ListWaves(), (list, out) -> {});
+        codec.add(52, PauseWave.class, in -> new PauseWave(in.fixed64()), (pause, out) -> out.fixed64(pause.id()));
+        codec.add(53, ResumeWave.class, in -> new ResumeWave(in.fixed64()), (resume, out) -> out.fixed64(resume.id()));
+        codec.add(54, CancelWave.class, in -> new CancelWave(in.fixed64()), (cancel, out) -> out.fixed64(cancel.id()));
+        codec.add(55, SetWaveCap.class, in -> new SetWaveCap(in.fixed64(), in.fixed64()), (set, out) -> {
+            out.fixed64(set.id());
+            out.fixed64(set.capBytesPerSecond());
+        });
+        codec.add(56, Drain.class, in -> new Drain(in.uuid(), in.string(), in.fixed64()), (drain, out) -> {
+            out.uuid(drain.token());
+            out.string(drain.node());
+            out.fixed64(drain.capBytesPerSecond());
+        });
+        codec.add(57, Rebalance.class, in -> new Rebalance(in.uuid(), in.fixed64()), (rebalance, out) -> {
+            out.uuid(rebalance.token());
+            out.fixed64(rebalance.capBytesPerSecond());
+        });
+    }
+
+    private static void addStreams(Union<RegistryRequest> codec) {
+        codec.add(
+                64,
+                Describe.class,
+                in -> new Describe(StreamName.read(in)),
+                (describe, out) -> describe.stream().write(out));
+        codec.add(
+                65,
+                ListStreams.class,
+                in -> new ListStreams(in.oneOf(StreamCondition.values()), Optionals.readName(in), in.fixed32()),
+                (list, out) -> {
+                    out.u8(list.condition().ordinal());
+                    Optionals.writeName(list.after(), out);
+                    out.fixed32(list.limit());
+                });
+        codec.add(
+                66,
+                Recover.class,
+                in -> new Recover(StreamName.read(in), in.fixed32(), in.string()),
+                (recover, out) -> {
+                    recover.stream().write(out);
+                    out.fixed32(recover.epoch());
+                    out.string(recover.node());
+                });
+    }
+}

@@ -1,0 +1,121 @@
+package io.streamlift.protocol.registry;
+
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * The whole cluster at a glance. The last four counts are those of {@link StreamCondition}.
+ *
+ * @param nodes every node there has ever been, by id; a retired one may share its name with its successor
+ * @param streamsByFactor the streams at factor {@code n} are counted at index {@code n - 1}
+ */
+public record ClusterStatus(
+        UUID cluster,
+        int defaultFactor,
+        long graceMillis,
+        List<NodeStatus> nodes,
+        List<MemberStatus> members,
+        List<Long> streamsByFactor,
+        long syncing,
+        long degraded,
+        long waiting,
+        long lost) {
+    /**
+     * One node, as of its last heartbeat.
+     *
+     * @param proven whether it has compared its replicas with its peers since it started
+     * @param replicas how many records list it
+     * @param leads how many of those have it as their preferred leader
+     * @param toDrop how many copies it has yet to drop
+     */
+    public record NodeStatus(
+            NodeInfo info,
+            boolean draining,
+            boolean proven,
+            long replicas,
+            long leads,
+            long toDrop,
+            long usedBytes,
+            long freeBytes) {
+        static NodeStatus read(WireReader in) {
+            return new NodeStatus(
+                    NodeInfo.read(in),
+                    in.bool(),
+                    in.bool(),
+                    in.varlong(),
+                    in.varlong(),
+                    in.varlong(),
+                    in.varlong(),
+                    in.varlong());
+        }
+
+        void write(WireWriter out) {
+            info.write(out);
+            out.bool(draining);
+            out.bool(proven);
+            out.varint(replicas);
+            out.varint(leads);
+            out.varint(toDrop);
+            out.varint(usedBytes);
+            out.varint(freeBytes);
+        }
+    }
+
+    /**
+     * One voting member of the registry.
+     *
+     * @param address {@code host:port} at which nodes reach it
+     * @param up whether the leader has heard from it lately
+     */
+    public record MemberStatus(String name, String address, boolean leader, boolean up) {
+        static MemberStatus read(WireReader in) {
+            return new MemberStatus(in.string(), in.string(), in.bool(), in.bool());
+        }
+
+        void write(WireWriter out) {
+            out.string(name);
+            out.string(address);
+            out.bool(leader);
+            out.bool(up);
+        }
+    }
+
+    public long streams() {
+        return streamsByFactor.stream().mapToLong(Long::longValue).sum();
+    }
+
+    public ClusterStatus withMembers(List<MemberStatus> current) {
+        return new ClusterStatus(
+                cluster, defaultFactor, graceMillis, nodes, current, streamsByFactor, syncing, degraded, waiting, lost);
+    }
+
+    static ClusterStatus read(WireReader in) {
+        return new ClusterStatus(
+                in.uuid(),
+                in.varint(),
+                in.varlong(),
+                in.list(NodeStatus::read),
+                in.list(MemberStatus::read),
+                in.list(WireReader::varlong),
+                in.varlong(),
+                in.varlong(),
+                in.varlong(),
+                in.varlong());
+    }
+
+    void write(WireWriter out) {
+        out.uuid(cluster);
+        out.varint(defaultFactor);
+        out.varint(graceMillis);
+        out.list(nodes, NodeStatus::write);
+        out.list(members, MemberStatus::write);
+        out.list(streamsByFactor, (count, to) -> to.varint(count));
+        out.varint(syncing);
+        out.varint(degraded);
+        out.varint(waiting);
+        out.varint(lost);
+    }
+}

@@ -1,0 +1,147 @@
+package io.streamlift.protocol.registry;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.NodeRequest.Boot;
+import io.streamlift.protocol.registry.NodeRequest.Change;
+import io.streamlift.protocol.registry.NodeRequest.FindWork;
+import io.streamlift.protocol.registry.NodeRequest.Heartbeat;
+import io.streamlift.protocol.registry.NodeRequest.Lookup;
+import io.streamlift.protocol.registry.RecordChange.Abort;
+import io.streamlift.protocol.registry.RecordChange.Create;
+import io.streamlift.protocol.registry.RecordChange.Dropped;
+import io.streamlift.protocol.registry.RecordChange.Plan;
+import io.streamlift.protocol.registry.RecordChange.Promote;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+
+/** Requests 1 to 31. */
+final class NodeRequestCodec {
+    private static final Union<RecordChange> CHANGES = changes();
+
+    private NodeRequestCodec() {}
+
+    static void addTo(Union<RegistryRequest> codec) {
+        codec.add(1, Boot.class, NodeRequestCodec::readBoot, NodeRequestCodec::writeBoot);
+        codec.add(2, Heartbeat.class, NodeRequestCodec::readHeartbeat, NodeRequestCodec::writeHeartbeat);
+        codec.add(3, Lookup.class, in -> new Lookup(in.list(StreamName::read), in.bool()), (lookup, out) -> {
+            out.list(lookup.streams(), StreamName::write);
+            out.bool(lookup.fresh());
+        });
+        codec.add(4, Change.class, in -> new Change(readWitness(in), in.list(CHANGES::read)), (change, out) -> {
+            writeWitness(change.sender(), out);
+            out.list(change.changes(), CHANGES::write);
+        });
+        codec.add(
+                5,
+                FindWork.class,
+                in -> new FindWork(in.varint(), in.fixed64(), Optionals.readName(in), in.varint()),
+                (find, out) -> {
+                    out.varint(find.node());
+                    out.fixed64(find.job());
+                    Optionals.writeName(find.after(), out);
+                    out.varint(find.limit());
+                });
+    }
+
+    private static Union<RecordChange> changes() {
+        Union<RecordChange> codec = new Union<>();
+        codec.add(
+                1,
+                Create.class,
+                in -> new Create(StreamName.read(in)),
+                (create, out) -> create.stream().write(out));
+        codec.add(2, Plan.class, in -> new Plan(StreamName.read(in), in.varint(), NodeList.read(in)), (plan, out) -> {
+            writeVersion(plan.stream(), plan.epoch(), out);
+            plan.next().write(out);
+        });
+        codec.add(
+                3,
+                Promote.class,
+                in -> new Promote(StreamName.read(in), in.varint(), in.list(NodeRequestCodec::readWitness)),
+                (promote, out) -> {
+                    writeVersion(promote.stream(), promote.epoch(), out);
+                    out.list(promote.reliedOn(), NodeRequestCodec::writeWitness);
+                });
+        codec.add(
+                4,
+                Abort.class,
+                in -> new Abort(StreamName.read(in), in.varint()),
+                (abort, out) -> writeVersion(abort.stream(), abort.epoch(), out));
+        codec.add(
+                5,
+                Dropped.class,
+                in -> new Dropped(StreamName.read(in), in.varint()),
+                (dropped, out) -> writeVersion(dropped.stream(), dropped.epoch(), out));
+        return codec;
+    }
+
+    private static void writeVersion(StreamName stream, int epoch, WireWriter out) {
+        stream.write(out);
+        out.varint(epoch);
+    }
+
+    private static Boot readBoot(WireReader in) {
+        return new Boot(
+                in.uuid(),
+                in.uuid(),
+                in.bool() ? in.uuid() : null,
+                in.string(),
+                in.string(),
+                in.string(),
+                in.string(),
+                in.varint(),
+                in.varlong(),
+                in.bool(),
+                in.varlong());
+    }
+
+    private static void writeBoot(Boot boot, WireWriter out) {
+        out.uuid(boot.token());
+        out.uuid(boot.attempt());
+        Optionals.write(boot.cluster(), out, (cluster, to) -> to.uuid(cluster));
+        out.string(boot.name());
+        out.string(boot.zone());
+        out.string(boot.address());
+        out.string(boot.http());
+        out.varint(boot.lastBoot());
+        out.varint(boot.position());
+        out.bool(boot.damaged());
+        out.varint(boot.registryPosition());
+    }
+
+    private static Heartbeat readHeartbeat(WireReader in) {
+        return new Heartbeat(
+                readWitness(in),
+                in.varlong(),
+                NodeList.read(in),
+                in.bool(),
+                in.bool(),
+                in.varlong(),
+                in.varlong(),
+                in.varlong(),
+                in.varlong());
+    }
+
+    private static void writeHeartbeat(Heartbeat beat, WireWriter out) {
+        writeWitness(beat.disk(), out);
+        out.varint(beat.sequence());
+        beat.shunned().write(out);
+        out.bool(beat.farewell());
+        out.bool(beat.proven());
+        out.varint(beat.viewVersion());
+        out.varint(beat.registryPosition());
+        out.varint(beat.usedBytes());
+        out.varint(beat.freeBytes());
+    }
+
+    private static Witness readWitness(WireReader in) {
+        return new Witness(in.varint(), in.varint(), in.varlong());
+    }
+
+    private static void writeWitness(Witness disk, WireWriter out) {
+        out.varint(disk.node());
+        out.varint(disk.boot());
+        out.varint(disk.position());
+    }
+}

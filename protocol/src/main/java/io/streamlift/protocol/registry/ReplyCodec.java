@@ -1,0 +1,133 @@
+package io.streamlift.protocol.registry;
+
+import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.RegistryReply.Booted;
+import io.streamlift.protocol.registry.RegistryReply.Cluster;
+import io.streamlift.protocol.registry.RegistryReply.Done;
+import io.streamlift.protocol.registry.RegistryReply.Estimate;
+import io.streamlift.protocol.registry.RegistryReply.NotFound;
+import io.streamlift.protocol.registry.RegistryReply.Pulse;
+import io.streamlift.protocol.registry.RegistryReply.Records;
+import io.streamlift.protocol.registry.RegistryReply.Rejected;
+import io.streamlift.protocol.registry.RegistryReply.RestartSafety;
+import io.streamlift.protocol.registry.RegistryReply.Retired;
+import io.streamlift.protocol.registry.RegistryReply.Streams;
+import io.streamlift.protocol.registry.RegistryReply.Unavailable;
+import io.streamlift.protocol.registry.RegistryReply.Wave;
+import io.streamlift.protocol.registry.RegistryReply.Waves;
+import io.streamlift.protocol.registry.RegistryReply.Work;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+
+/** Replies: those a node can get from 1, and those only an operator gets from 32. */
+final class ReplyCodec {
+    private ReplyCodec() {}
+
+    static Union<RegistryReply> create() {
+        Union<RegistryReply> codec = new Union<>();
+        addForNodes(codec);
+        addForOperators(codec);
+        return codec;
+    }
+
+    private static void addForNodes(Union<RegistryReply> codec) {
+        codec.add(1, Unavailable.class, in -> new Unavailable(in.string()), (reply, out) -> out.string(reply.reason()));
+        codec.add(2, Rejected.class, in -> new Rejected(in.string()), (reply, out) -> out.string(reply.reason()));
+        codec.add(3, Retired.class, in -> new Retired(in.string()), (reply, out) -> out.string(reply.reason()));
+        codec.add(
+                4,
+                Booted.class,
+                in -> new Booted(in.varint(), in.varint(), NodeList.read(in), NodeList.read(in), ClusterView.read(in)),
+                (booted, out) -> {
+                    out.varint(booted.node());
+                    out.varint(booted.boot());
+                    booted.toCompare().write(out);
+                    booted.shunned().write(out);
+                    booted.view().write(out);
+                });
+        codec.add(
+                5,
+                Pulse.class,
+                in -> new Pulse(in.varlong(), in.list(ReplyCodec::readJob), in.bool() ? ClusterView.read(in) : null),
+                (pulse, out) -> {
+                    out.varint(pulse.registryPosition());
+                    out.list(pulse.jobs(), ReplyCodec::writeJob);
+                    Optionals.write(pulse.view(), out, ClusterView::write);
+                });
+        codec.add(
+                6,
+                Records.class,
+                in -> new Records(in.list(StreamRecord::read)),
+                (reply, out) -> out.list(reply.records(), StreamRecord::write));
+        codec.add(7, Work.class, in -> new Work(in.list(ReplyCodec::readItem), Optionals.readName(in)), (work, out) -> {
+            out.list(work.items(), ReplyCodec::writeItem);
+            Optionals.writeName(work.resumeAfter(), out);
+        });
+    }
+
+    private static void addForOperators(Union<RegistryReply> codec) {
+        codec.add(32, Done.class, in -> new Done(in.string()), (reply, out) -> out.string(reply.message()));
+        codec.add(33, NotFound.class, in -> new NotFound(in.string()), (reply, out) -> out.string(reply.reason()));
+        codec.add(
+                34,
+                Cluster.class,
+                in -> new Cluster(ClusterStatus.read(in)),
+                (reply, out) -> reply.status().write(out));
+        codec.add(
+                35,
+                Wave.class,
+                in -> new Wave(WaveStatus.read(in)),
+                (reply, out) -> reply.status().write(out));
+        codec.add(
+                36,
+                Waves.class,
+                in -> new Waves(in.list(WaveStatus::read)),
+                (reply, out) -> out.list(reply.waves(), WaveStatus::write));
+        codec.add(
+                37, Estimate.class, in -> new Estimate(WaveEstimate.read(in), Optionals.readName(in)), (reply, out) -> {
+                    reply.page().write(out);
+                    Optionals.writeName(reply.resumeAfter(), out);
+                });
+        codec.add(
+                38,
+                Streams.class,
+                in -> new Streams(in.list(StreamEntry::read), Optionals.readName(in)),
+                (reply, out) -> {
+                    out.list(reply.streams(), StreamEntry::write);
+                    Optionals.writeName(reply.resumeAfter(), out);
+                });
+        codec.add(
+                39,
+                RestartSafety.class,
+                in -> new RestartSafety(in.bool(), in.varlong(), in.string()),
+                (reply, out) -> {
+                    out.bool(reply.safe());
+                    out.varint(reply.streamsInterrupted());
+                    out.string(reply.reason());
+                });
+    }
+
+    private static Job readJob(WireReader in) {
+        return new Job(in.fixed64(), in.oneOf(Job.Kind.values()), in.varlong(), in.bool());
+    }
+
+    private static void writeJob(Job job, WireWriter out) {
+        out.fixed64(job.id());
+        out.u8(job.kind().ordinal());
+        out.varint(job.capBytesPerSecond());
+        out.bool(job.paced());
+    }
+
+    private static WorkItem readItem(WireReader in) {
+        return new WorkItem(StreamName.read(in), StreamRecord.read(in), NodeList.read(in));
+    }
+
+    private static void writeItem(WorkItem item, WireWriter out) {
+        item.stream().write(out);
+        item.record().write(out);
+        item.target().write(out);
+    }
+}

@@ -1,0 +1,39 @@
+package io.streamlift.protocol.registry;
+
+import static io.streamlift.protocol.Invariants.check;
+import static java.util.Objects.requireNonNull;
+
+import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** The codec of a sealed interface: a byte that names the case, then its fields. A code is never reused. */
+final class Union<T> {
+    private final Map<Class<?>, BiConsumer<T, WireWriter>> writers = new HashMap<>();
+    private final Map<Integer, Function<WireReader, ? extends T>> readers = new HashMap<>();
+
+    <C extends T> void add(int code, Class<C> type, Function<WireReader, C> reader, BiConsumer<C, WireWriter> writer) {
+        check(readers.put(code, reader) == null, "a code names one case", code, type);
+        writers.put(type, (value, out) -> {
+            out.u8(code);
+            writer.accept(type.cast(value), out);
+        });
+    }
+
+    void write(T value, WireWriter out) {
+        requireNonNull(writers.get(value.getClass())).accept(value, out);
+    }
+
+    T read(WireReader in) {
+        int code = in.u8();
+        Function<WireReader, ? extends T> reader = readers.get(code);
+        if (reader == null) {
+            throw new MalformedException("unknown registry message " + code);
+        }
+        return reader.apply(in);
+    }
+}
