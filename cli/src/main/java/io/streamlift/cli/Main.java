@@ -1,0 +1,63 @@
+package io.streamlift.cli;
+
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The root of every command. Exits 0 on success, 1 on failure and 2 on wrong usage. */
+@Command(
+        name = "streamlift",
+        description = "An event stream store whose streams start on one node and grow, live, into a replicated quorum.",
+        synopsisSubcommandLabel = "COMMAND",
+        footerHeading = "%nTry it:%n",
+        footer = {
+            "  streamlift cluster up --dir /tmp/c --nodes 4",
+            "  streamlift append chat/1 hello --dir /tmp/c",
+            "  streamlift wave start --prefix chat/ --factor 3 --watch --dir /tmp/c",
+            "  streamlift stream info chat/1 --dir /tmp/c",
+            "  streamlift cluster down --dir /tmp/c"
+        },
+        subcommands = {
+            CommandLine.HelpCommand.class,
+        })
+public final class Main {
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Explain this command.")
+    boolean help;
+
+    private Main() {}
+
+    public static void main(String[] args) {
+        System.exit(commandLine().execute(args));
+    }
+
+    /** The parser with every command, for running one in this process. */
+    public static CommandLine commandLine() {
+        return new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setUsageHelpWidth(110)
+                .setExecutionExceptionHandler(Main::explain);
+    }
+
+    private static int explain(Exception failure, CommandLine command, CommandLine.ParseResult parsed) {
+        Throwable cause = failure;
+        while ((cause instanceof CompletionException || cause instanceof ExecutionException)
+                && cause.getCause() != null) {
+            cause = cause.getCause();
+        }
+        if (cause.getMessage() == null || System.getenv("STREAMLIFT_DEBUG") != null) {
+            cause.printStackTrace(command.getErr());
+        } else {
+            command.getErr().println("streamlift: " + cause.getMessage());
+        }
+        command.getErr().flush();
+        return 1;
+    }
+}

@@ -1,0 +1,76 @@
+package io.streamlift.local;
+
+import java.util.List;
+
+/**
+ * How to make a local cluster. Start from {@link #of}.
+ *
+ * @param basePort the first of a run of ports, two for each process, or 0 to pick free ones
+ * @param loops event loops for each node, or 0 to share this machine's cores out
+ * @param heapMib heap for each node, or 0 to share this machine's memory out
+ * @param javaFlags come after the defaults and {@code STREAMLIFT_SERVER_JAVA_OPTS}, and so override them
+ * @param faults whether nodes accept the network and disk faults of {@link Faults}
+ * @param detached whether the processes outlive this JVM
+ */
+public record ClusterOptions(
+        int nodes,
+        int registryMembers,
+        int zones,
+        int basePort,
+        int loops,
+        int heapMib,
+        List<String> javaFlags,
+        boolean faults,
+        boolean detached) {
+    public ClusterOptions {
+        require(nodes >= 1, "a cluster needs at least one node");
+        require(registryMembers == 3 || registryMembers == 5, "a registry has 3 or 5 members");
+        require(zones >= 1, "a cluster needs at least one zone");
+        require(basePort >= 0 && basePort + 2L * (nodes + registryMembers) <= 65_536, "the base port is out of range");
+        require(loops >= 0 && heapMib >= 0, "loops and heap cannot be negative");
+        javaFlags = List.copyOf(javaFlags);
+    }
+
+    /** That many nodes in three zones, and three registry members, on free ports, ending with this JVM. */
+    public static ClusterOptions of(int nodes) {
+        return new ClusterOptions(nodes, 3, 3, 0, 0, 0, List.of(), false, false);
+    }
+
+    public ClusterOptions withRegistryMembers(int count) {
+        return new ClusterOptions(nodes, count, zones, basePort, loops, heapMib, javaFlags, faults, detached);
+    }
+
+    public ClusterOptions withZones(int count) {
+        return new ClusterOptions(nodes, registryMembers, count, basePort, loops, heapMib, javaFlags, faults, detached);
+    }
+
+    public ClusterOptions withBasePort(int port) {
+        return new ClusterOptions(nodes, registryMembers, zones, port, loops, heapMib, javaFlags, faults, detached);
+    }
+
+    public ClusterOptions withLoops(int count) {
+        return new ClusterOptions(nodes, registryMembers, zones, basePort, count, heapMib, javaFlags, faults, detached);
+    }
+
+    public ClusterOptions withHeapMib(int mib) {
+        return new ClusterOptions(nodes, registryMembers, zones, basePort, loops, mib, javaFlags, faults, detached);
+    }
+
+    public ClusterOptions withJavaFlags(List<String> flags) {
+        return new ClusterOptions(nodes, registryMembers, zones, basePort, loops, heapMib, flags, faults, detached);
+    }
+
+    public ClusterOptions withFaults() {
+        return new ClusterOptions(nodes, registryMembers, zones, basePort, loops, heapMib, javaFlags, true, detached);
+    }
+
+    public ClusterOptions withDetached() {
+        return new ClusterOptions(nodes, registryMembers, zones, basePort, loops, heapMib, javaFlags, faults, true);
+    }
+
+    private static void require(boolean holds, String message) {
+        if (!holds) {
+            throw new IllegalArgumentException(message);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package io.streamlift.local;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Builds the command that runs a process, sized so that all of a cluster fits this machine beside its clients. */
+final class Launcher {
+    private static final Path SETSID = Path.of("/usr/bin/setsid");
+    private static final int MAX_LOOPS = 8;
+    private static final int MIN_HEAP_MIB = 384;
+    private static final int MAX_NODE_HEAP_MIB = 6144;
+    private static final int MAX_REGISTRY_HEAP_MIB = 1536;
+
+    private final Layout layout;
+    private final ClusterOptions options;
+
+    Launcher(Layout layout) {
+        this.layout = layout;
+        this.options = layout.options();
+    }
+
+    /** The argument by which a process is recognised, since a pid alone may have been given to another. */
+    static String marker(Path home) {
+        return "-Djava.io.tmpdir=" + home.resolve("tmp");
+    }
+
+    Process launch(Layout.Entry entry, Path home, boolean createRegistry) throws IOException {
+        // Native libraries are unpacked here, and a killed process leaves them behind.
+        FileTrees.delete(home.resolve("tmp"));
+        Files.createDirectories(home.resolve("tmp"));
+        List<String> command = new ArrayList<>();
+        if (options.detached()) {
+            command.add(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
+        }
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add(marker(home));
+        command.addAll(javaFlags(entry, home));
+        command.add("io.streamlift.cli.Main");
+        command.addAll(entry.registry() ? registryArguments(createRegistry) : nodeArguments(entry, home));
+        command.addAll(List.of("--name", entry.name(), "--listen", entry.address(), "--http", entry.httpAddress()));
+        command.addAll(List.of("--data-dir", home.resolve("data").toString(), "--registry", registryAddresses()));
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(
+                        ProcessBuilder.Redirect.appendTo(home.resolve("log").toFile()));
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        Process process = builder.start();
+        process.getOutputStream().close();
+        return process;
+    }
+
+    private List<String> nodeArguments(Layout.Entry entry, Path home) {
+        List<String> arguments = new ArrayList<>(List.of("node", "run", "--zone", entry.zone()));
+        arguments.addAll(List.of("--loops", Integer.toString(loops())));
+        if (options.faults()) {
+            arguments.addAll(List.of("--fault-file", home.resolve(Faults.FILE).toString()));
+        }
+        return arguments;
+    }
+
+    private static List<String> registryArguments(boolean create) {
+        return create ? List.of("registry", "run", "--create") : List.of("registry", "run");
+    }
+
+    private String registryAddresses() {
+        return layout.entries().stream()
+                .filter(Layout.Entry::registry)
+                .map(Layout.Entry::address)
+                .collect(Collectors.joining(","));
+    }
+
+    private List<String> javaFlags(Layout.Entry entry, Path home) {
+        String fromEnvironment = System.getenv().getOrDefault("STREAMLIFT_SERVER_JAVA_OPTS", "");
+        List<String> overrides = Stream.concat(
+                        Arrays.stream(fromEnvironment.split("\\s+")), options.javaFlags().stream())
+                .filter(flag -> !flag.isEmpty())
+                .toList();
+        int heapMib = entry.registry() ? Math.min(heapShareMib(), MAX_REGISTRY_HEAP_MIB) : nodeHeapMib();
+        // The JVM, Netty, Ratis and RocksDB all size their thread pools by this count.
+        int processors = Math.min(cores(), entry.registry() ? 4 : 2 * loops() + 1);
+        List<String> flags = new ArrayList<>(List.of(
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-XX:+UseCompactObjectHeaders",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:ErrorFile=" + home.resolve("crash.log"),
+                "-XX:ActiveProcessorCount=" + processors,
+                "-Xmx" + heapMib + "m"));
+        if (overrides.stream().noneMatch(flag -> flag.matches("-XX:\\+Use\\w+GC"))) {
+            flags.add("-XX:+UseZGC");
+        }
+        flags.addAll(overrides);
+        return flags;
+    }
+
+    /** Half of the cores go to loops; the rest to disks, collectors, the registry and clients. */
+    private int loops() {
+        return options.loops() != 0 ? options.loops() : Math.clamp(cores() / (2L * options.nodes()), 1, MAX_LOOPS);
+    }
+
+    private int nodeHeapMib() {
+        return options.heapMib() != 0 ? options.heapMib() : heapShareMib();
+    }
+
+    /** Heaps take at most two fifths of the memory; RocksDB, the page cache and clients need the rest. */
+    private int heapShareMib() {
+        long totalMib =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+        long share = totalMib * 2 / 5 / (options.nodes() + options.registryMembers());
+        return Math.clamp(share, MIN_HEAP_MIB, MAX_NODE_HEAP_MIB);
+    }
+
+    private static int cores() {
+        return Runtime.getRuntime().availableProcessors();
+    }
+}

@@ -1,0 +1,188 @@
+package io.streamlift.local;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Registry members ({@code registry-1}...) and nodes ({@code node-1}...), each a process of its own. They run from
+ * this JVM's class path, which must hold the command line.
+ *
+ * <pre>{@code
+ * try (LocalCluster cluster = LocalCluster.start(dir, ClusterOptions.of(5))) {
+ *     cluster.process("node-1").kill();
+ * }
+ * }</pre>
+ */
+public final class LocalCluster implements AutoCloseable {
+    private final Path dir;
+    private final List<LocalProcess> processes = new CopyOnWriteArrayList<>();
+    private final Faults faults;
+    private final @Nullable Reaper reaper;
+    private volatile Layout layout;
+
+    private LocalCluster(Path dir, Layout layout) {
+        this.dir = dir;
+        this.layout = layout;
+        this.faults = new Faults(dir, this::nodes);
+        this.reaper = layout.options().detached() ? null : new Reaper();
+    }
+
+    /** Makes a new cluster in the directory, and returns once every process serves. */
+    public static LocalCluster start(Path dir, ClusterOptions options) {
+        if (existsIn(dir)) {
+            throw new IllegalStateException("there is already a cluster in " + dir);
+        }
+        Layout layout = Layout.of(options);
+        layout.save(dir.toAbsolutePath());
+        LocalCluster cluster = open(dir);
+        try {
+            cluster.processes.forEach(process -> process.launch(true));
+            cluster.processes.forEach(LocalProcess::awaitServing);
+            return cluster;
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    public static boolean existsIn(Path dir) {
+        return Layout.existsIn(dir);
+    }
+
+    /** Finds a cluster that was made earlier, and starts nothing. */
+    public static LocalCluster open(Path dir) {
+        Layout layout = Layout.load(dir);
+        try {
+            LocalCluster cluster = new LocalCluster(dir.toRealPath(), layout);
+            layout.entries().forEach(entry -> cluster.processes.add(new LocalProcess(cluster, entry)));
+            return cluster;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public Path dir() {
+        return dir;
+    }
+
+    public List<LocalProcess> processes() {
+        return List.copyOf(processes);
+    }
+
+    /** In the order they were added, stopped ones included. */
+    public List<LocalProcess> nodes() {
+        return processes.stream().filter(process -> !process.isRegistryMember()).toList();
+    }
+
+    public List<LocalProcess> registry() {
+        return processes.stream().filter(LocalProcess::isRegistryMember).toList();
+    }
+
+    public LocalProcess process(String name) {
+        return processes.stream()
+                .filter(process -> process.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("no process is named " + name + " in " + processes));
+    }
+
+    /** Every node's {@code host:port}, to give to a client. */
+    public List<String> addresses() {
+        return nodes().stream().map(LocalProcess::address).toList();
+    }
+
+    /** Empty during an election, or while the registry has no majority. */
+    public Optional<LocalProcess> registryLeader() {
+        return registry().stream().filter(LocalProcess::isLeader).findFirst();
+    }
+
+    public Faults faults() {
+        if (!layout.options().faults()) {
+            throw new IllegalStateException("this cluster was not started with faults");
+        }
+        return faults;
+    }
+
+    /** Of all nodes and registry members together. */
+    public double cpuSeconds() {
+        return processes.stream().mapToDouble(LocalProcess::cpuSeconds).sum();
+    }
+
+    /** Starts that many empty nodes, and returns them once they serve. */
+    public List<LocalProcess> addNodes(int count) {
+        List<LocalProcess> added = extend(count);
+        if (layout.options().faults()) {
+            faults.publish();
+        }
+        start(added);
+        return added;
+    }
+
+    /** Starts those of the processes that are not running, all at once, and returns when all serve. */
+    public void start(List<LocalProcess> some) {
+        some.stream().filter(process -> !process.isRunning()).forEach(LocalProcess::launch);
+        some.forEach(LocalProcess::awaitServing);
+    }
+
+    /** Sends SIGKILL to all of them before waiting for any. */
+    public void kill(List<LocalProcess> some) {
+        some.forEach(LocalProcess::signalKill);
+        some.forEach(LocalProcess::awaitEnd);
+    }
+
+    /** Stops every process cleanly: nodes first, since they take leave of the registry. */
+    public void stop() {
+        for (List<LocalProcess> group : List.of(nodes(), registry())) {
+            group.forEach(LocalProcess::signalStop);
+            group.forEach(LocalProcess::awaitEnd);
+        }
+    }
+
+    /** Kills every process, and keeps the files. */
+    @Override
+    public void close() {
+        kill(processes);
+        if (reaper != null) {
+            reaper.close();
+        }
+    }
+
+    /** Kills every process, and deletes the directory with everything in it. */
+    public void destroy() {
+        close();
+        FileTrees.delete(dir);
+    }
+
+    Process launch(Layout.Entry entry, Path home, boolean createRegistry) {
+        try {
+            Files.createDirectories(home);
+            Process process = new Launcher(layout).launch(entry, home, createRegistry);
+            if (reaper != null) {
+                reaper.watch(process);
+            }
+            return process;
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot start " + entry.name() + ": " + e.getMessage(), e);
+        }
+    }
+
+    private synchronized List<LocalProcess> extend(int count) {
+        if (count < 1) {
+            throw new IllegalArgumentException("the number of nodes to add must be at least 1");
+        }
+        Layout extended = layout.adding(count, false);
+        extended.save(dir);
+        layout = extended;
+        List<LocalProcess> added = extended.entries().stream()
+                .skip(processes.size())
+                .map(entry -> new LocalProcess(this, entry))
+                .toList();
+        processes.addAll(added);
+        return added;
+    }
+}

@@ -1,0 +1,66 @@
+package io.streamlift.local;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/** What the JDK cannot do or tell about a process. */
+final class Os {
+    private Os() {}
+
+    static void signal(ProcessHandle process, String signal) {
+        try {
+            new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid())
+                    .start()
+                    .onExit()
+                    .join();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Whether its ports and locks are free. The JDK calls a zombie alive, and in a container nobody may reap it. */
+    static boolean hasEnded(ProcessHandle process) {
+        return !process.isAlive()
+                || (status(process, "State").startsWith("Z")
+                        && status(process, "Threads").equals("1"));
+    }
+
+    static boolean isPaused(ProcessHandle process) {
+        return status(process, "State").startsWith("T");
+    }
+
+    /** Zero where there is no /proc. */
+    static long residentBytes(ProcessHandle process) {
+        String kib = status(process, "VmRSS").replace("kB", "").strip();
+        return kib.isEmpty() ? 0 : Long.parseLong(kib) << 10;
+    }
+
+    /** Polls until the condition holds, and says whether it did in time. */
+    static boolean await(Duration limit, BooleanSupplier condition) {
+        long deadline = System.nanoTime() + limit.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - deadline > 0 || Thread.currentThread().isInterrupted()) {
+                return false;
+            }
+            LockSupport.parkNanos(20_000_000);
+        }
+        return true;
+    }
+
+    private static String status(ProcessHandle process, String field) {
+        try {
+            return Files.readAllLines(Path.of("/proc/" + process.pid() + "/status")).stream()
+                    .filter(line -> line.startsWith(field + ":"))
+                    .map(line -> line.substring(field.length() + 1).strip())
+                    .findFirst()
+                    .orElse("");
+        } catch (IOException gone) {
+            return "";
+        }
+    }
+}
