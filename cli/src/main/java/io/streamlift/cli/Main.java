@@ -21,7 +21,7 @@ import picocli.CommandLine.ScopeType;
             "  streamlift cluster down --dir /tmp/c"
         },
         subcommands = {
-            CommandLine.HelpCommand.class,
+            ClusterCommand.class,
         })
 public final class Main {
     @Option(
