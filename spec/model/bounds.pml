@@ -1,0 +1,83 @@
+/* What a run may do. Each line of ../runs overrides some of these. */
+
+/* Sets of nodes are bit masks, written as sums: Q0=A+B+C. */
+#define A 1
+#define B 2
+#define C 4
+#define D 8
+#define E 16
+
+#ifndef Q0                /* the first quorum */
+#define Q0 A+B+C
+#endif
+#ifndef Q1                /* the target of a move, if any */
+#define Q1 0
+#endif
+#ifndef Q2                /* the target of a second move, if any */
+#define Q2 0
+#endif
+#ifndef BALLOTS           /* at most 4, counting the one that START gives */
+#define BALLOTS 3
+#endif
+#ifndef EVENTS
+#define EVENTS 1
+#endif
+#ifndef LEADERS           /* who may start a ballot */
+#define LEADERS ALL
+#endif
+
+#define EMPTY 0           /* no node has heard of the stream */
+#define SITTING 1         /* A leads a plain ballot, and the whole quorum holds its mark */
+#define JOINED 2          /* A leads a joint ballot for the first move, and every node holds its mark */
+#ifndef START
+#define START EMPTY
+#endif
+
+#ifndef ROLLBACK          /* the one node that may come back with an old disk, once */
+#define ROLLBACK 0
+#endif
+#ifndef RESTARTS          /* how many restarts, clean or not, keep the disk */
+#define RESTARTS 0
+#endif
+#ifndef RESTARTING        /* whose */
+#define RESTARTING ROLLBACK
+#endif
+#ifndef SHUN              /* the peer that the ROLLBACK node may shun, and deal with again */
+#define SHUN 0
+#endif
+#ifndef RETIRE            /* the node that the operator may retire, though it goes on running */
+#define RETIRE 0
+#endif
+
+#ifndef SLOW_FLUSH        /* a leader's own flush is a step of its own, so a crash loses entries that it has sent */
+#define SLOW_FLUSH 0
+#endif
+#ifndef SLOW_REPORTS      /* other steps come between a peer's report and the comparison with it */
+#define SLOW_REPORTS 0
+#endif
+#ifndef LOCAL_READS       /* replicas keep a commit point and serve reads below it */
+#define LOCAL_READS 0
+#endif
+#ifndef BREAK             /* the rule to weaken: see rules.pml */
+#define BREAK NOTHING
+#endif
+
+#define ALL ((Q0) | (Q1) | (Q2))
+#if ALL >= E
+#define N 5
+#elif ALL >= D
+#define N 4
+#elif ALL >= C
+#define N 3
+#else
+#define N 2
+#endif
+#define OLD (((ROLLBACK) >= B) + ((ROLLBACK) >= C) + ((ROLLBACK) >= D) + ((ROLLBACK) >= E))
+#if Q2
+#define LAST_EPOCH 5
+#elif Q1
+#define LAST_EPOCH 3
+#else
+#define LAST_EPOCH 1
+#endif
+#define LOG (BALLOTS + EVENTS)

@@ -1,0 +1,104 @@
+/* Restarts, old disks, and the two ways to be proven again. */
+
+inline copyDisk(to, from) {
+  to.promise = from.promise; to.epoch = from.epoch; to.waitsFor = from.waitsFor; to.commit = from.commit;
+  copyLog(to.log, from.log)
+}
+
+inline forgetReport() { report.pending = false; report.to = 0; report.from = 0; report.epoch = 0; report.promise = 0; report.point = 0 }
+
+/* Booting reports the disk's position, so it too must get through to the registry. */
+#define mayRestart(n) (restarts < RESTARTS && has(RESTARTING, n) && heartbeatsCommit(n))
+
+inline restart(n) {
+  resign(n);
+  for (i : 1 .. BALLOTS) {
+    if :: !broken(NO_BOOT_CHECK) -> ballot[i].reliedOn = ballot[i].reliedOn & ~bit(n) :: else fi;
+    if :: !ballot[i].live && !mayPromote(i) -> ballot[i].reliedOn = 0 :: else fi
+  };
+  if :: report.pending && report.to == n -> forgetReport() :: else fi;
+  if :: broken(DOUBT_IN_MEMORY) -> disk[n].waitsFor = 0 :: else fi;
+  boot[n].prover = 0; boot[n].due = 0; boot[n].toCompare = 0;
+  boot[n].excused = (n == OLD -> shunned : 0)
+}
+
+inline stopCleanly(n) { printf("> %c stops cleanly and boots\n", name(n)); flush(n); restart(n) }
+
+inline crash(n) {
+  printf("> %c crashes and boots\n", name(n));
+  restart(n);
+  boot[n].toCompare = (has(nodes(epoch), n) -> nodes(epoch) & ~bit(n) & ~boot[n].excused & ~retired : 0)
+}
+
+inline takeBackup() { copyDisk(saved, disk[OLD]); backup = TAKEN; printf("> %c is backed up\n", name(OLD)) }
+
+/* The known limit: what a quorum of one forgets is lost, and so are the answers given about it.
+ * The history that it took over in a promotion, and all that it commits afterwards, must stay. */
+inline forgiveQuorumOfOne() {
+  carried = quorum[epoch] == (ROLLBACK) && !promotedAt;
+  for (i : 0 .. LOG - 1) {
+    if :: quorum[epoch] == (ROLLBACK) && disk[OLD].log.at[i] == promotedAt -> carried = true :: else fi
+  };
+  if
+  :: carried -> agree(committed, disk[OLD].log); cut(committed, shared); for (i : 0 .. N - 1) { resign(i) }
+  :: else
+  fi;
+  promotedAt = 0
+}
+
+inline restoreBackup() {
+  copyDisk(disk[OLD], saved); backup = RESTORED; printf("> %c is rolled back\n", name(OLD));
+  saved.promise = 0; saved.epoch = 0; saved.waitsFor = 0; saved.commit = 0; cut(saved.log, 0);
+  crash(OLD);
+  forgiveQuorumOfOne()
+}
+
+/* Stopping, flushing and reporting are one step: to have stopped earlier is only to have lost messages. */
+inline shun() { flush(OLD); shunned = SHUN; printf("> %c shuns set %d\n", name(OLD), shunned) }
+
+inline retire() {
+  retired = RETIRE; printf("> set %d is retired\n", retired);
+  if :: backup == NOT_TAKEN -> flush(OLD); shunned = RETIRE :: else fi;
+  for (i : 0 .. N - 1) { boot[i].toCompare = boot[i].toCompare & ~retired };
+  skip
+}
+
+inline compare(n) {
+  printf("> %c compares with %c: differs=%d\n", name(n), name(report.from), differs(n));
+  if
+  :: has(boot[n].toCompare, report.from) && has(nodes(report.epoch), n) && differs(n) ->
+     top = report.epoch; learn(n, top);
+     if
+     :: has(nodes(disk[n].epoch), n) -> disk[n].waitsFor = disk[n].waitsFor | nodes(disk[n].epoch) & ~boot[n].excused & ~bit(n)
+     :: else
+     fi
+  :: else
+  fi;
+  boot[n].toCompare = boot[n].toCompare & ~bit(report.from);
+  forgetReport()
+}
+
+inline ask(n, peer) {
+  if
+  :: has(boot[n].toCompare, peer) ->
+     report.pending = true; report.to = n; report.from = peer;
+     report.epoch = disk[peer].epoch; report.promise = disk[peer].promise; report.point = last(disk[peer].log);
+     for (i : 1 .. BALLOTS) {
+       if :: leads(peer, i) && ballot[i].mark && !broken(REPORTS_FLUSHED_ONLY) -> report.point = last(ballot[i].log) :: else fi
+     };
+     if :: !SLOW_REPORTS -> compare(n) :: else fi
+  :: else
+  fi
+}
+
+/* A round that carries the ballot, and that all whom n needs accept. The proof is complete in `follow`. */
+inline beginProof(b, n) {
+  round(b);
+  carries(b, broken(PROOF_BY_MAJORITY), false, false);
+  top = (broken(PROOF_BY_MAJORITY) -> 0 : needed[n] & (broken(PROOF_SKIPS_SYNC_NODES) -> quorum[epochOf(b)] : ALL));
+  if
+  :: carried && covers(set, top | bit(n)) ->
+     boot[n].prover = b; boot[n].due = (broken(PROOF_TO_COMMIT_POINT) -> ballot[b].commit : ballot[b].log.length)
+  :: else
+  fi
+}

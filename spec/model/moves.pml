@@ -1,0 +1,60 @@
+/* The registry's record, and how nodes learn it. */
+
+inline plan() { quorum[epoch + 1] = quorum[epoch]; epoch++; printf("> the registry plans: epoch %d\n", epoch) }
+
+inline settle(promoting) {
+  for (i : 1 .. BALLOTS) { ballot[i].reliedOn = 0 };
+  quorum[epoch + 1] = (promoting -> next(epoch) : quorum[epoch]); epoch++;
+  printf("> the registry settles: epoch %d, quorum set %d\n", epoch, quorum[epoch])
+}
+
+inline promote(b) {
+  if :: ROLLBACK && next(epoch) == (ROLLBACK) && backup != RESTORED -> promotedAt = ballot[b].log.at[ballot[b].mark - 1] :: else fi;
+  settle(true)
+}
+
+/* Records never go back. One that leaves the node out turns its copy into a tombstone. */
+inline learn(n, e) {
+  if
+  :: e > disk[n].epoch ->
+     disk[n].epoch = e; printf("> %c learns epoch %d\n", name(n), e);
+     if
+     :: !has(nodes(e), n) ->
+        resign(n); cut(disk[n].log, 0); disk[n].commit = 0; disk[n].waitsFor = 0; boot[n].prover = 0; boot[n].due = 0;
+        if :: broken(NO_TOMBSTONE) -> disk[n].promise = 0; disk[n].epoch = 0 :: else -> disk[n].promise = rankOf(e, 0, 0) fi
+     :: else
+     fi
+  :: else
+  fi
+}
+
+/* A node may hear of any record at any time. To save states that step is taken only where it changes what the node
+ * does: it drops its copy, its doubt or its backup depends on the record, or it leaves the stream out of a report.
+ * Starting a ballot and receiving a message learn a record anyway. */
+#define newsMatters(n) (disk[n].epoch || inDoubt(n))
+inline hearNews(n, e) {
+  if
+  :: (has(nodes(disk[n].epoch), n) && !has(nodes(e), n)) || inDoubt(n) || (has(ROLLBACK, n) && backup == NOT_TAKEN) ||
+     (has(boot[OLD].toCompare, n) && !has(nodes(e), OLD)) -> learn(n, e)
+  :: else
+  fi
+}
+
+inline begin() {
+  epoch = 1; quorum[1] = Q0;
+  if :: START == JOINED -> plan() :: else fi;
+  if
+  :: START != EMPTY ->
+     begun = 1; ballot[1].rank = rankOf(epoch, START == JOINED, 1); ballot[1].live = true; ballot[1].won = true;
+     add(ballot[1].log, point(1, 0)); ballot[1].mark = 1; ballot[1].commit = 1; add(committed, point(1, 0));
+     ballot[1].reliedOn = (START == JOINED -> nodes(epoch) : 0)
+  :: else
+  fi;
+  for (i : 0 .. N - 1) {
+    if
+    :: START != EMPTY && has(nodes(epoch), i) -> disk[i].epoch = epoch; disk[i].promise = ballot[1].rank; add(disk[i].log, point(1, 0))
+    :: else
+    fi
+  };
+  skip
+}

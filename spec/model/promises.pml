@@ -1,0 +1,52 @@
+/* What must hold in every state. The check that commits never disagree is in `advanceCommit`. */
+
+/* P1, P5: no election that the registry's quorum could hold next, after an abort if need be, would lose anything
+ * committed. This finds a loss without spending one of the run's ballots on it. */
+inline nothingCanBeLost() {
+  top = 0; carried = false;
+  for (i : 0 .. N - 1) {
+    agree(committed, disk[i].log);
+    if
+    :: has(quorum[epoch], i) && shared < committed.length ->
+       carried = true; top = (last(disk[i].log) > top -> last(disk[i].log) : top)
+    :: else
+    fi
+  };
+  if
+  :: carried ->                   /* `top` is the best log that lacks something, and `set` the voters it would win among */
+     set = 0;
+     for (i : 0 .. N - 1) { set = set | (last(disk[i].log) <= top) << i; needed[i] = needsAmong(i, quorum[epoch]) };
+     members = quorum[epoch]; carriesQuorum(false);
+     assert(!carried)
+  :: else
+  fi
+}
+
+/* P2: a leader that is behind cannot confirm a read. */
+inline noReadIsStale() {
+  for (k : 1 .. BALLOTS) {
+    if
+    :: ballot[k].commit && ballot[k].commit < committed.length ->
+       round(k);
+       carries(k, broken(READS_IGNORE_NEEDS), false, broken(JOINT_READS_LOCALLY));
+       assert(!carried)
+    :: else
+    fi
+  };
+  skip
+}
+
+/* P2: what a member serves without a round is committed. */
+inline localReadsAreCommitted() {
+  for (i : 0 .. N - 1) {
+    if
+    :: LOCAL_READS && has(quorum[disk[i].epoch], i) && !needsOf(i) ->
+       agree(committed, disk[i].log);
+       assert(shared >= disk[i].commit || shared == disk[i].log.length)
+    :: else
+    fi
+  };
+  skip
+}
+
+inline audit() { nothingCanBeLost(); noReadIsStale(); localReadsAreCommitted() }

@@ -1,0 +1,77 @@
+/* The rules, each beside the ways to weaken it. ../runs shows that every one of these breaks a promise. */
+mtype = {
+  NOTHING,
+  ENTRY_WITHOUT_POSITION, ADOPTS_FROM_EMPTY, SOURCE_MOVES_ON, ADOPTS_FROM_SYNC_NODE, ASKS_BEFORE_PROMISING,
+  COMMITS_INHERITED, COMMITS_BEFORE_OWN_FLUSH, COMMIT_POINT_PAST_MATCH,
+  NO_JOINT, PROMOTES_EARLY, JOINT_SKIPS_OLD, JOINT_SKIPS_NEW, JOINT_READS_LOCALLY, NO_TOMBSTONE,
+  PLAN_UNWITNESSED, UNPROVEN_LEADS, PROMOTES_AT_MARK, NO_BOOT_CHECK, NEXT_UNWITNESSED, OLD_UNWITNESSED,
+  VOTES_IGNORE_NEEDS, ACKS_IGNORE_NEEDS, READS_IGNORE_NEEDS,
+  PROOF_BY_MAJORITY, PROOF_SKIPS_SYNC_NODES, PROOF_TO_COMMIT_POINT,
+  COMPARES_POINTS_ONLY, COMPARES_PROMISES_ONLY, JOINT_COMPARES_EQUAL, REPORTS_FLUSHED_ONLY,
+  DOUBT_IN_MEMORY, CLEAN_STOP_ENDS_COMPARISON,
+  SHUNS_UNWITNESSED, SHUNS_UNCOMPARED, SHUNS_AND_LISTENS, JOINS_SHUNNED_NEXT, RETIRES_UNWITNESSED
+};
+#define broken(rule) (BREAK == rule)
+
+/* Doubt. `needsAmong` is what a replica's answers carry while its record lists `listed`. */
+#define inDoubt(n) (disk[n].waitsFor | boot[n].toCompare)
+#define needsAmong(n, listed) \
+  ((disk[n].waitsFor | (boot[n].toCompare & (listed) -> (listed) & ~boot[n].excused : 0)) & (listed) & ~bit(n) & ~retired)
+#define needsOf(n) needsAmong(n, nodes(disk[n].epoch))
+
+/* Whether `set` carries `members`: a majority of them are in it, each with all of them whom it needs. */
+#define countsIn(q, n) (has(set, n) && covers(set, needed[n] & q & ~retired))
+inline carriesQuorum(ignoringNeeds) {
+  counted = 0;
+  for (m : 0 .. N - 1) { counted = counted | (ignoringNeeds -> has(set, m) : countsIn(members, m)) << m };
+  carried = majority(counted, members)
+}
+
+/* Whether `set` carries ballot b: its quorum, and under a joint ballot `next` as well. */
+inline carries(b, trusting, skippingOld, skippingNew) {
+  members = quorum[epochOf(b)]; carriesQuorum(trusting);
+  if :: isJoint(b) && skippingOld -> carried = true :: else fi;
+  if :: carried && isJoint(b) && !skippingNew -> members = next(epochOf(b)); carriesQuorum(trusting) :: else fi
+}
+
+/* A report to the registry made after the backup would retire the restored disk, which is as good as a pause.
+ * So the model takes only the runs in which no such report gets through. */
+#define heartbeatsCommit(n) (n != OLD || backup != TAKEN)
+
+/* Shunning. A joint ballot commits on `next` without any member of the old quorum having to stay, so a node
+ * that shuns a member of `next` keeps out of it. A node treats a retired id in the same way. */
+#define shuns(n, peers) (n == OLD && (shunned & (peers)) && !broken(SHUNS_AND_LISTENS))
+#define hears(n, b) \
+  (!shuns(n, bit(ballot[b].owner)) && !(isJoint(b) && shuns(n, next(epochOf(b))) && !broken(JOINS_SHUNNED_NEXT)))
+#define mayShun \
+  (SHUN && !shunned && (heartbeatsCommit(OLD) || broken(SHUNS_UNWITNESSED)) \
+   && (!(boot[OLD].toCompare & (SHUN)) || broken(SHUNS_UNCOMPARED)))
+#define mayRetire (RETIRE && !retired && (backup == NOT_TAKEN || broken(RETIRES_UNWITNESSED)))
+
+/* Taking over. An unproven member may have forgotten a joint ballot, so in mid-move it can only abort. */
+#define planWitnessed(n, e) (heartbeatsCommit(n) || saved.epoch >= e || broken(PLAN_UNWITNESSED))
+#define mayLead(n, e, joint) \
+  (has(quorum[e], n) && (!joint || planWitnessed(n, e)) && !(isMoving(e) && needsAmong(n, nodes(e)) && !broken(UNPROVEN_LEADS)))
+#define voters(b) (isJoint(b) -> nodes(epochOf(b)) : quorum[epochOf(b)])
+#define mayVote(b, n) (ballot[b].rank > disk[n].promise && !ballot[b].mark && has(voters(b), n) && hears(n, b))
+#define offersLog(b, n) (has(quorum[epochOf(b)], n) || broken(ADOPTS_FROM_SYNC_NODE))
+#define sourceServes(b) (disk[ballot[b].source].promise == ballot[b].rank || broken(SOURCE_MOVES_ON))
+
+/* Following. A sitting leader keeps its ballot when the plan raises the epoch, and syncs under it. */
+#define syncsUnder(b, n) (epoch > epochOf(b) && has(next(epochOf(b) + 1), n))
+#define accepts(n, b) (ballot[b].rank >= disk[n].promise && (has(nodes(epochOf(b)), n) || syncsUnder(b, n)) && hears(n, b))
+#define mayFollow(b, n) (ballot[b].mark && accepts(n, b) && (ballot[b].live || ballot[b].owner != n))
+
+/* Promoting. The registry refuses if a node relied on has restarted: see `restart`. */
+#define promotes(b) (epochOf(b) == epoch && isMoving(epoch) && (isJoint(b) || broken(NO_JOINT)))
+#define caughtUp(b, n, held) (held >= ballot[b].commit || !has(next(epoch), n) || broken(PROMOTES_AT_MARK))
+#define ackWitnessed(n) (heartbeatsCommit(n) || (has(next(epoch), n) -> broken(NEXT_UNWITNESSED) : broken(OLD_UNWITNESSED)))
+#define mayPromote(b) \
+  (ballot[b].reliedOn && covers(ballot[b].reliedOn, next(epoch) | bit(ballot[b].owner)) \
+   && (broken(PROMOTES_EARLY) || (majority(ballot[b].reliedOn, quorum[epoch]) && (ballot[b].commit || !ballot[b].live))))
+
+/* Comparing. The leader of a joint ballot may have left the record, and so go unasked while it still counts answers. */
+#define differs(n) \
+  ((report.promise > disk[n].promise && !broken(COMPARES_POINTS_ONLY)) \
+   || (report.point > last(disk[n].log) && !broken(COMPARES_PROMISES_ONLY)) \
+   || (isJointRank(report.promise) && !broken(JOINT_COMPARES_EQUAL)))

@@ -1,0 +1,74 @@
+/* One stream, its replicas and its registry record. Run by ../check; ../README.md says what a pass means.
+ *
+ * There are no message queues. A ballot keeps what its leader sent, and a node may act on that at any later time or
+ * never, even after the leader has gone. That covers loss, delay, repeats, pauses and partitions.
+ */
+#include "bounds.pml"
+#include "state.pml"
+#include "rules.pml"
+#include "ballots.pml"
+#include "moves.pml"
+#include "disks.pml"
+#include "promises.pml"
+
+#define me _pid
+
+#define UNDER(b) \
+  :: d_step { mayVote(b, me) -> vote(b, me) } \
+  :: d_step { leads(me, b) && ballot[b].won && !ballot[b].mark && sourceServes(b) -> adopt(b, me) } \
+  :: d_step { leads(me, b) && ballot[b].mark && events < EVENTS -> append(b, me) } \
+  :: d_step { mayFollow(b, me) -> follow(b, me) } \
+  :: d_step { mayPromote(b) && ballot[b].owner == me -> promote(b) } \
+  :: d_step { inDoubt(me) && ballot[b].live && ballot[b].mark && boot[me].prover != b -> beginProof(b, me) }
+
+active [N] proctype node() {
+  ready;
+end:
+  do
+  UNDER(1)
+#if BALLOTS > 1
+  UNDER(2)
+#endif
+#if BALLOTS > 2
+  UNDER(3)
+#endif
+#if BALLOTS > 3
+  UNDER(4)
+#endif
+  :: atomic {
+       has(LEADERS, me) && begun < BALLOTS ->
+       select (pickedBallot : 1 .. BALLOTS); select (pickedEpoch : disk[me].epoch .. epoch);
+       if :: isMoving(pickedEpoch) -> pickedJoint = true :: skip fi;
+       d_step { campaign(pickedBallot, me, pickedEpoch, pickedJoint); pickedBallot = 0; pickedEpoch = 0; pickedJoint = false }
+     }
+  :: atomic {
+       disk[me].epoch < epoch && newsMatters(me) ->
+       select (pickedEpoch : disk[me].epoch + 1 .. epoch);
+       d_step { hearNews(me, pickedEpoch); pickedEpoch = 0 }
+     }
+  :: atomic {
+       boot[me].toCompare && !report.pending ->
+       select (pickedPeer : 0 .. N - 1);
+       d_step { ask(me, pickedPeer); pickedPeer = 0 }
+     }
+  :: d_step { report.pending && report.to == me -> compare(me) }
+  :: d_step { mayRestart(me) -> restarts++; crash(me) }
+  :: d_step { mayRestart(me) && (!boot[me].toCompare || broken(CLEAN_STOP_ENDS_COMPARISON)) -> restarts++; stopCleanly(me) }
+  od
+}
+
+/* The registry, the operator, and fate. */
+active proctype world() {
+  d_step { begin(); ready = true };
+end:
+  do
+  :: d_step { isMoving(epoch) -> settle(false) }  /* abort */
+  :: d_step { epoch < LAST_EPOCH && !isMoving(epoch) -> plan() }
+  :: d_step { ROLLBACK && backup == NOT_TAKEN -> takeBackup() }
+  :: d_step { backup == TAKEN -> restoreBackup() }
+  :: d_step { mayShun -> shun() }
+  :: d_step { shunned && !retired && heartbeatsCommit(OLD) -> shunned = 0 }
+  :: d_step { mayRetire -> retire() }
+  :: d_step { committed.length -> audit() }
+  od
+}
