@@ -1,6 +1,7 @@
 package io.streamlift.protocol.client;
 
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.registry.RegistryCodec;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
@@ -57,7 +58,7 @@ final class RequestCodec {
             out.varint(credit.bytes());
         } else if (request instanceof Request.Administer administer) {
             writeHead(ADMINISTER, administer, out);
-            throw new IllegalArgumentException("registry messages have no encoding");
+            RegistryCodec.writeRequest(administer.request(), out);
         } else if (request instanceof Request.ForStream) {
             writeHead(request instanceof Request.Inspect ? INSPECT : UNSUBSCRIBE, request, out);
         } else {
@@ -79,6 +80,7 @@ final class RequestCodec {
             case INSPECT -> new Request.Inspect(id, name(id, in.bytes()));
             case PING -> new Request.Ping(id);
             case FETCH_VIEW -> new Request.FetchView(id);
+            case ADMINISTER -> new Request.Administer(id, RegistryCodec.readAdminRequest(in));
             default -> throw new MalformedException("unknown kind of request " + kind);
         };
     }

@@ -3,6 +3,7 @@ package io.streamlift.protocol.client;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.RegistryCodec;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
@@ -71,7 +72,7 @@ final class ResponseCodec {
             view.view().write(out);
         } else {
             writeHead(ADMINISTERED, response, out);
-            throw new IllegalArgumentException("registry messages have no encoding");
+            RegistryCodec.writeReply(((Response.Administered) response).reply(), out);
         }
     }
 
@@ -97,6 +98,7 @@ final class ResponseCodec {
                         NodeList.read(in));
             case PONG -> new Response.Pong(id, in.varlong());
             case VIEW -> new Response.View(id, ClusterView.read(in));
+            case ADMINISTERED -> new Response.Administered(id, RegistryCodec.readReply(in));
             default -> throw new MalformedException("unknown kind of response " + kind);
         };
     }
