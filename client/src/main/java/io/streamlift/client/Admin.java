@@ -1,0 +1,140 @@
+package io.streamlift.client;
+
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.RegistryCodec;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.WaveEstimate;
+import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.protocol.registry.WaveStatus;
+import io.streamlift.protocol.wire.WireWriter;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * What an operator asks of the registry. A request that it turns down fails with {@link ErrorCode#INVALID} and a
+ * sentence to show; one that it never answered, with {@link ErrorCode#UNKNOWN}. To wait for a result, give the future
+ * to {@link BlockingClient#await}.
+ */
+public final class Admin {
+    private static final long POLL_MILLIS = 100;
+
+    private final StreamliftClient client;
+
+    Admin(StreamliftClient client) {
+        this.client = client;
+    }
+
+    public CompletableFuture<ClusterStatus> status() {
+        return send(new AdminRequest.Status(), RegistryReply.Cluster.class).thenApply(RegistryReply.Cluster::status);
+    }
+
+    public CompletableFuture<WaveStatus> startWave(WaveSpec spec) {
+        return sendForWave(new AdminRequest.StartWave(UUID.randomUUID(), spec));
+    }
+
+    /** Works out what a wave would move, and changes nothing. */
+    public CompletableFuture<WaveEstimate> dryRun(WaveSpec spec) {
+        CompletableFuture<WaveEstimate> result = new CompletableFuture<>();
+        estimateFrom(new AdminRequest.DryRun(spec, null), WaveEstimate.NOTHING, result);
+        return result;
+    }
+
+    public CompletableFuture<WaveStatus> wave(long id) {
+        return sendForWave(new AdminRequest.GetWave(id));
+    }
+
+    /** Every wave, oldest first. */
+    public CompletableFuture<List<WaveStatus>> waves() {
+        return send(new AdminRequest.ListWaves(), RegistryReply.Waves.class).thenApply(RegistryReply.Waves::waves);
+    }
+
+    public CompletableFuture<WaveStatus> pauseWave(long id) {
+        return sendForWave(new AdminRequest.PauseWave(id));
+    }
+
+    public CompletableFuture<WaveStatus> resumeWave(long id) {
+        return sendForWave(new AdminRequest.ResumeWave(id));
+    }
+
+    public CompletableFuture<WaveStatus> cancelWave(long id) {
+        return sendForWave(new AdminRequest.CancelWave(id));
+    }
+
+    /**
+     * Completes when the wave is done or cancelled, however long that takes, and shows its status ten times a second
+     * until then. Cancelling the future stops the watching, not the wave.
+     */
+    public CompletableFuture<WaveStatus> awaitWave(long id, Consumer<WaveStatus> progress) {
+        CompletableFuture<WaveStatus> result = new CompletableFuture<>();
+        watch(id, progress, result);
+        return result;
+    }
+
+    /** Starts a wave that moves everything off a node. A cap of 0 is none. */
+    public CompletableFuture<WaveStatus> drain(String node, long capBytesPerSecond) {
+        return sendForWave(new AdminRequest.Drain(UUID.randomUUID(), node, capBytesPerSecond));
+    }
+
+    /** Starts a wave that spreads the streams over all nodes. A cap of 0 is none. */
+    public CompletableFuture<WaveStatus> rebalance(long capBytesPerSecond) {
+        return sendForWave(new AdminRequest.Rebalance(UUID.randomUUID(), capBytesPerSecond));
+    }
+
+    /** Sends any request, and completes with the kind of reply that its documentation names. */
+    public <R extends RegistryReply> CompletableFuture<R> send(AdminRequest request, Class<R> replyType) {
+        try {
+            RegistryCodec.writeRequest(request, new WireWriter());
+        } catch (IllegalArgumentException e) {
+            // Found here, it fails this request. Found while a batch is being encoded, it would stop the client.
+            return CompletableFuture.failedFuture(new StreamliftException(ErrorCode.INVALID, "cannot send " + request));
+        }
+        return client.call(
+                (core, timeout, to) -> core.administer(request, timeout, to),
+                answer -> Answers.expect(replyType, Answers.toRegistryReply(answer)));
+    }
+
+    private CompletableFuture<WaveStatus> sendForWave(AdminRequest request) {
+        return send(request, RegistryReply.Wave.class).thenApply(RegistryReply.Wave::status);
+    }
+
+    private void estimateFrom(AdminRequest.DryRun page, WaveEstimate soFar, CompletableFuture<WaveEstimate> result) {
+        continueWith(send(page, RegistryReply.Estimate.class), result, reply -> {
+            WaveEstimate sum = soFar.plus(reply.page());
+            if (reply.resumeAfter() == null) {
+                result.complete(sum);
+            } else {
+                estimateFrom(new AdminRequest.DryRun(page.spec(), reply.resumeAfter()), sum, result);
+            }
+        });
+    }
+
+    private void watch(long id, Consumer<WaveStatus> progress, CompletableFuture<WaveStatus> result) {
+        continueWith(wave(id), result, status -> {
+            progress.accept(status);
+            if (status.hasEnded()) {
+                result.complete(status);
+            } else {
+                CompletableFuture.delayedExecutor(POLL_MILLIS, TimeUnit.MILLISECONDS)
+                        .execute(() -> watch(id, progress, result));
+            }
+        });
+    }
+
+    /** One turn of a loop. Chaining the turns with {@code thenCompose} would keep every one of them in memory. */
+    private static <T> void continueWith(CompletableFuture<T> step, CompletableFuture<?> result, Consumer<T> next) {
+        step.thenAccept(value -> {
+                    if (!result.isDone()) {
+                        next.accept(value);
+                    }
+                })
+                .exceptionally(failure -> {
+                    result.completeExceptionally(failure);
+                    return null;
+                });
+    }
+}

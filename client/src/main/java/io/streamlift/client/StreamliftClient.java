@@ -1,0 +1,293 @@
+package io.streamlift.client;
+
+import io.streamlift.client.core.ClientCore;
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StoredEvent;
+import io.streamlift.protocol.stream.StreamName;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * A client of one cluster. It finds each stream's leader, batches what is asked of it, and retries until a deadline.
+ * One instance serves a whole application.
+ *
+ * <pre>{@code
+ * try (StreamliftClient client = StreamliftClient.connect("10.0.0.1:7400", "10.0.0.2:7400")) {
+ *     AppendResult result = client.append("channel/42", List.of(Events.json("posted", "{}"))).join();
+ * }
+ * }</pre>
+ *
+ * <p>An append's future always completes normally, with an {@link AppendResult}. The others fail with a
+ * {@link StreamliftException}. Appends that are in flight to one stream together are stored in the order they were
+ * made unless one of them has to be retried; to be sure of the order, wait for each or give expected positions.
+ */
+public final class StreamliftClient implements AutoCloseable {
+    /** As an expected position: append wherever the stream ends. */
+    public static final long ANY_POSITION = Request.ANY_POSITION;
+
+    /** As the start of a backward read or of a subscription: wherever the stream ends. */
+    public static final long END = Request.END;
+
+    private final List<Lane> lanes;
+    private final ClientOptions options;
+    private final long timeoutMillis;
+    private final boolean waitsForRoom;
+
+    private StreamliftClient(List<Lane> lanes, ClientOptions options, boolean waitsForRoom) {
+        this.lanes = lanes;
+        this.options = options;
+        this.timeoutMillis = options.deadline().toMillis();
+        this.waitsForRoom = waitsForRoom;
+    }
+
+    public static StreamliftClient connect(String... seeds) {
+        return connect(ClientOptions.of(seeds));
+    }
+
+    /** Returns at once. Requests wait, up to their deadline, until a seed has answered. */
+    public static StreamliftClient connect(ClientOptions options) {
+        List<Lane> lanes = IntStream.range(0, options.connectionsPerNode())
+                .mapToObj(index -> new Lane(options, index))
+                .toList();
+        lanes.forEach(lane -> lane.loop.start());
+        return new StreamliftClient(lanes, options, false);
+    }
+
+    /** Stores the events, all or none, at the stream's end. The first append creates the stream. */
+    public CompletableFuture<AppendResult> append(String stream, List<Event> events) {
+        return append(stream, ANY_POSITION, events);
+    }
+
+    /** Stores the events only if the first of them gets the expected position; 0 expects an empty stream. */
+    public CompletableFuture<AppendResult> append(String stream, long expected, List<Event> events) {
+        StreamName name;
+        try {
+            name = StreamName.of(stream);
+        } catch (IllegalArgumentException e) {
+            return invalidAppend(String.valueOf(e.getMessage()), false);
+        }
+        try {
+            return append(name, expected, EventBlock.of(events));
+        } catch (IllegalArgumentException e) {
+            return invalidAppend(String.valueOf(e.getMessage()), true);
+        }
+    }
+
+    /** The same, for a caller that keeps names and encodes events itself. */
+    public CompletableFuture<AppendResult> append(StreamName stream, long expected, EventBlock events) {
+        if (expected < ANY_POSITION) {
+            return invalidAppend("an expected position cannot be " + expected, false);
+        }
+        if (events.count() == 0) {
+            return invalidAppend("an append needs at least one event", false);
+        }
+        if (events.sizeBytes() > Limits.MAX_APPEND_BYTES) {
+            return invalidAppend(
+                    "the append has " + events.sizeBytes() + " bytes; the limit is " + Limits.MAX_APPEND_BYTES, true);
+        }
+        return laneOf(stream)
+                .call(
+                        events.sizeBytes(),
+                        timeoutMillis,
+                        waitsForRoom,
+                        (core, timeout, to) -> core.append(stream, expected, events, timeout, to),
+                        Answers::toAppendResult);
+    }
+
+    /**
+     * Reads from a position on, oldest first. It returns fewer than {@code limit} events only if the stream has no
+     * more, or they come to {@link ClientOptions#maxReadBytes}.
+     */
+    public CompletableFuture<List<StoredEvent>> read(String stream, long from, int limit) {
+        return read(stream, from, limit, false);
+    }
+
+    /** Like {@link #read}, but from a position or {@link #END} towards the start, newest first. */
+    public CompletableFuture<List<StoredEvent>> readBackward(String stream, long from, int limit) {
+        return read(stream, from, limit, true);
+    }
+
+    /**
+     * Follows a stream from a position or from its {@link #END}, creating it if need be.
+     *
+     * @throws StreamliftException if the name or the position is invalid; all else is told to the listener
+     */
+    public Subscription subscribe(String stream, long from, SubscriptionListener listener) {
+        StreamName name = nameOf(stream);
+        if (from < END) {
+            throw new StreamliftException(ErrorCode.INVALID, "a subscription cannot start at " + from);
+        }
+        Subscription subscription = new Subscription(laneOf(name).loop, listener);
+        subscription.start(name, from, options.subscriptionWindowBytes(), timeoutMillis);
+        return subscription;
+    }
+
+    /** Asks the registry where the stream lives. */
+    public CompletableFuture<StreamInfo> describe(String stream) {
+        return withName(stream, name -> admin().send(new AdminRequest.Describe(name), RegistryReply.Records.class))
+                .thenCompose(reply -> {
+                    StreamRecord record = reply.records().stream()
+                            .filter(StreamRecord::exists)
+                            .findFirst()
+                            .orElseThrow(() ->
+                                    new StreamliftException(ErrorCode.NO_SUCH_STREAM, "no stream is named " + stream));
+                    return viewThat(view -> record.nodes().all(node -> view.node(node) != null))
+                            .thenApply(view -> StreamInfo.of(record, view));
+                });
+    }
+
+    /** Asks the node of that name what it holds of the stream, whether or not it leads it. */
+    public CompletableFuture<Response.Inspected> inspect(String node, String stream) {
+        return withName(
+                stream,
+                name -> viewThat(view -> idOf(node, view).isPresent()).thenCompose(view -> {
+                    int id = idOf(node, view)
+                            .orElseThrow(() -> new StreamliftException.NotFound("no node is named " + node));
+                    return call(
+                            (core, timeout, to) -> core.inspect(id, name, timeout, to),
+                            answer -> Answers.expect(Response.Inspected.class, answer));
+                }));
+    }
+
+    /** Fetches the nodes and the slot table, as some node has them now. Needs no registry. */
+    public CompletableFuture<ClusterView> view() {
+        return call(
+                ClientCore::fetchView,
+                answer -> Answers.expect(Response.View.class, answer).view());
+    }
+
+    /** Waves, and whatever else an operator asks of the registry. */
+    public Admin admin() {
+        return new Admin(this);
+    }
+
+    /** The same operations, waiting for their results. */
+    public BlockingClient blocking() {
+        return new BlockingClient(waitingForRoom());
+    }
+
+    /** This client, with the same connections, under another deadline. */
+    public StreamliftClient withDeadline(Duration deadline) {
+        return new StreamliftClient(lanes, options.withDeadline(deadline), waitsForRoom);
+    }
+
+    /** This client, with the same connections, under another {@link ClientOptions#maxReadBytes}. */
+    public StreamliftClient withMaxReadBytes(int bytes) {
+        return new StreamliftClient(lanes, options.withMaxReadBytes(bytes), waitsForRoom);
+    }
+
+    /**
+     * This client, with the same connections, but holding the calling thread back at
+     * {@link ClientOptions#maxBytesInFlight} instead of refusing at once. Suits a bulk load.
+     */
+    public StreamliftClient waitingForRoom() {
+        return new StreamliftClient(lanes, options, true);
+    }
+
+    /** Cuts every connection and makes none for so long, as an outage would. Requests and subscriptions carry on. */
+    public void disconnect(Duration holdOff) {
+        lanes.forEach(lane -> lane.loop.execute(core -> core.disconnect(holdOff.toMillis())));
+    }
+
+    /** How many redirects, refusals, broken connections and so on there have been, by name. */
+    public CompletableFuture<Map<String, Long>> counters() {
+        CompletableFuture<Map<String, Long>> total = CompletableFuture.completedFuture(new TreeMap<>());
+        for (Lane lane : lanes) {
+            total = total.thenCombine(onLoop(lane, ClientCore::counters), (sum, part) -> {
+                part.forEach((name, count) -> sum.merge(name, count, Long::sum));
+                return sum;
+            });
+        }
+        return total;
+    }
+
+    /** Ends every request, as refused or unknown, and every subscription, of this client and all forms of it. */
+    @Override
+    public void close() {
+        lanes.forEach(lane -> lane.loop.stop());
+    }
+
+    <T> CompletableFuture<T> call(Lane.Operation operation, Function<Response, T> meaning) {
+        return lanes.get(0).call(0, timeoutMillis, waitsForRoom, operation, meaning);
+    }
+
+    private CompletableFuture<List<StoredEvent>> read(String stream, long from, int limit, boolean backward) {
+        if (limit < 1 || from < (backward ? END : 0)) {
+            return CompletableFuture.failedFuture(
+                    new StreamliftException(ErrorCode.INVALID, "cannot read " + limit + " events from " + from));
+        }
+        int maxBytes = options.maxReadBytes();
+        return withName(
+                stream,
+                name -> laneOf(name)
+                        .call(
+                                0,
+                                timeoutMillis,
+                                waitsForRoom,
+                                (core, timeout, to) -> core.read(name, from, limit, backward, maxBytes, timeout, to),
+                                answer -> Answers.toEvents(answer, backward)));
+    }
+
+    /** The view at hand if it is good enough, or else a fresh one, whatever that is like. */
+    private CompletableFuture<ClusterView> viewThat(Predicate<ClusterView> suffices) {
+        return onLoop(lanes.get(0), core -> Optional.ofNullable(core.knownView()))
+                .thenCompose(known -> known.filter(suffices)
+                        .map(CompletableFuture::completedFuture)
+                        .orElseGet(this::view));
+    }
+
+    /** By slot, as a node picks its shard, so that a batch tends to stay whole when it arrives. */
+    private Lane laneOf(StreamName stream) {
+        return lanes.get(stream.slot() % lanes.size());
+    }
+
+    private static <T> CompletableFuture<T> onLoop(Lane lane, Function<ClientCore, T> question) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        lane.loop.execute(core -> result.complete(question.apply(core)));
+        return result;
+    }
+
+    private static Optional<Integer> idOf(String name, ClusterView view) {
+        return view.nodes().stream()
+                .filter(node -> node.name().equals(name) && node.state() != NodeInfo.State.RETIRED)
+                .map(NodeInfo::id)
+                .findFirst();
+    }
+
+    private static <T> CompletableFuture<T> withName(String stream, Function<StreamName, CompletableFuture<T>> action) {
+        try {
+            return action.apply(nameOf(stream));
+        } catch (StreamliftException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private static StreamName nameOf(String stream) {
+        try {
+            return StreamName.of(stream);
+        } catch (IllegalArgumentException e) {
+            throw new StreamliftException(ErrorCode.INVALID, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static CompletableFuture<AppendResult> invalidAppend(String reason, boolean tooLarge) {
+        return CompletableFuture.completedFuture(new AppendResult.Invalid(reason, tooLarge));
+    }
+}

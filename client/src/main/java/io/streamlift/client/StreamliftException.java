@@ -1,0 +1,29 @@
+package io.streamlift.client;
+
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Response;
+
+/** Why a read, a subscription or an operator's request failed. Appends say so with an {@link AppendResult} instead. */
+public sealed class StreamliftException extends RuntimeException {
+    /** An operator's request named a wave or a node that does not exist. Its code is {@link ErrorCode#INVALID}. */
+    public static final class NotFound extends StreamliftException {
+        NotFound(String message) {
+            super(ErrorCode.INVALID, message);
+        }
+    }
+
+    private final ErrorCode code;
+
+    StreamliftException(ErrorCode code, String message) {
+        super(message);
+        this.code = code;
+    }
+
+    static StreamliftException of(Response.Failure failure) {
+        return new StreamliftException(failure.code(), failure.message());
+    }
+
+    public ErrorCode code() {
+        return code;
+    }
+}

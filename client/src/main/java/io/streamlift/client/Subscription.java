@@ -1,0 +1,82 @@
+package io.streamlift.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.streamlift.client.core.Tail;
+import io.streamlift.client.nio.IoLoop;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A stream's events, each once and in order, from history into the present and across failovers and moves. */
+public final class Subscription implements AutoCloseable {
+    private final IoLoop loop;
+    private final SubscriptionListener listener;
+    private volatile boolean closed;
+
+    /** Touched only on the loop. */
+    private @Nullable Tail tail;
+
+    Subscription(IoLoop loop, SubscriptionListener listener) {
+        this.loop = loop;
+        this.listener = listener;
+    }
+
+    /** Ends the subscription. The listener is not called again, though a call that has begun may still be running. */
+    @Override
+    public void close() {
+        closed = true;
+        withTail(Tail::cancel);
+    }
+
+    void start(StreamName stream, long from, int windowBytes, long timeoutMillis) {
+        loop.execute(core -> tail = core.subscribe(stream, from, windowBytes, timeoutMillis, this::hear));
+    }
+
+    void release(int bytes) {
+        withTail(open -> open.consumed(bytes));
+    }
+
+    private void withTail(Consumer<Tail> action) {
+        loop.execute(core -> {
+            if (tail != null) {
+                action.accept(tail);
+            }
+        });
+    }
+
+    private void hear(Response response) {
+        if (closed) {
+            return;
+        }
+        try {
+            if (response instanceof Response.Delivery delivery) {
+                EventBatch batch = new EventBatch(delivery.firstPosition(), delivery.events(), this);
+                listener.onEvents(batch);
+                if (!batch.isHeld()) {
+                    requireNonNull(tail).consumed(delivery.events().sizeBytes());
+                }
+            } else if (response instanceof Response.Subscribed subscribed) {
+                listener.onOpen(subscribed.from());
+            } else {
+                end(StreamliftException.of((Response.Failure) response));
+            }
+        } catch (RuntimeException | AssertionError e) {
+            close();
+            StreamliftException error = new StreamliftException(ErrorCode.INVALID, "the listener threw " + e);
+            error.initCause(e);
+            end(error);
+        }
+    }
+
+    private void end(StreamliftException error) {
+        try {
+            listener.onError(error);
+        } catch (RuntimeException | AssertionError e) {
+            System.getLogger(Subscription.class.getName())
+                    .log(System.Logger.Level.WARNING, "a listener threw while being told of an error", e);
+        }
+    }
+}

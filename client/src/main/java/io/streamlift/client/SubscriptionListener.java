@@ -1,0 +1,16 @@
+package io.streamlift.client;
+
+/**
+ * Hears one subscription, on one of the client's I/O threads, so it must not block. A listener with slow work to do
+ * calls {@link EventBatch#hold} and does it elsewhere. One that throws has its subscription ended.
+ */
+public interface SubscriptionListener {
+    /** The subscription is open, and every event from this position on will come. Called once, before any events. */
+    default void onOpen(long from) {}
+
+    /** The next events: each batch starts where the last one ended. */
+    void onEvents(EventBatch batch);
+
+    /** The subscription has ended, other than by {@link Subscription#close}. Nothing follows. */
+    void onError(StreamliftException error);
+}

@@ -1,0 +1,46 @@
+package io.streamlift.client.core;
+
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.function.Consumer;
+
+/** An append. Every attempt carries the same event ids, which is what makes repeating it safe (P6). */
+final class AppendCall extends StreamCall {
+    private final long expected;
+    private final EventBlock events;
+
+    AppendCall(StreamName stream, long expected, EventBlock events, long deadlineMillis, Consumer<Response> caller) {
+        super(stream, deadlineMillis, caller);
+        this.expected = expected;
+        this.events = events;
+    }
+
+    @Override
+    Request attempt(Link link, long id) {
+        return new Request.Append(id, stream, route.epoch(), insist, expected, events);
+    }
+
+    @Override
+    boolean hasEffect() {
+        return true;
+    }
+
+    @Override
+    void answered(Response response, Link link, Dispatcher dispatcher) {
+        if (response instanceof Response.WrongPosition wrong && inDoubt && wrong.nextPosition() < expected) {
+            // A stream that is past the position shuts out every attempt. One that is short of it may still grow to
+            // meet an earlier attempt that is lingering somewhere.
+            fail(
+                    ErrorCode.UNKNOWN,
+                    "the stream ends at " + wrong.nextPosition() + ", but an earlier attempt may yet be stored at "
+                            + expected);
+        } else if (response instanceof Response.Appended || response instanceof Response.WrongPosition) {
+            finish(response);
+        } else {
+            failOn(response);
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package io.streamlift.client.core;
+
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import java.util.function.Consumer;
+
+/**
+ * One operation, over all its attempts. Until it is done it is in exactly one place: on a {@link Link}, pausing
+ * before a retry, or parked for want of any node to ask.
+ */
+abstract class Call {
+    /** Nodes answer within 2 s, so an attempt this old has been forgotten. */
+    private static final long PATIENCE_MILLIS = 3_000;
+
+    private static final long MAX_PAUSE_MILLIS = 250;
+
+    long deadlineMillis;
+    long sentMillis;
+
+    /** Attempts in a row that came to nothing. */
+    int setbacks;
+
+    /** Whether some attempt may have taken effect, or may yet. Never unset. */
+    boolean inDoubt;
+
+    String lastProblem = "no node was reached";
+
+    private final Consumer<Response> caller;
+    private boolean done;
+
+    Call(long deadlineMillis, Consumer<Response> caller) {
+        this.deadlineMillis = deadlineMillis;
+        this.caller = caller;
+    }
+
+    /** The next attempt, which is about to be sent on this link. */
+    abstract Request attempt(Link link, long id);
+
+    /** Takes the answer to the current attempt, which is neither a redirect nor a failure. */
+    abstract void answered(Response response, Link link, Dispatcher dispatcher);
+
+    /** The current attempt has left its link, unanswered or turned down. */
+    void detached(boolean nodeStillHasIt) {}
+
+    /** Whether an attempt changes anything, so that not knowing its fate matters. */
+    boolean hasEffect() {
+        return false;
+    }
+
+    long patienceMillis() {
+        return PATIENCE_MILLIS;
+    }
+
+    long maxPauseMillis() {
+        return MAX_PAUSE_MILLIS;
+    }
+
+    final boolean isDone() {
+        return done;
+    }
+
+    final void report(Response response) {
+        caller.accept(response);
+    }
+
+    final void finishSilently() {
+        done = true;
+    }
+
+    final void finish(Response response) {
+        if (!done) {
+            done = true;
+            caller.accept(response);
+        }
+    }
+
+    /** Ends the call. "Refused" and "lost" both tell the caller that nothing was stored, so doubt overrides them. */
+    final void fail(ErrorCode code, String message) {
+        boolean unknown = inDoubt && hasEffect() && (code == ErrorCode.REFUSED || code == ErrorCode.LOST);
+        finish(new Response.Failure(0, unknown ? ErrorCode.UNKNOWN : code, message));
+    }
+
+    /** Ends the call on an answer that makes no sense for it. */
+    final void failOn(Response unexpected) {
+        fail(
+                ErrorCode.UNKNOWN,
+                "a node answered with an unexpected " + unexpected.getClass().getSimpleName());
+    }
+}

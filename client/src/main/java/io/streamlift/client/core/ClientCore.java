@@ -1,0 +1,123 @@
+package io.streamlift.client.core;
+
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A whole client but for its sockets. Each operation takes a timeout, and a callback that is given the final answer:
+ * never a {@code Redirect}, and a {@code Failure} only when retrying is pointless or time has run out. The id in
+ * these answers means nothing. Callbacks may start further operations, and must not throw.
+ *
+ * <p>Nothing is sent until {@link #poll}, so all that was asked since the last one leaves as one batch for each node.
+ */
+public final class ClientCore {
+    /** The longest timeout. It leaves half a minute of P6's two for a last attempt that is slow to arrive. */
+    public static final long MAX_TIMEOUT_MILLIS = 90_000;
+
+    private final Transport transport;
+    private final Dispatcher dispatcher;
+
+    /**
+     * Starts to look for the cluster at the first {@link #poll}.
+     *
+     * @param seeds {@code host:port} of some of its nodes
+     * @param maxRoutes how many streams that are not led by their slot's home to remember
+     * @param randomSeed decides the jitter of retries, and nothing else that shows
+     */
+    public ClientCore(Transport transport, List<String> seeds, int maxRoutes, long randomSeed) {
+        this.transport = transport;
+        this.dispatcher = new Dispatcher(transport, seeds, maxRoutes, new SplittableRandom(randomSeed));
+    }
+
+    /**
+     * Answers {@code Appended}, {@code WrongPosition} or {@code Failure}. Every answer but {@code Appended} and
+     * {@link ErrorCode#UNKNOWN} means that this call did not store the events and never will.
+     */
+    public void append(StreamName stream, long expected, EventBlock events, long timeoutMillis, Consumer<Response> to) {
+        dispatcher.dispatch(new AppendCall(stream, expected, events, deadline(timeoutMillis), to));
+    }
+
+    /**
+     * Answers {@code Failure}, or one {@code Page} in rising order that is short of the limit only if the stream has
+     * no more in that direction, or if it holds {@code maxBytes} already.
+     */
+    public void read(
+            StreamName stream,
+            long from,
+            int limit,
+            boolean backward,
+            int maxBytes,
+            long timeoutMillis,
+            Consumer<Response> to) {
+        dispatcher.dispatch(new ReadCall(stream, from, limit, backward, maxBytes, deadline(timeoutMillis), to));
+    }
+
+    /**
+     * Answers {@code Subscribed} once, then deliveries with no gap or overlap, and {@code Failure} if the tail ends.
+     * Deliveries stop while {@code windowBytes} of them have not been passed to {@link Tail#consumed}.
+     *
+     * @param timeoutMillis how long the tail may be without a node that serves it, each time
+     */
+    public Tail subscribe(StreamName stream, long from, int windowBytes, long timeoutMillis, Consumer<Response> to) {
+        Tail tail = new Tail(stream, from, windowBytes, deadline(timeoutMillis), timeoutMillis, to);
+        dispatcher.dispatch(tail);
+        return tail;
+    }
+
+    /** Answers that node's {@code Inspected}, or {@code Failure}. */
+    public void inspect(int node, StreamName stream, long timeoutMillis, Consumer<Response> to) {
+        dispatcher.dispatch(new NodeCall(node, id -> new Request.Inspect(id, stream), deadline(timeoutMillis), to));
+    }
+
+    /** Answers some node's {@code View}, or {@code Failure}. */
+    public void fetchView(long timeoutMillis, Consumer<Response> to) {
+        dispatcher.dispatch(new NodeCall(NodeList.NOBODY, Request.FetchView::new, deadline(timeoutMillis), to));
+    }
+
+    /**
+     * Answers {@code Administered} with any reply but {@code Unavailable}, or {@code Failure}. The request is repeated
+     * when its answer is lost.
+     */
+    public void administer(AdminRequest request, long timeoutMillis, Consumer<Response> to) {
+        dispatcher.dispatch(new AdminCall(request, deadline(timeoutMillis), to));
+    }
+
+    /** The newest view that has come by, or null if none has yet. */
+    public @Nullable ClusterView knownView() {
+        return dispatcher.view();
+    }
+
+    /** Sends what is waiting and does what is due. Returns the time by which it must be called again. */
+    public long poll() {
+        return dispatcher.poll();
+    }
+
+    /** Cuts every connection, and makes none for so long. Calls and tails wait, and then carry on. */
+    public void disconnect(long holdOffMillis) {
+        dispatcher.disconnect(holdOffMillis);
+    }
+
+    /** Cuts every connection, and fails every call and tail, present and future. */
+    public void close() {
+        dispatcher.close();
+    }
+
+    /** How often each rare thing has happened, by name. */
+    public Map<String, Long> counters() {
+        return dispatcher.counters().snapshot();
+    }
+
+    private long deadline(long timeoutMillis) {
+        return transport.nowMillis() + Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS);
+    }
+}

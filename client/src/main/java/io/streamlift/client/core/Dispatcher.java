@@ -1,0 +1,301 @@
+package io.streamlift.client.core;
+
+import static java.util.Objects.requireNonNull;
+
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.wire.Hello;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Carries each call from attempt to attempt: what an answer means, when to try again, and when to stop. */
+final class Dispatcher {
+    private static final long TICK_MILLIS = 50;
+    private static final long VIEW_TIMEOUT_MILLIS = 2_000;
+    private static final long MILLIS_BETWEEN_VIEWS = 200;
+
+    /** A refusal is usually overload, which asking the others would only spread. Every so often they are asked. */
+    private static final int REFUSALS_PER_DETOUR = 4;
+
+    /** The sequence number keeps calls that are due together in the order they were paused. */
+    private record Pause(long untilMillis, long sequence, Call call) {}
+
+    private final Transport transport;
+    private final SplittableRandom random;
+    private final Links links;
+    private final Router router;
+    private final Seeds seeds;
+    private final Counters counters = new Counters();
+    private final Queue<Pause> paused =
+            new PriorityQueue<>(Comparator.comparingLong(Pause::untilMillis).thenComparingLong(Pause::sequence));
+
+    /** Calls with no node to go to. They cost nothing until a connection opens or a view arrives. */
+    private final List<Call> parked = new ArrayList<>();
+
+    private long pauses;
+    private long nextTickMillis = Long.MIN_VALUE;
+    private long nextViewMillis = Long.MIN_VALUE;
+    private long holdOffUntilMillis = Long.MIN_VALUE;
+    private boolean holdingOff;
+    private boolean closed;
+
+    Dispatcher(Transport transport, List<String> seedAddresses, int maxRoutes, SplittableRandom random) {
+        this.transport = transport;
+        this.random = random;
+        this.links = new Links(transport, this);
+        this.router = new Router(new RouteCache(maxRoutes, random.split()), links);
+        this.seeds = new Seeds(transport, seedAddresses, random.nextInt(), this::adopt);
+    }
+
+    static int ticks(long millis) {
+        return (int) (millis / TICK_MILLIS);
+    }
+
+    /** Takes the matching calls out first, so that their callbacks cannot change the collection under us. */
+    static List<Call> removeAll(Collection<Call> calls, Predicate<Call> test) {
+        List<Call> removed = new ArrayList<>();
+        calls.removeIf(call -> test.test(call) && removed.add(call));
+        return removed;
+    }
+
+    /** Gives the call to the best node's link, or parks it, or ends it. */
+    void dispatch(Call call) {
+        if (call.isDone()) {
+            return;
+        }
+        if (closed) {
+            call.fail(ErrorCode.REFUSED, "the client is closed");
+            return;
+        }
+        if (transport.nowMillis() >= call.deadlineMillis) {
+            missDeadline(call);
+            return;
+        }
+        int node = holdingOff ? NodeList.NOBODY : choose(call);
+        if (node == NodeList.NOBODY) {
+            parked.add(call);
+        } else {
+            links.to(node).submit(call);
+        }
+    }
+
+    void answered(Call call, Response response, Link link) {
+        if (response instanceof Response.Redirect redirect && call instanceof StreamCall streamCall) {
+            detach(call);
+            redirected(streamCall, redirect, link.node);
+        } else if (response instanceof Response.Failure failure) {
+            detach(call);
+            failed(call, failure, link.node);
+        } else {
+            if (call instanceof StreamCall streamCall) {
+                router.served(streamCall, link.node, requireNonNull(links.view()));
+            }
+            call.answered(response, link, this);
+        }
+    }
+
+    void unanswered(Call call, int node) {
+        counters.count(Counters.Of.UNANSWERED_ATTEMPTS);
+        passOver(call, node);
+        retry(call, "node " + node + " did not answer");
+    }
+
+    /** Tries again: at once the first times, since the next node is usually the right one. */
+    void retry(Call call, String problem) {
+        if (call.setbacks < Router.TRUSTED_REDIRECTS || closed || holdingOff) {
+            call.setbacks++;
+            call.lastProblem = problem;
+            dispatch(call);
+        } else {
+            retryAfterPause(call, problem);
+        }
+    }
+
+    void retryAfterPause(Call call, String problem) {
+        call.setbacks++;
+        call.lastProblem = problem;
+        long longest = Math.min(call.maxPauseMillis(), Math.max(4, 1L << Math.min(call.setbacks - 1, 20)));
+        long until = transport.nowMillis() + random.nextLong(longest / 2, longest + 1);
+        paused.add(new Pause(Math.min(until, call.deadlineMillis), pauses++, call));
+    }
+
+    void unpark() {
+        removeAll(parked, call -> true).forEach(this::dispatch);
+    }
+
+    void heardOfView(long version, int node) {
+        if (version > requireNonNull(links.view()).version()) {
+            refreshView(node);
+        }
+    }
+
+    void adopt(ClusterView view) {
+        if (links.adopt(view)) {
+            unpark();
+        }
+    }
+
+    long poll() {
+        if (closed) {
+            return Long.MAX_VALUE;
+        }
+        long now = transport.nowMillis();
+        while (!paused.isEmpty() && paused.element().untilMillis() <= now) {
+            dispatch(paused.remove().call());
+        }
+        if (now >= nextTickMillis) {
+            nextTickMillis = now + TICK_MILLIS;
+            tick(now);
+        }
+        links.flush(transport.nowMillis());
+        return paused.isEmpty()
+                ? nextTickMillis
+                : Math.min(nextTickMillis, paused.element().untilMillis());
+    }
+
+    void disconnect(long holdOffMillis) {
+        holdingOff = true;
+        holdOffUntilMillis = transport.nowMillis() + holdOffMillis;
+        seeds.stop();
+        links.cutAll("the client cut its connections");
+    }
+
+    void close() {
+        closed = true;
+        seeds.stop();
+        links.cutAll("the client is closed");
+        unpark();
+        while (!paused.isEmpty()) {
+            dispatch(paused.remove().call());
+        }
+    }
+
+    boolean isConnecting() {
+        return !closed && !holdingOff;
+    }
+
+    long earliestSendMillis() {
+        return Math.max(transport.nowMillis(), holdOffUntilMillis);
+    }
+
+    @Nullable
+    ClusterView view() {
+        return links.view();
+    }
+
+    Counters counters() {
+        return counters;
+    }
+
+    private int choose(Call call) {
+        ClusterView view = links.view();
+        if (view == null) {
+            return NodeList.NOBODY;
+        }
+        if (call instanceof StreamCall streamCall) {
+            return router.choose(streamCall, view);
+        }
+        NodeCall nodeCall = (NodeCall) call;
+        if (nodeCall.node != NodeList.NOBODY) {
+            return links.isUsable(nodeCall.node) ? nodeCall.node : NodeList.NOBODY;
+        }
+        int other = links.anyUsable(random.nextInt(), node -> node != nodeCall.lastAsked);
+        return other != NodeList.NOBODY ? other : links.anyUsable(0, node -> true);
+    }
+
+    private void tick(long now) {
+        if (holdingOff && now >= holdOffUntilMillis) {
+            holdingOff = false;
+            unpark();
+        }
+        links.tick(now);
+        removeAll(parked, call -> call.isDone() || now >= call.deadlineMillis).forEach(this::dispatch);
+        ClusterView view = links.view();
+        boolean cutOff = !parked.isEmpty() && links.anyUsable(0, node -> true) == NodeList.NOBODY;
+        if (isConnecting() && (view == null || cutOff)) {
+            seeds.seek(now, view == null ? Hello.ANY_CLUSTER : view.cluster());
+        } else {
+            seeds.stop();
+        }
+    }
+
+    private void redirected(StreamCall call, Response.Redirect redirect, int from) {
+        counters.count(Counters.Of.REDIRECTS);
+        call.inDoubt |= redirect.maybeStored();
+        if (Router.isStale(call, redirect)) {
+            counters.count(Counters.Of.STALE_REDIRECTS);
+            Router.passOver(call, from);
+            retry(call, "node " + from + " knows only an old epoch");
+            return;
+        }
+        ClusterView view = requireNonNull(links.view());
+        int known = view.nodes().size();
+        if (redirect.leader() > known || !redirect.record().quorum().all(node -> node <= known)) {
+            refreshView(from);
+        }
+        if (router.follow(call, from, redirect, view)) {
+            dispatch(call);
+        } else {
+            retry(call, "no leader was reached among nodes " + redirect.record().quorum());
+        }
+    }
+
+    private void failed(Call call, Response.Failure failure, int node) {
+        boolean unknown = failure.code() == ErrorCode.UNKNOWN;
+        if (!unknown && failure.code() != ErrorCode.REFUSED) {
+            call.fail(failure.code(), failure.message());
+            return;
+        }
+        counters.count(unknown ? Counters.Of.UNKNOWN_ANSWERS : Counters.Of.REFUSALS);
+        call.inDoubt |= unknown;
+        if (unknown || (call.setbacks + 1) % REFUSALS_PER_DETOUR == 0) {
+            passOver(call, node);
+        }
+        retryAfterPause(call, failure.message());
+    }
+
+    private void detach(Call call) {
+        if (call instanceof Tail tail) {
+            tail.interrupted(earliestSendMillis());
+        }
+        call.detached(false);
+    }
+
+    private static void passOver(Call call, int node) {
+        if (call instanceof StreamCall streamCall) {
+            Router.passOver(streamCall, node);
+        }
+    }
+
+    private void missDeadline(Call call) {
+        counters.count(Counters.Of.MISSED_DEADLINES);
+        if (call instanceof StreamCall streamCall) {
+            router.forget(streamCall.stream);
+        }
+        call.fail(
+                ErrorCode.REFUSED, "time ran out: " + (links.view() == null ? seeds.lastProblem() : call.lastProblem));
+    }
+
+    /** Asks the node that showed it knows more. A view is large, so one is fetched at a time. */
+    private void refreshView(int node) {
+        long now = transport.nowMillis();
+        if (now >= nextViewMillis) {
+            nextViewMillis = Long.MAX_VALUE;
+            dispatch(new NodeCall(
+                    node,
+                    Request.FetchView::new,
+                    now + VIEW_TIMEOUT_MILLIS,
+                    answer -> nextViewMillis = transport.nowMillis() + MILLIS_BETWEEN_VIEWS));
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package io.streamlift.client.core;
+
+import static java.util.Objects.requireNonNull;
+
+import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.wire.Hello;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster as this client sees it: the newest view, and a link to each node that it has had a use for. */
+final class Links {
+    private final Transport transport;
+    private final Dispatcher dispatcher;
+    private final List<Link> all = new ArrayList<>();
+    private final Queue<Link> toFlush = new ArrayDeque<>();
+    private @Nullable Link[] byNode = new Link[0];
+    private @Nullable ClusterView view;
+
+    Links(Transport transport, Dispatcher dispatcher) {
+        this.transport = transport;
+        this.dispatcher = dispatcher;
+    }
+
+    /** Null until a seed has answered. */
+    @Nullable
+    ClusterView view() {
+        return view;
+    }
+
+    /** Takes the view if it is newer and, after the first, of the same cluster. Returns whether it did. */
+    boolean adopt(ClusterView offered) {
+        if (view != null && (!view.cluster().equals(offered.cluster()) || offered.version() <= view.version())) {
+            return false;
+        }
+        view = offered;
+        byNode = Arrays.copyOf(byNode, Math.max(byNode.length, offered.nodes().size() + 1));
+        for (Link link : List.copyOf(all)) {
+            if (offered.isRetired(link.node)) {
+                link.giveUp("it is retired");
+            }
+        }
+        return true;
+    }
+
+    /** Whether to send calls to the node. What a link has seen counts for more than what the registry said. */
+    boolean isUsable(int node) {
+        Link link = existing(node);
+        if (link != null) {
+            return !link.isDown();
+        }
+        NodeInfo info = view == null ? null : view.node(node);
+        if (info != null && info.state() == NodeInfo.State.DOWN) {
+            add(node, true);
+        }
+        return info != null && info.state() == NodeInfo.State.UP;
+    }
+
+    /** Some usable node that passes the test, with an open connection if possible. {@code turn} varies the pick. */
+    int anyUsable(int turn, IntPredicate test) {
+        int count = view == null ? 0 : view.nodes().size();
+        int unconnected = NodeList.NOBODY;
+        for (int i = 0; i < count; i++) {
+            int node = 1 + Math.floorMod(turn + i, count);
+            if (test.test(node) && isUsable(node)) {
+                Link link = existing(node);
+                if (link != null && link.isOpen()) {
+                    return node;
+                }
+                unconnected = unconnected == NodeList.NOBODY ? node : unconnected;
+            }
+        }
+        return unconnected;
+    }
+
+    /** The link to a usable node. */
+    Link to(int node) {
+        Link link = existing(node);
+        return link != null ? link : add(node, false);
+    }
+
+    boolean mayConnect(int node) {
+        return view != null && !view.isRetired(node) && dispatcher.isConnecting();
+    }
+
+    Transport.Channel open(int node, Transport.Inbound inbound) {
+        ClusterView known = requireNonNull(view);
+        return transport.open(requireNonNull(known.node(node)).address(), Hello.client(known.cluster(), node), inbound);
+    }
+
+    void flushSoon(Link link) {
+        toFlush.add(link);
+    }
+
+    void flush(long nowMillis) {
+        for (Link link = toFlush.poll(); link != null; link = toFlush.poll()) {
+            link.flush(nowMillis);
+        }
+    }
+
+    void tick(long nowMillis) {
+        List.copyOf(all).forEach(link -> link.tick(nowMillis));
+    }
+
+    void cutAll(String reason) {
+        List.copyOf(all).forEach(link -> link.cut(reason));
+    }
+
+    private @Nullable Link existing(int node) {
+        return node < byNode.length ? byNode[node] : null;
+    }
+
+    private Link add(int node, boolean down) {
+        Link link = new Link(node, down, this, dispatcher);
+        byNode[node] = link;
+        all.add(link);
+        return link;
+    }
+}

@@ -1,0 +1,75 @@
+package io.streamlift.client.core;
+
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A read, which asks for page after page until it has enough or one comes back empty. */
+final class ReadCall extends StreamCall {
+    private final boolean backward;
+    private final List<EventBlock> pages = new ArrayList<>(1);
+    private long from;
+    private int eventsWanted;
+    private long bytesWanted;
+    private long lowestPosition;
+
+    ReadCall(
+            StreamName stream,
+            long from,
+            int limit,
+            boolean backward,
+            int maxBytes,
+            long deadlineMillis,
+            Consumer<Response> caller) {
+        super(stream, deadlineMillis, caller);
+        this.from = from;
+        this.eventsWanted = limit;
+        this.backward = backward;
+        this.bytesWanted = maxBytes;
+        this.lowestPosition = Math.max(0, from);
+    }
+
+    @Override
+    Request attempt(Link link, long id) {
+        int limit = Math.min(eventsWanted, Limits.MAX_READ_EVENTS);
+        return new Request.Read(id, stream, route.epoch(), insist, from, limit, backward);
+    }
+
+    @Override
+    void answered(Response response, Link link, Dispatcher dispatcher) {
+        if (!(response instanceof Response.Page page) || !adjoins(page)) {
+            failOn(response);
+        } else if (page.events().count() > 0 && take(page)) {
+            setbacks = 0;
+            dispatcher.dispatch(this);
+        } else {
+            if (backward) {
+                Collections.reverse(pages);
+            }
+            finish(new Response.Page(0, lowestPosition, EventBlock.concat(pages)));
+        }
+    }
+
+    private boolean adjoins(Response.Page page) {
+        int count = page.events().count();
+        return pages.isEmpty() || count == 0 || from == page.firstPosition() + (backward ? count - 1 : 0);
+    }
+
+    /** Returns whether to ask for more. */
+    private boolean take(Response.Page page) {
+        if (backward || pages.isEmpty()) {
+            lowestPosition = page.firstPosition();
+        }
+        pages.add(page.events());
+        eventsWanted -= page.events().count();
+        bytesWanted -= page.events().sizeBytes();
+        from = page.firstPosition() + (backward ? -1 : page.events().count());
+        return eventsWanted > 0 && bytesWanted > 0 && from >= 0;
+    }
+}

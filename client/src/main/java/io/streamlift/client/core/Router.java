@@ -1,0 +1,115 @@
+package io.streamlift.client.core;
+
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.StreamName;
+
+/**
+ * Decides which node a stream's call goes to next. In order: the leader last heard of, or else the slot's home; the
+ * other members of the quorum, or else of the slot; one node from outside, which will ask the registry; and round
+ * again. Any choice but the first insists.
+ */
+final class Router {
+    /** One redirect is usual, and a second follows a move. More look like a circle. */
+    static final int TRUSTED_REDIRECTS = 2;
+
+    private final RouteCache cache;
+    private final Links links;
+
+    Router(RouteCache cache, Links links) {
+        this.cache = cache;
+        this.links = links;
+    }
+
+    /** Returns {@link NodeList#NOBODY} only if no node at all is thought to be alive. */
+    int choose(StreamCall call, ClusterView view) {
+        Route cached = cache.get(call.stream);
+        if (cached != null && (cached.epoch() > call.route.epoch() || call.route.equals(Route.NONE))) {
+            call.route = cached;
+        }
+        int node = firstUntried(call, view);
+        if (node == NodeList.NOBODY && !call.tried.isEmpty()) {
+            call.tried = NodeList.EMPTY;
+            node = firstUntried(call, view);
+        }
+        return node;
+    }
+
+    private int firstUntried(StreamCall call, ClusterView view) {
+        Route route = call.route;
+        boolean bySlot = route.quorum().isEmpty();
+        int first = route.leader() == NodeList.NOBODY && bySlot ? homeOf(call.stream, view) : route.leader();
+        if (!call.tried.contains(first) && links.isUsable(first)) {
+            return first;
+        }
+        call.insist = true;
+        NodeList members = bySlot ? view.slotOf(call.stream) : route.quorum();
+        int member = members.first(node -> !call.tried.contains(node) && links.isUsable(node));
+        if (member != NodeList.NOBODY || !call.tried.all(members::contains)) {
+            return member;
+        }
+        return links.anyUsable(call.stream.slot() + call.setbacks, node -> !members.contains(node));
+    }
+
+    /** Takes in a redirect that is not {@link #isStale}. Returns whether it names a leader in a newer epoch. */
+    boolean follow(StreamCall call, int from, Response.Redirect redirect, ClusterView view) {
+        StreamRecord record = redirect.record();
+        boolean newer = record.epoch() > call.route.epoch();
+        boolean onward = redirect.leader() != from && links.isUsable(redirect.leader());
+        call.route = new Route(record.epoch(), redirect.leader(), record.quorum());
+        if (newer) {
+            call.tried = NodeList.EMPTY;
+        }
+        if (!onward || (!newer && call.setbacks >= TRUSTED_REDIRECTS)) {
+            passOver(call, from);
+        }
+        if (redirect.leader() != NodeList.NOBODY) {
+            remember(call.stream, call.route, view);
+        }
+        return newer && onward;
+    }
+
+    static boolean isStale(StreamCall call, Response.Redirect redirect) {
+        return redirect.record().epoch() < call.route.epoch();
+    }
+
+    /** Gives the other nodes a turn before this one is asked again. */
+    static void passOver(StreamCall call, int node) {
+        call.tried = call.tried.union(NodeList.of(node));
+        call.insist = true;
+    }
+
+    /** Notes who served a call that had to search, so that the next goes straight there and need not insist. */
+    void served(StreamCall call, int node, ClusterView view) {
+        if (call.insist) {
+            call.insist = false;
+            call.tried = NodeList.EMPTY;
+            call.route = new Route(call.route.epoch(), node, call.route.quorum());
+            remember(call.stream, call.route, view);
+        }
+    }
+
+    /** What was remembered led nowhere for a whole deadline, so the next call starts afresh. */
+    void forget(StreamName stream) {
+        cache.remove(stream);
+    }
+
+    private void remember(StreamName stream, Route route, ClusterView view) {
+        Route cached = cache.get(stream);
+        if (cached != null && cached.epoch() > route.epoch()) {
+            return;
+        }
+        if (route.leader() == homeOf(stream, view)) {
+            cache.remove(stream);
+        } else {
+            cache.put(stream, route);
+        }
+    }
+
+    private static int homeOf(StreamName stream, ClusterView view) {
+        NodeList slot = view.slotOf(stream);
+        return slot.isEmpty() ? NodeList.NOBODY : slot.get(0);
+    }
+}

@@ -1,0 +1,141 @@
+package io.streamlift.client.core;
+
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A subscription. It is a call until a node opens it, and becomes one again, for the next position it lacks, whenever
+ * that node lets go of it. Deliveries count only under the current attempt's id, so none is seen twice (P7).
+ */
+public final class Tail extends StreamCall {
+    /** Tails come by the ten thousand. Those that have failed this often wait for a repair, and ask less often. */
+    private static final int SETBACKS_OF_A_LONG_OUTAGE = 16;
+
+    private static final long LONG_OUTAGE_PAUSE_MILLIS = 2_000;
+
+    /** A tail that is ended sooner than this after opening keeps its setbacks, so that flapping slows down. */
+    private static final long STEADY_MILLIS = 1_000;
+
+    private final int windowBytes;
+    private final long timeoutMillis;
+    private long nextPosition;
+    private boolean announced;
+
+    private @Nullable Link link;
+    private long id;
+    private boolean open;
+
+    /** Delivered to the caller and not yet consumed. */
+    private long heldBytes;
+
+    /** Granted under this attempt and not yet delivered; negative after an overdraft. */
+    private long creditBytes;
+
+    Tail(
+            StreamName stream,
+            long from,
+            int windowBytes,
+            long deadlineMillis,
+            long timeoutMillis,
+            Consumer<Response> caller) {
+        super(stream, deadlineMillis, caller);
+        this.nextPosition = from;
+        this.windowBytes = windowBytes;
+        this.timeoutMillis = timeoutMillis;
+    }
+
+    /** Says that the caller is done with that many bytes of delivered events, which makes room for more. */
+    public void consumed(int bytes) {
+        heldBytes -= bytes;
+        grantCredit();
+    }
+
+    /** Ends the tail. The caller hears nothing more of it. */
+    public void cancel() {
+        finishSilently();
+        detached(true);
+    }
+
+    @Override
+    Request attempt(Link on, long attemptId) {
+        link = on;
+        id = attemptId;
+        creditBytes = Math.max(0, windowBytes - heldBytes);
+        return new Request.Subscribe(id, stream, route.epoch(), insist, nextPosition, (int) creditBytes);
+    }
+
+    @Override
+    void answered(Response response, Link on, Dispatcher dispatcher) {
+        if (open && response instanceof Response.Delivery delivery && delivery.firstPosition() == nextPosition) {
+            deliver(delivery);
+        } else if (!open
+                && response instanceof Response.Subscribed subscribed
+                && (nextPosition == Request.END || nextPosition == subscribed.from())) {
+            opened(subscribed, on);
+        } else {
+            dispatcher.counters().count(Counters.Of.MISPLACED_DELIVERIES);
+            interrupted(dispatcher.earliestSendMillis());
+            detached(true);
+            dispatcher.retryAfterPause(this, "node " + on.node + " did not continue at " + nextPosition);
+        }
+    }
+
+    /** If the tail was open, the time to find it another node starts now. */
+    void interrupted(long nowMillis) {
+        if (open) {
+            deadlineMillis = nowMillis + timeoutMillis;
+            setbacks = nowMillis - sentMillis >= STEADY_MILLIS ? 0 : setbacks;
+        }
+    }
+
+    @Override
+    void detached(boolean nodeStillHasIt) {
+        if (link != null) {
+            link.forget(id);
+            if (nodeStillHasIt) {
+                link.tell(new Request.Unsubscribe(id, stream));
+            }
+        }
+        link = null;
+        open = false;
+    }
+
+    @Override
+    long maxPauseMillis() {
+        return setbacks < SETBACKS_OF_A_LONG_OUTAGE ? super.maxPauseMillis() : LONG_OUTAGE_PAUSE_MILLIS;
+    }
+
+    private void opened(Response.Subscribed subscribed, Link on) {
+        open = true;
+        nextPosition = subscribed.from();
+        on.keep(id, this);
+        grantCredit();
+        if (!announced) {
+            announced = true;
+            report(subscribed);
+        }
+    }
+
+    private void deliver(Response.Delivery delivery) {
+        setbacks = 0;
+        nextPosition += delivery.events().count();
+        heldBytes += delivery.events().sizeBytes();
+        creditBytes -= delivery.events().sizeBytes();
+        if (delivery.events().count() > 0) {
+            report(delivery);
+        }
+    }
+
+    /** Grants half a window or more at a time, so that most deliveries cause no message. */
+    private void grantCredit() {
+        long room = windowBytes - heldBytes - creditBytes;
+        if (open && link != null && 2 * room >= windowBytes) {
+            int bytes = (int) Math.min(room, Integer.MAX_VALUE);
+            creditBytes += bytes;
+            link.tell(new Request.Credit(id, stream, bytes));
+        }
+    }
+}

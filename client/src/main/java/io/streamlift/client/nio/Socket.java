@@ -1,0 +1,190 @@
+package io.streamlift.client.nio;
+
+import static java.util.Objects.requireNonNull;
+
+import io.streamlift.client.core.Transport;
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.ClientCodec;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.wire.FrameReader;
+import io.streamlift.protocol.wire.Frames;
+import io.streamlift.protocol.wire.Hello;
+import io.streamlift.protocol.wire.MalformedException;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** One connection: the greeting, then frames each way. Any trouble at all breaks it, and the core takes it from there. */
+final class Socket implements Transport.Channel {
+    /** One node's flood of deliveries must leave time for the others. */
+    private static final int READS_PER_TURN = 4;
+
+    private final Sockets shared;
+    private final Hello hello;
+    private final Transport.Inbound inbound;
+    private final FrameReader frames = new FrameReader();
+    private final Queue<ByteBuffer> backlog = new ArrayDeque<>();
+    private long backlogBytes;
+    private @Nullable SocketChannel channel;
+    private boolean greeted;
+    private boolean closed;
+
+    Socket(Sockets shared, Hello hello, Transport.Inbound inbound) {
+        this.shared = shared;
+        this.hello = hello;
+        this.inbound = inbound;
+    }
+
+    void connect(InetSocketAddress address) {
+        if (closed) {
+            return;
+        }
+        try {
+            SocketChannel opened = SocketChannel.open();
+            channel = opened;
+            opened.configureBlocking(false);
+            opened.setOption(StandardSocketOptions.TCP_NODELAY, true);
+            opened.register(shared.selector, SelectionKey.OP_CONNECT, this);
+            if (opened.connect(address)) {
+                greet();
+            }
+        } catch (IOException e) {
+            breakNow(e);
+        }
+    }
+
+    @Override
+    public void send(List<Request> requests) {
+        try {
+            write(shared.encode(requests));
+        } catch (IOException e) {
+            breakSoon(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        backlog.clear();
+        try {
+            if (channel != null) {
+                channel.close();
+            }
+        } catch (IOException e) {
+            System.getLogger(Socket.class.getName()).log(System.Logger.Level.DEBUG, "a socket did not close", e);
+        }
+    }
+
+    void ready() {
+        try {
+            if (!closed && key().isConnectable() && requireNonNull(channel).finishConnect()) {
+                greet();
+            }
+            if (!closed && key().isReadable()) {
+                read();
+            }
+            if (!closed && key().isWritable()) {
+                writeBacklog();
+            }
+        } catch (IOException | MalformedException e) {
+            breakNow(e);
+        }
+    }
+
+    /** For when the core is on the stack, or this is not its thread. */
+    void breakSoon(Exception cause) {
+        shared.loop.execute(() -> breakNow(cause));
+    }
+
+    private void breakNow(Exception cause) {
+        if (!closed) {
+            close();
+            inbound.broke(Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
+        }
+    }
+
+    private void greet() throws IOException {
+        key().interestOps(SelectionKey.OP_READ);
+        write(ByteBuffer.wrap(Frames.wrap(hello.encode())));
+    }
+
+    private void read() throws IOException {
+        ByteBuffer input = shared.input;
+        for (int i = 0; i < READS_PER_TURN && !closed; i++) {
+            input.clear();
+            int count = requireNonNull(channel).read(input);
+            if (count < 0) {
+                throw new EOFException("the connection was closed");
+            }
+            input.flip();
+            while (input.hasRemaining() && !closed) {
+                take(frames.next(input, greeted ? Limits.MAX_FRAME_BYTES : Hello.MAX_BYTES));
+            }
+            if (count < input.capacity()) {
+                return;
+            }
+        }
+    }
+
+    private void take(byte @Nullable [] payload) {
+        if (payload == null) {
+            inbound.progressed();
+        } else if (greeted) {
+            inbound.received(ClientCodec.decodeResponses(payload));
+        } else {
+            greeted = true;
+            inbound.greeted(Hello.Reply.decode(payload));
+        }
+    }
+
+    /** Writes what the socket takes, and keeps a copy of the rest. */
+    private void write(ByteBuffer bytes) throws IOException {
+        if (closed || (backlog.isEmpty() && writeAll(bytes))) {
+            return;
+        }
+        backlogBytes += bytes.remaining();
+        if (backlogBytes > shared.maxBacklogBytes) {
+            throw new IOException("the node is not taking what it is sent");
+        }
+        backlog.add(ByteBuffer.allocate(bytes.remaining()).put(bytes).flip());
+        key().interestOps(SelectionKey.OP_READ | SelectionKey.OP_WRITE);
+    }
+
+    private void writeBacklog() throws IOException {
+        // Room in a socket that was full means that the other side has read.
+        inbound.progressed();
+        for (ByteBuffer first = backlog.peek(); first != null; first = backlog.peek()) {
+            if (!writeAll(first)) {
+                return;
+            }
+            backlogBytes -= backlog.remove().capacity();
+        }
+        key().interestOps(SelectionKey.OP_READ);
+    }
+
+    /** In pieces, because the JDK copies all that it is offered, however little of it the socket then takes. */
+    private boolean writeAll(ByteBuffer bytes) throws IOException {
+        while (bytes.hasRemaining()) {
+            int offered = Math.min(bytes.remaining(), Sockets.BUFFER_BYTES);
+            int written = requireNonNull(channel).write(bytes.slice(bytes.position(), offered));
+            bytes.position(bytes.position() + written);
+            if (written < offered) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private SelectionKey key() {
+        return requireNonNull(channel).keyFor(shared.selector);
+    }
+}
