@@ -32,7 +32,8 @@ public interface ShardStorage {
      * Fetches consecutive whole chunks that overlap the positions {@code from} up to {@code toExclusive}, all of which
      * have been sealed. It starts at the low end, or at the high end if {@code backward}, and stops once it has
      * {@code maxBytes}. The list is in rising order either way. It stops short of a chunk that is missing or fails its
-     * checksum, so an empty list means damage at the starting end (or that the copy was dropped meanwhile).
+     * checksum, so an empty list means damage at the starting end (or that the copy was dropped meanwhile). It also
+     * stops where mended chunks overlap the old ones; the next read then starts with a chunk that straddles the seam.
      *
      * @param background whether the read may wait behind those that a client is waiting for
      */
@@ -47,7 +48,7 @@ public interface ShardStorage {
 
     /**
      * Fetches the ids of the sealed events below {@code toExclusive} whose time is {@code sinceMillis} or later, and
-     * perhaps of some earlier ones, without reading payloads. Gives null if they are damaged.
+     * perhaps of some earlier ones, reading payloads only of small chunks. Gives null if they are damaged.
      */
     void readIds(StreamName stream, long toExclusive, long sinceMillis, Consumer<@Nullable SealedIds> read);
 

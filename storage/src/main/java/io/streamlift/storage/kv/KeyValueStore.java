@@ -30,6 +30,18 @@ public interface KeyValueStore extends AutoCloseable {
     /** Makes everything written so far durable. */
     void flush();
 
+    /** Roughly the space that the family takes, with what is deleted but not yet compacted away. */
+    long approximateBytes(Family family);
+
+    /** Roughly the space that a range of keys takes. */
+    long approximateBytes(Family family, byte[] from, byte[] toExclusive);
+
+    /** Gives back the space of everything deleted or replaced in the family. It may rewrite all of it. */
+    void compact(Family family);
+
+    /** Makes {@link #compact} return early, now and from now on. */
+    void cancelCompaction();
+
     /** Releases the store without flushing it. No call may be under way and no cursor open. */
     @Override
     void close();

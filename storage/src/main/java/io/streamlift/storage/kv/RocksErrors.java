@@ -10,6 +10,17 @@ import org.rocksdb.Status;
 final class RocksErrors {
     private RocksErrors() {}
 
+    /** For a store that is known to have been whole, in which anything missing or unrecognisable is damage. */
+    static RuntimeException translateReopening(RocksDBException cause) {
+        Status status = cause.getStatus();
+        boolean diskFailed = status == null
+                || (status.getCode() == Status.Code.IOError
+                        && !String.valueOf(cause.getMessage()).contains("No such file"));
+        return diskFailed
+                ? translate("open", cause)
+                : new DamagedException("cannot open the key-value store: " + cause.getMessage(), cause);
+    }
+
     static RuntimeException translate(String action, RocksDBException cause) {
         String message = "cannot " + action + " the key-value store: " + cause.getMessage();
         Status status = cause.getStatus();

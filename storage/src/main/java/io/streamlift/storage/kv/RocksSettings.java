@@ -1,19 +1,33 @@
 package io.streamlift.storage.kv;
 
+import io.streamlift.protocol.Limits;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ChecksumType;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
+import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
+import org.rocksdb.Priority;
+import org.rocksdb.RateLimiter;
 
-/** RocksDB's options for one store, and the native objects behind them. */
+/** RocksDB's options for one store, and the native objects behind them. journal/sealed-store.md has the reasons. */
 final class RocksSettings implements AutoCloseable {
     private static final long MIB = 1 << 20;
+    private static final int CORES = Math.min(4, Runtime.getRuntime().availableProcessors());
+
+    /** On a one-core machine, about half of what its disk can write: the rest is for the journal. */
+    private static final long BACKGROUND_BYTES_PER_SECOND = 128 * MIB * CORES;
+
+    private static final long REFILL_MICROS = 10_000;
+    private static final long SHORT_LIFE_SECONDS = 2 * Limits.ID_MEMORY_MILLIS / 1000;
 
     private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
     private final long memoryBytes;
@@ -22,18 +36,25 @@ final class RocksSettings implements AutoCloseable {
     /** Half of the memory caches blocks, indexes and filters; the other half holds writes that await a flush. */
     RocksSettings(long memoryBytes) {
         this.memoryBytes = memoryBytes;
-        cache = own(new LRUCache(memoryBytes / 2, -1, false, 0.5));
+        cache = own(new LRUCache(memoryBytes / 2, 3, false, 0.5));
     }
 
-    DBOptions database() {
+    DBOptions database(boolean create) {
+        Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
         return own(new DBOptions())
-                .setCreateIfMissing(true)
-                .setCreateMissingColumnFamilies(true)
+                .setCreateIfMissing(create)
+                .setCreateMissingColumnFamilies(create)
                 .setAtomicFlush(true)
                 .setAvoidFlushDuringShutdown(true)
+                .setAvoidUnnecessaryBlockingIO(true)
                 .setDbWriteBufferSize(memoryBytes / 3)
+                // Written out in small steps at a steady pace, or the journal's flush queues behind a whole file.
                 .setBytesPerSync(MIB)
+                .setRateLimiter(own(new RateLimiter(BACKGROUND_BYTES_PER_SECOND, REFILL_MICROS)))
+                .setMaxBackgroundJobs(1 + CORES)
+                .setMaxCompactionTriggerWakeupSeconds(60)
                 .setMaxOpenFiles(4096)
+                .setManifestPreallocationSize(0)
                 .setMaxLogFileSize(4 * MIB)
                 .setKeepLogFileNum(3);
     }
@@ -44,13 +65,34 @@ final class RocksSettings implements AutoCloseable {
                 .setCacheIndexAndFilterBlocks(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinL0FilterAndIndexBlocksInCache(true);
-        if (tuning == Family.Tuning.LOOKUPS) {
-            table.setFilterPolicy(own(new BloomFilter(10)));
-        }
-        return own(new ColumnFamilyOptions())
+        ColumnFamilyOptions options = own(new ColumnFamilyOptions())
                 .setWriteBufferSize(memoryBytes / 4)
-                .setCompressionType(CompressionType.LZ4_COMPRESSION)
-                .setTableFormatConfig(table);
+                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setTargetFileSizeBase(32 * MIB)
+                // Compaction yields the processor to everything else, so give it slack before writes are held up.
+                .setLevel0SlowdownWritesTrigger(40)
+                .setLevel0StopWritesTrigger(60);
+        switch (tuning) {
+            case LOOKUPS -> {
+                table.setFilterPolicy(own(new BloomFilter(10)));
+                options.setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
+                        .setMemtableWholeKeyFiltering(true)
+                        .setMemtablePrefixBloomSizeRatio(0.02);
+            }
+            case SCANS -> options.setBottommostCompressionType(CompressionType.LZ4_COMPRESSION);
+            case UNCHECKED_BULK -> {
+                table.setChecksumType(ChecksumType.kNoChecksum)
+                        .setBlockSize(16 << 10)
+                        .setIndexType(IndexType.kTwoLevelIndexSearch);
+                options.setLevel0FileNumCompactionTrigger(8);
+            }
+            case SHORT_LIVED -> {
+                table.setFilterPolicy(own(new BloomFilter(10)));
+                // Whole files expire, so nothing is ever rewritten, or read in the background.
+                options.setCompactionStyle(CompactionStyle.FIFO).setNumLevels(1).setTtl(SHORT_LIFE_SECONDS);
+            }
+        }
+        return options.setTableFormatConfig(table);
     }
 
     private <T extends AbstractNativeReference> T own(T object) {

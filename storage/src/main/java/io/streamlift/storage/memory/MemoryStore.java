@@ -2,16 +2,20 @@ package io.streamlift.storage.memory;
 
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.kv.Batch;
 import io.streamlift.storage.kv.Cursor;
 import io.streamlift.storage.kv.Family;
 import io.streamlift.storage.kv.KeyValueStore;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +26,14 @@ public final class MemoryStore implements KeyValueStore {
 
     private final Map<Family, NavigableMap<byte[], byte[]>> families = new LinkedHashMap<>();
     private final List<List<Undo>> unflushed = new ArrayList<>();
+    private final Set<byte[]> rotten = Collections.newSetFromMap(new IdentityHashMap<>());
+    private Runnable beforeFlush = () -> {};
+    private long sizeBytes;
 
     @Override
     public byte @Nullable [] get(Family family, byte[] key) {
-        return entries(family).get(key);
+        byte[] value = entries(family).get(key);
+        return value == null ? null : verified(value);
     }
 
     @Override
@@ -62,8 +70,28 @@ public final class MemoryStore implements KeyValueStore {
 
     @Override
     public void flush() {
+        beforeFlush.run();
         unflushed.clear();
     }
+
+    @Override
+    public long approximateBytes(Family family) {
+        return sizeOf(entries(family));
+    }
+
+    @Override
+    public long approximateBytes(Family family, byte[] from, byte[] toExclusive) {
+        return sizeOf(range(family, from, toExclusive));
+    }
+
+    /** Only flushes, as a real compaction does first: deleted entries take no space here. */
+    @Override
+    public void compact(Family family) {
+        flush();
+    }
+
+    @Override
+    public void cancelCompaction() {}
 
     /** Does nothing: the contents outlive a process, as a disk's do. */
     @Override
@@ -75,7 +103,7 @@ public final class MemoryStore implements KeyValueStore {
         while (unflushed.size() > kept) {
             unflushed.removeLast().reversed().forEach(undo -> set(undo.family(), undo.key(), undo.previous()));
         }
-        flush();
+        unflushed.clear();
     }
 
     /** An independent store with the same contents, of which the same are unflushed. */
@@ -83,12 +111,56 @@ public final class MemoryStore implements KeyValueStore {
         MemoryStore copy = new MemoryStore();
         families.forEach((family, entries) -> copy.entries(family).putAll(entries));
         copy.unflushed.addAll(unflushed);
+        copy.rotten.addAll(rotten);
+        copy.sizeBytes = sizeBytes;
         return copy;
+    }
+
+    /**
+     * Damages one value as a flipped bit would: an unchecked family hands it out changed, and any other throws when it
+     * is read. Returns false if the family is empty.
+     */
+    public boolean damage(Family family, RandomGenerator random) {
+        List<byte[]> keys = List.copyOf(entries(family).keySet());
+        if (keys.isEmpty()) {
+            return false;
+        }
+        byte[] key = keys.get(random.nextInt(keys.size()));
+        byte[] value = requireNonNull(entries(family).get(key)).clone();
+        if (family.tuning() == Family.Tuning.UNCHECKED_BULK && value.length > 0) {
+            value[random.nextInt(value.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+        } else {
+            rotten.add(value);
+        }
+        set(family, key, value);
+        return true;
+    }
+
+    /** Lets the disk underneath fail a flush, by throwing. */
+    void beforeFlush(Runnable check) {
+        beforeFlush = check;
+    }
+
+    long sizeBytes() {
+        return sizeBytes;
+    }
+
+    private byte[] verified(byte[] value) {
+        if (!rotten.isEmpty() && rotten.contains(value)) {
+            throw new DamagedException("a block of the key-value store fails its checksum");
+        }
+        return value;
+    }
+
+    private static long sizeOf(Map<byte[], byte[]> entries) {
+        return entries.values().stream().mapToLong(value -> value.length).sum();
     }
 
     private Undo set(Family family, byte[] key, byte @Nullable [] value) {
         NavigableMap<byte[], byte[]> entries = entries(family);
-        return new Undo(family, key, value == null ? entries.remove(key) : entries.put(key, value));
+        byte[] previous = value == null ? entries.remove(key) : entries.put(key, value);
+        sizeBytes += (value == null ? 0 : value.length) - (previous == null ? 0 : previous.length);
+        return new Undo(family, key, previous);
     }
 
     private NavigableMap<byte[], byte[]> entries(Family family) {
@@ -104,7 +176,7 @@ public final class MemoryStore implements KeyValueStore {
     }
 
     /** Looks each next key up afresh, so that the store may be written while it is open. */
-    private static final class MapCursor implements Cursor {
+    private final class MapCursor implements Cursor {
         private final NavigableMap<byte[], byte[]> range;
         private Map.@Nullable Entry<byte[], byte[]> entry;
 
@@ -129,7 +201,7 @@ public final class MemoryStore implements KeyValueStore {
 
         @Override
         public byte[] value() {
-            return requireNonNull(entry).getValue();
+            return verified(requireNonNull(entry).getValue());
         }
 
         @Override

@@ -1,0 +1,147 @@
+package io.streamlift.storage.disk;
+
+import io.streamlift.storage.file.Folder;
+import io.streamlift.storage.file.OpenFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A directory of the real file system. */
+final class DiskFolder implements Folder {
+    private interface Operation<T> {
+        T run() throws IOException;
+    }
+
+    private final Path directory;
+    private final boolean writable;
+
+    DiskFolder(Path directory, boolean writable) {
+        this.directory = directory;
+        this.writable = writable;
+    }
+
+    @Override
+    public List<String> list() {
+        return attempt("list", directory, () -> {
+            try (Stream<Path> entries = Files.list(directory)) {
+                return entries.map(entry -> entry.getFileName().toString())
+                        .sorted()
+                        .toList();
+            }
+        });
+    }
+
+    @Override
+    public OpenFile create(String name) {
+        return open(name, StandardOpenOption.WRITE, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING);
+    }
+
+    @Override
+    public OpenFile open(String name) {
+        return writable
+                ? open(name, StandardOpenOption.READ, StandardOpenOption.WRITE)
+                : open(name, StandardOpenOption.READ);
+    }
+
+    @Override
+    public void rename(String from, String to) {
+        Path source = directory.resolve(from);
+        attempt("rename", source, () -> Files.move(source, directory.resolve(to), StandardCopyOption.ATOMIC_MOVE));
+        flushDirectory(directory);
+    }
+
+    @Override
+    public void delete(String name) {
+        Path file = directory.resolve(name);
+        attempt("delete", file, () -> Files.deleteIfExists(file));
+        flushDirectory(directory);
+    }
+
+    /** Creates a directory and any missing above it, durably. */
+    static void createDirectory(Path directory) {
+        Path parent = directory.toAbsolutePath().getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            createDirectory(parent);
+            attempt("create", directory, () -> Files.createDirectories(directory));
+            flushDirectory(parent);
+        }
+    }
+
+    private static void flushDirectory(Path directory) {
+        attempt("flush", directory, () -> {
+            try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+                channel.force(true);
+                return directory;
+            }
+        });
+    }
+
+    private OpenFile open(String name, OpenOption... options) {
+        Path path = directory.resolve(name);
+        return new ChannelFile(path, attempt("open", path, () -> FileChannel.open(path, options)));
+    }
+
+    private static <T> T attempt(String action, Path path, Operation<T> operation) {
+        try {
+            return operation.run();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot " + action + " " + path + ": " + e, e);
+        }
+    }
+
+    /** Goes through the page cache; direct I/O measured no better (journal/journal-format.md). */
+    private record ChannelFile(Path path, FileChannel channel) implements OpenFile {
+        @Override
+        public long size() {
+            return attempt("measure", path, channel::size);
+        }
+
+        @Override
+        public byte[] read(long offset, int length) {
+            return attempt("read", path, () -> {
+                ByteBuffer buffer = ByteBuffer.allocate(length);
+                while (buffer.hasRemaining()) {
+                    if (channel.read(buffer, offset + buffer.position()) < 0) {
+                        throw new IOException("the file ends early");
+                    }
+                }
+                return buffer.array();
+            });
+        }
+
+        @Override
+        public void write(long offset, byte[] bytes, int length) {
+            attempt("write", path, () -> {
+                ByteBuffer buffer = ByteBuffer.wrap(bytes, 0, length);
+                while (buffer.hasRemaining()) {
+                    channel.write(buffer, offset + buffer.position());
+                }
+                return buffer;
+            });
+        }
+
+        @Override
+        public void flush() {
+            attempt("flush", path, () -> {
+                channel.force(false);
+                return channel;
+            });
+        }
+
+        @Override
+        public void close() {
+            attempt("close", path, () -> {
+                channel.close();
+                return channel;
+            });
+        }
+    }
+}

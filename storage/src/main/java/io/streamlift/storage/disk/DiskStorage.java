@@ -1,0 +1,125 @@
+package io.streamlift.storage.disk;
+
+import io.streamlift.storage.NodeStorage;
+import io.streamlift.storage.engine.EngineSettings;
+import io.streamlift.storage.engine.StorageEngine;
+import io.streamlift.storage.engine.Workers;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/** A node's storage in a directory, with the threads that serve it. */
+public final class DiskStorage implements AutoCloseable {
+    private static final long MEASURE_EVERY_MILLIS = 2_000;
+
+    private final DiskVolume volume;
+    private final Consumer<Throwable> fatal;
+    private final List<ExecutorService> pools = new ArrayList<>();
+    private final StorageEngine engine;
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    DiskStorage(DiskVolume volume, EngineSettings settings, int readerThreads, Consumer<Throwable> fatal) {
+        this.volume = volume;
+        this.fatal = fatal;
+        ScheduledThreadPoolExecutor timer =
+                new ScheduledThreadPoolExecutor(1, threads("timer"), new ThreadPoolExecutor.DiscardPolicy());
+        timer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+        pools.add(timer);
+        Workers workers = new Workers(
+                pool("journal", 1),
+                pool("preparer", 1),
+                pool("sealer", 1),
+                pool("flusher", 1),
+                pool("compactor", 1),
+                pool("reader", readerThreads),
+                pool("background", Math.ceilDiv(readerThreads, 2)),
+                (delayMillis, task) -> {
+                    var _ = timer.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
+                });
+        engine = new StorageEngine(volume, settings, workers, InstantSource.system(), new SecureRandom(), fatal);
+        var _ = timer.scheduleWithFixedDelay(
+                volume::measure, MEASURE_EVERY_MILLIS, MEASURE_EVERY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /**
+     * Locks the directory, creating it if need be. Damage does not show here, but when the node starts.
+     *
+     * @param memoryBytes roughly what the key-value store may take outside the Java heap
+     * @param readerThreads for reads that clients wait for; half as many again serve the background
+     * @param fatal told of a failure after which storage does nothing more. It must end the process, and must not wait
+     *     for {@link #close}, since it runs on one of storage's threads
+     * @throws UncheckedIOException with a message for the operator, if the directory is in use, is not a node's, or
+     *     cannot be written
+     */
+    public static DiskStorage open(Path directory, long memoryBytes, int readerThreads, Consumer<Throwable> fatal) {
+        try {
+            return new DiskStorage(
+                    new DiskVolume(directory, memoryBytes), EngineSettings.STANDARD, readerThreads, fatal);
+        } catch (FileSystemException e) {
+            throw new UncheckedIOException("cannot use the data directory " + directory + ": " + e, e);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+        }
+    }
+
+    public NodeStorage storage() {
+        return engine;
+    }
+
+    /** Drops work that has not begun, flushes the seals that were applied, and unlocks the directory. */
+    @Override
+    public void close() {
+        if (!closed.compareAndSet(false, true)) {
+            return;
+        }
+        boolean healthy = engine.stop();
+        pools.forEach(ExecutorService::close);
+        try (volume;
+                engine) {
+            if (healthy) {
+                engine.flush();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot unlock the data directory", e);
+        }
+    }
+
+    /** The queues are bounded by the shards, which limit what they have in flight. */
+    private Executor pool(String name, int size) {
+        ExecutorService pool = new ThreadPoolExecutor(
+                size,
+                size,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                threads(name),
+                new ThreadPoolExecutor.DiscardPolicy());
+        pools.add(pool);
+        return pool;
+    }
+
+    private ThreadFactory threads(String name) {
+        return Thread.ofPlatform()
+                .name("storage-" + name + "-", 0)
+                .daemon()
+                .uncaughtExceptionHandler((_, error) -> {
+                    engine.stop();
+                    fatal.accept(error);
+                })
+                .factory();
+    }
+}

@@ -1,0 +1,158 @@
+package io.streamlift.storage.disk;
+
+import io.streamlift.storage.engine.Volume;
+import io.streamlift.storage.file.Folder;
+import io.streamlift.storage.kv.KeyValueStore;
+import io.streamlift.storage.kv.RocksStore;
+import io.streamlift.storage.sealed.Families;
+import java.io.File;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * A data directory, locked for one process.
+ *
+ * <pre>
+ * node.lock
+ * node/          identity, journal-NNNNNNNNNNNN, store/
+ * set-aside-1/   what node/ once was
+ * </pre>
+ */
+final class DiskVolume implements Volume, AutoCloseable {
+    static final String STORE = "store";
+
+    private static final String LOCK = "node.lock";
+    private static final String LIVE = "node";
+    private static final String SET_ASIDE = "set-aside-";
+
+    /** Closing any channel to a file drops the process's lock on it, so a second attempt must not get that far. */
+    private static final Set<Path> LOCKED_HERE = ConcurrentHashMap.newKeySet();
+
+    private final Path root;
+    private final Path live;
+    private final long memoryBytes;
+    private final FileChannel lock;
+    private volatile long usedBytes;
+    private volatile long freeBytes;
+
+    DiskVolume(Path directory, long memoryBytes) throws IOException {
+        this.memoryBytes = memoryBytes;
+        DiskFolder.createDirectory(directory);
+        root = directory.toRealPath();
+        live = root.resolve(LIVE);
+        requireNothingForeign(root);
+        lock = lock(root);
+        DiskFolder.createDirectory(live);
+        measure();
+    }
+
+    static List<Path> setAsideIn(Path root) {
+        List<String> names = new DiskFolder(root, false).list();
+        return names.stream()
+                .filter(name -> name.matches(SET_ASIDE + "[0-9]{1,9}"))
+                .sorted(Comparator.comparingInt(DiskVolume::numberOf))
+                .map(root::resolve)
+                .toList();
+    }
+
+    @Override
+    public Folder folder() {
+        return new DiskFolder(live, true);
+    }
+
+    @Override
+    public KeyValueStore createStore() {
+        return RocksStore.open(live.resolve(STORE), Families.ALL, memoryBytes);
+    }
+
+    @Override
+    public KeyValueStore openStore() {
+        return RocksStore.openExisting(live.resolve(STORE), Families.ALL, memoryBytes);
+    }
+
+    @Override
+    public void setAside() {
+        List<Path> earlier = setAsideIn(root);
+        int last =
+                earlier.isEmpty() ? 0 : numberOf(earlier.getLast().getFileName().toString());
+        new DiskFolder(root, true).rename(LIVE, SET_ASIDE + (last + 1));
+        DiskFolder.createDirectory(live);
+    }
+
+    @Override
+    public long usedBytes() {
+        return usedBytes;
+    }
+
+    @Override
+    public long freeBytes() {
+        return freeBytes;
+    }
+
+    /** Refreshes the two sizes. */
+    void measure() {
+        usedBytes = sizeOf(root.toFile());
+        freeBytes = root.toFile().getUsableSpace();
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+        LOCKED_HERE.remove(root);
+    }
+
+    /** With java.io, which counts a file that has just been deleted as empty instead of throwing. */
+    private static long sizeOf(File file) {
+        File[] children = file.listFiles();
+        return children == null
+                ? file.length()
+                : Arrays.stream(children).mapToLong(DiskVolume::sizeOf).sum();
+    }
+
+    private static int numberOf(String setAsideName) {
+        return Integer.parseInt(setAsideName.substring(SET_ASIDE.length()));
+    }
+
+    private static void requireNothingForeign(Path root) throws IOException {
+        List<String> names = new DiskFolder(root, false).list();
+        if (names.contains(LIVE)) {
+            return;
+        }
+        for (String name : names) {
+            if (!(name.equals(LOCK)
+                    || name.startsWith(SET_ASIDE)
+                    || name.startsWith(".")
+                    || name.equals("lost+found"))) {
+                throw new IOException(root + " holds '" + name + "', so it is not a node's data directory. Is it a"
+                        + " registry member's? Give the node an empty directory of its own");
+            }
+        }
+    }
+
+    private static FileChannel lock(Path root) throws IOException {
+        if (LOCKED_HERE.add(root)) {
+            FileChannel channel = null;
+            boolean locked = false;
+            try {
+                channel = FileChannel.open(root.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                locked = channel.tryLock() != null;
+                if (locked) {
+                    return channel;
+                }
+                channel.close();
+            } finally {
+                if (!locked) {
+                    LOCKED_HERE.remove(root);
+                }
+            }
+        }
+        throw new IOException("the data directory " + root + " is in use by another node");
+    }
+}

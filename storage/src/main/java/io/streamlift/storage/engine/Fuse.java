@@ -1,0 +1,83 @@
+package io.streamlift.storage.engine;
+
+import io.streamlift.storage.DamagedException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stops all of storage at its first failure. A failed flush is never retried: the kernel may have dropped the pages, and
+ * would then call the second attempt a success.
+ */
+final class Fuse {
+    private static final Logger LOG = LoggerFactory.getLogger(Fuse.class);
+    private static final String MARKER = "damaged";
+    private static final int MAX_REASON_BYTES = 4096;
+
+    private final Volume volume;
+    private final Consumer<Throwable> fatal;
+    private final AtomicBoolean blown = new AtomicBoolean();
+
+    Fuse(Volume volume, Consumer<Throwable> fatal) {
+        this.volume = volume;
+        this.fatal = fatal;
+    }
+
+    Executor guard(Executor executor) {
+        return task -> executor.execute(() -> run(task));
+    }
+
+    /** Runs background work, unless storage has stopped. */
+    void run(Runnable task) {
+        if (blown.get()) {
+            return;
+        }
+        try {
+            task.run();
+        } catch (RuntimeException e) {
+            if (stop()) {
+                if (e instanceof DamagedException damage) {
+                    mark(damage);
+                }
+                fatal.accept(e);
+            }
+        }
+    }
+
+    /** Runs a step of start-up, whose caller hears of any failure itself. */
+    <T extends @Nullable Object> T call(Supplier<T> step) {
+        try {
+            return step.get();
+        } catch (DamagedException e) {
+            mark(e);
+            throw e;
+        }
+    }
+
+    /** Lets no further task start, and says whether storage was still running. */
+    boolean stop() {
+        return blown.compareAndSet(false, true);
+    }
+
+    /** Throws the damage that an earlier run met, which this one might not come across until it has voted. */
+    void requireUnmarked() {
+        if (volume.folder().list().contains(MARKER)) {
+            String reason = new String(volume.folder().read(MARKER, MAX_REASON_BYTES), StandardCharsets.UTF_8);
+            throw new DamagedException("the directory was found damaged earlier: " + reason);
+        }
+    }
+
+    private void mark(DamagedException damage) {
+        try {
+            volume.folder().replace(MARKER, String.valueOf(damage.getMessage()).getBytes(StandardCharsets.UTF_8));
+        } catch (UncheckedIOException e) {
+            LOG.error("The damage could not be recorded on disk", e);
+        }
+    }
+}

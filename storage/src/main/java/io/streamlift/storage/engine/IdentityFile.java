@@ -1,0 +1,96 @@
+package io.streamlift.storage.engine;
+
+import io.streamlift.protocol.wire.Bytes;
+import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.storage.DamagedException;
+import io.streamlift.storage.Identity;
+import io.streamlift.storage.file.Folder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.UUID;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The file that says whose directory this is: a format number, the identity, and a CRC.
+ *
+ * <p>It is also what completes a new directory. It is written under another name before the journal and the store are
+ * created, and renamed afterwards. So a half-made directory is blank, while in any other all three must be there.
+ */
+public final class IdentityFile {
+    private static final String NAME = "identity";
+    private static final String UNFINISHED = "identity.first";
+    private static final int FORMAT = 1;
+    private static final int MAX_BYTES = 256;
+
+    private IdentityFile() {}
+
+    /** As {@link NodeStorage#identity}. */
+    public static @Nullable Identity load(Folder folder) {
+        List<String> names = folder.list();
+        if (names.contains(NAME)) {
+            return decode(folder.read(NAME, MAX_BYTES));
+        }
+        if (names.stream().anyMatch(name -> name.startsWith(UNFINISHED)) || names.isEmpty()) {
+            return null;
+        }
+        throw new DamagedException("the directory holds data but no identity");
+    }
+
+    static boolean exists(Folder folder) {
+        return folder.list().contains(NAME);
+    }
+
+    static void saveFirst(Folder folder, Identity identity, Runnable createTheRest) {
+        folder.replace(UNFINISHED, encode(identity));
+        createTheRest.run();
+        folder.rename(UNFINISHED, NAME);
+    }
+
+    static void save(Folder folder, Identity identity) {
+        folder.replace(NAME, encode(identity));
+    }
+
+    static byte[] encode(Identity identity) {
+        WireWriter out = new WireWriter();
+        out.u8(FORMAT);
+        out.uuid(identity.token());
+        UUID cluster = identity.cluster();
+        out.bool(cluster != null);
+        if (cluster != null) {
+            out.uuid(cluster);
+        }
+        out.varint(identity.boot());
+        out.varint(identity.registryPosition());
+        out.fixed32(crc(out.array(), out.size()));
+        return out.toByteArray();
+    }
+
+    static Identity decode(byte[] bytes) {
+        int length = bytes.length - Integer.BYTES;
+        if (length <= 0 || Bytes.getInt(bytes, length) != crc(bytes, length)) {
+            throw new DamagedException("the identity file fails its checksum");
+        }
+        WireReader in = new WireReader(bytes, 0, length);
+        int format = in.u8();
+        if (format != FORMAT) {
+            // Not damage: starting an older version by mistake must not cost the node its data.
+            throw new UncheckedIOException(new IOException(
+                    "the data directory has format " + format + ", and this version reads only " + FORMAT));
+        }
+        try {
+            return new Identity(in.uuid(), in.bool() ? in.uuid() : null, in.varint(), in.varlong());
+        } catch (MalformedException e) {
+            throw new DamagedException("the identity file is malformed", e);
+        }
+    }
+
+    private static int crc(byte[] bytes, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, 0, length);
+        return (int) crc.getValue();
+    }
+}

@@ -1,0 +1,127 @@
+package io.streamlift.storage.engine;
+
+import static io.streamlift.protocol.Invariants.check;
+
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.storage.Chunk;
+import io.streamlift.storage.Seal;
+import io.streamlift.storage.SealedIds;
+import io.streamlift.storage.SealedState;
+import io.streamlift.storage.ShardStorage;
+import io.streamlift.storage.journal.Journal;
+import io.streamlift.storage.kv.KeyValueStore;
+import io.streamlift.storage.sealed.History;
+import io.streamlift.storage.sealed.States;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One shard's access. Its fields belong to the shard's loop. */
+final class Shard implements ShardStorage {
+    private record WaitingSeal(long afterBatches, Runnable submit) {}
+
+    private final Executor loop;
+    private final Journal journal;
+    private final Sealer sealer;
+    private final Holds holds;
+    private final States states;
+    private final History history;
+    private final Workers workers;
+
+    private final Queue<WaitingSeal> waitingSeals = new ArrayDeque<>();
+    private long journalledBatches;
+    private long durableBatches;
+
+    Shard(Executor loop, Journal journal, Sealer sealer, KeyValueStore store, Workers workers) {
+        this.loop = loop;
+        this.journal = journal;
+        this.sealer = sealer;
+        this.workers = workers;
+        holds = sealer.addShard();
+        states = new States(store);
+        history = new History(store);
+    }
+
+    @Override
+    public void journal(byte[] batch, LongConsumer durable) {
+        journalledBatches++;
+        holds.add(journal.durablePosition());
+        journal.append(
+                batch,
+                position -> loop.execute(() -> {
+                    durableBatches++;
+                    submitSeals();
+                    durable.accept(position);
+                }));
+    }
+
+    @Override
+    public void seal(List<Seal> seals, long sealedBatches, Runnable applied) {
+        check(
+                sealedBatches <= journalledBatches,
+                "only journalled batches are sealed",
+                sealedBatches,
+                journalledBatches);
+        List<Seal> fixed = List.copyOf(seals);
+        waitingSeals.add(new WaitingSeal(
+                journalledBatches, () -> sealer.submit(holds, fixed, sealedBatches, () -> loop.execute(applied))));
+        submitSeals();
+    }
+
+    @Override
+    public void load(List<StreamName> streams, Consumer<List<byte @Nullable []>> loaded) {
+        List<StreamName> fixed = List.copyOf(streams);
+        read(workers.foreground(), () -> states.load(fixed), loaded);
+    }
+
+    @Override
+    public void readHistory(
+            StreamName stream,
+            long from,
+            long toExclusive,
+            boolean backward,
+            int maxBytes,
+            boolean background,
+            Consumer<List<Chunk>> read) {
+        read(
+                background ? workers.background() : workers.foreground(),
+                () -> history.read(stream, from, toExclusive, backward, maxBytes),
+                read);
+    }
+
+    @Override
+    public void readIds(StreamName stream, long toExclusive, long sinceMillis, Consumer<@Nullable SealedIds> read) {
+        workers.foreground().execute(() -> {
+            SealedIds ids = history.readIds(stream, toExclusive, sinceMillis);
+            loop.execute(() -> read.accept(ids));
+        });
+    }
+
+    @Override
+    public void scanStates(@Nullable StreamName after, int limit, Consumer<List<SealedState>> scanned) {
+        read(workers.background(), () -> states.scan(after, limit), scanned);
+    }
+
+    @Override
+    public void scanUnsettled(@Nullable StreamName after, int limit, Consumer<List<SealedState>> scanned) {
+        read(workers.background(), () -> states.scanUnsettled(after, limit), scanned);
+    }
+
+    private void submitSeals() {
+        while (!waitingSeals.isEmpty() && waitingSeals.element().afterBatches() <= durableBatches) {
+            waitingSeals.remove().submit().run();
+        }
+    }
+
+    private <T> void read(Executor reader, Supplier<T> query, Consumer<T> callback) {
+        reader.execute(() -> {
+            T result = query.get();
+            loop.execute(() -> callback.accept(result));
+        });
+    }
+}

@@ -1,0 +1,229 @@
+package io.streamlift.storage.engine;
+
+import static io.streamlift.protocol.Invariants.check;
+import static java.util.Objects.requireNonNull;
+
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.storage.DamagedException;
+import io.streamlift.storage.Identity;
+import io.streamlift.storage.NodeStorage;
+import io.streamlift.storage.Seal;
+import io.streamlift.storage.ShardStorage;
+import io.streamlift.storage.journal.Journal;
+import io.streamlift.storage.journal.Recovery;
+import io.streamlift.storage.kv.KeyValueStore;
+import io.streamlift.storage.sealed.Progress;
+import io.streamlift.storage.sealed.SealBatch;
+import io.streamlift.storage.sealed.States;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's storage. Constructing it touches nothing, so damage shows only in the calls that may report it.
+ *
+ * <pre>
+ * blank --save--> replayed --finishReplay--> ready --openShard--> running
+ * unopened --replay--> replayed             any but running --setAside--> blank
+ * </pre>
+ */
+public final class StorageEngine implements NodeStorage, AutoCloseable {
+    /** What exists once the journal has been replayed. */
+    private record Replayed(Recovery recovery, SealWriter writer) {}
+
+    /** What the shards share. */
+    private record Running(Journal journal, Sealer sealer) {}
+
+    private final Volume volume;
+    private final EngineSettings settings;
+    private final Workers workers;
+    private final InstantSource clock;
+    private final RandomGenerator salts;
+    private final Fuse fuse;
+
+    private @Nullable KeyValueStore store;
+    private @Nullable Replayed replayed;
+    private @Nullable Running running;
+
+    /**
+     * @param salts asked once for each new journal. Whoever can guess its answer can forge journal frames
+     * @param fatal told once, on a worker, of a failure in the background, after which no callback comes. It is a
+     *     {@link DamagedException} for damage, and an {@link UncheckedIOException} for a disk that is full or failing
+     */
+    public StorageEngine(
+            Volume volume,
+            EngineSettings settings,
+            Workers workers,
+            InstantSource clock,
+            RandomGenerator salts,
+            Consumer<Throwable> fatal) {
+        this.volume = volume;
+        this.settings = settings;
+        this.clock = clock;
+        this.salts = salts;
+        fuse = new Fuse(volume, fatal);
+        this.workers = workers.guardedBy(fuse);
+    }
+
+    @Override
+    public synchronized @Nullable Identity identity() {
+        return IdentityFile.load(volume.folder());
+    }
+
+    @Override
+    public synchronized void save(Identity identity) {
+        if (IdentityFile.exists(volume.folder())) {
+            IdentityFile.save(volume.folder(), identity);
+            return;
+        }
+        if (identity() == null) {
+            IdentityFile.saveFirst(volume.folder(), identity, this::format);
+            replay(_ -> {});
+        }
+    }
+
+    @Override
+    public synchronized long replay(Consumer<byte[]> batches) {
+        check(running == null, "the journal is replayed before any shard is opened");
+        fuse.requireUnmarked();
+        if (identity() == null) {
+            return 0;
+        }
+        return fuse.call(() -> {
+            Progress progress = Progress.load(store());
+            Recovery recovery =
+                    Recovery.scan(volume.folder(), settings.geometry(), progress.salt(), progress.replayFrom());
+            recovery.requireIntact();
+            if (recovery.end() < progress.journalEnd()) {
+                throw new DamagedException("the journal ends at position " + recovery.end()
+                        + ", but the store covers it up to " + progress.journalEnd());
+            }
+            replayed = new Replayed(recovery, new SealWriter(store(), progress, clock));
+            recovery.replay(batches);
+            return recovery.end();
+        });
+    }
+
+    @Override
+    public synchronized byte @Nullable [] loadNow(StreamName stream) {
+        if (store == null && identity() == null) {
+            return null;
+        }
+        return fuse.<byte @Nullable []>call(() -> new States(store()).load(stream));
+    }
+
+    @Override
+    public synchronized void sealNow(List<Seal> seals) {
+        if (!seals.isEmpty()) {
+            writeDuringStartUp(seals, 0);
+        }
+    }
+
+    @Override
+    public synchronized void finishReplay() {
+        if (replayed != null) {
+            writeDuringStartUp(List.of(), replayed.recovery().end());
+        }
+    }
+
+    @Override
+    public synchronized void setAside() {
+        check(running == null, "a directory is set aside before any shard is opened");
+        closeStore();
+        volume.setAside();
+    }
+
+    @Override
+    public synchronized ShardStorage openShard(Executor loop) {
+        if (running == null) {
+            running = start(requireNonNull(replayed, "shards are opened after the journal is replayed"));
+        }
+        return new Shard(loop, running.journal(), running.sealer(), store(), workers);
+    }
+
+    @Override
+    public long usedBytes() {
+        return volume.usedBytes();
+    }
+
+    @Override
+    public long freeBytes() {
+        return volume.freeBytes();
+    }
+
+    /**
+     * Lets no further task start and cuts a compaction short, so that the workers soon fall idle.
+     *
+     * @return whether storage was still healthy
+     */
+    public synchronized boolean stop() {
+        boolean healthy = fuse.stop();
+        if (store != null) {
+            store.cancelCompaction();
+        }
+        return healthy;
+    }
+
+    /** Makes the seals so far durable, which shortens the next replay. */
+    public synchronized void flush() {
+        if (store != null && running != null) {
+            store.flush();
+        }
+    }
+
+    /** Releases the files. No worker may be running a task. */
+    @Override
+    public synchronized void close() {
+        fuse.stop();
+        if (running != null) {
+            running.journal().close();
+        }
+        closeStore();
+    }
+
+    private void format() {
+        closeStore();
+        store = volume.createStore();
+        new SealBatch(store, clock.millis()).write(new Progress(salts.nextLong(), 0, 0, 0, 0));
+        store.flush();
+        Journal.format(volume.folder(), settings.geometry());
+    }
+
+    private void writeDuringStartUp(List<Seal> seals, long replayFrom) {
+        check(running == null, "once shards are open, only they seal");
+        Replayed now = requireNonNull(replayed, "nothing is sealed before the journal is replayed");
+        fuse.call(() -> now.writer().write(seals, replayFrom, now.recovery().end()));
+    }
+
+    private Running start(Replayed replayed) {
+        SealWriter writer = replayed.writer();
+        check(writer.progress().replayFrom() == replayed.recovery().end(), "the replay is finished before shards open");
+        Journal journal = new Journal(volume.folder(), replayed.recovery(), workers.journal(), workers.preparer());
+        Flusher flusher = new Flusher(store(), journal, writer, settings, workers);
+        Reclaimer reclaimer = new Reclaimer(store(), writer, settings, workers, clock);
+        Runnable tidy = () -> {
+            flusher.consider();
+            reclaimer.consider();
+        };
+        tidy.run();
+        return new Running(journal, new Sealer(journal, writer, workers.sealer(), tidy));
+    }
+
+    private KeyValueStore store() {
+        if (store == null) {
+            store = volume.openStore();
+        }
+        return store;
+    }
+
+    private void closeStore() {
+        if (store != null) {
+            store.close();
+        }
+        store = null;
+        replayed = null;
+    }
+}

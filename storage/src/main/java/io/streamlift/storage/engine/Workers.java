@@ -1,0 +1,43 @@
+package io.streamlift.storage.engine;
+
+import java.util.concurrent.Executor;
+
+/**
+ * Where storage does its blocking work. An executor must not run a task before {@code execute} returns, but may run
+ * tasks in any order and after any delay: wherever order matters, storage submits one at a time.
+ *
+ * @param journal writes and flushes the journal. Appends wait for it
+ * @param preparer keeps journal segments ready
+ * @param sealer writes to the store
+ * @param flusher flushes the store
+ * @param compactor gives the space of deleted data back, which can take minutes
+ * @param foreground reads for a waiting client
+ * @param background reads for copying and scanning
+ */
+public record Workers(
+        Executor journal,
+        Executor preparer,
+        Executor sealer,
+        Executor flusher,
+        Executor compactor,
+        Executor foreground,
+        Executor background,
+        Scheduler scheduler) {
+
+    /** One executor for everything. */
+    public static Workers sharing(Executor all, Scheduler scheduler) {
+        return new Workers(all, all, all, all, all, all, all, scheduler);
+    }
+
+    Workers guardedBy(Fuse fuse) {
+        return new Workers(
+                fuse.guard(journal),
+                fuse.guard(preparer),
+                fuse.guard(sealer),
+                fuse.guard(flusher),
+                fuse.guard(compactor),
+                fuse.guard(foreground),
+                fuse.guard(background),
+                (delayMillis, task) -> scheduler.schedule(delayMillis, () -> fuse.run(task)));
+    }
+}

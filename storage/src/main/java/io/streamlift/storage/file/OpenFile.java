@@ -1,0 +1,17 @@
+package io.streamlift.storage.file;
+
+/** A crash may keep, drop or garble any sector that was written since the last {@link #flush}, and no other. */
+public interface OpenFile extends AutoCloseable {
+    long size();
+
+    /** Reads a range that lies within the file. */
+    byte[] read(long offset, int length);
+
+    /** Writes the first {@code length} of the bytes. */
+    void write(long offset, byte[] bytes, int length);
+
+    void flush();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,91 @@
+package io.streamlift.storage.journal;
+
+import io.streamlift.protocol.wire.Bytes;
+import io.streamlift.storage.DamagedException;
+import java.util.zip.CRC32C;
+
+/**
+ * The format of a frame, which is what one flush writes.
+ *
+ * <pre>
+ * frame   salt 8, position 8, body length 4, body CRC 4, CRC of those 24 bytes 4; body; zeros to the end of the block
+ * body    pieces
+ * piece   length << 2 | first << 1 | last, in 4 bytes; that much of a batch
+ * </pre>
+ *
+ * <p>The position tells a frame from what an earlier use of the file left behind. The salt, which is secret to the
+ * directory, tells it from events that happen to look like a frame, or were made to.
+ */
+final class Frames {
+    static final int HEADER_BYTES = 28;
+    static final int PIECE_HEADER_BYTES = 4;
+
+    private static final int POSITION = 8;
+    private static final int BODY_LENGTH = 16;
+    private static final int BODY_CRC = 20;
+    private static final int HEADER_CRC = 24;
+    private static final int FIRST = 2;
+    private static final int LAST = 1;
+
+    interface PieceVisitor {
+        void visit(byte[] bytes, int offset, int length, boolean first, boolean last);
+    }
+
+    private Frames() {}
+
+    /** Copies part of a batch into a frame, and returns the offset after it. */
+    static int putPiece(byte[] frame, int offset, byte[] batch, int from, int length) {
+        Bytes.putInt(frame, offset, length << 2 | (from == 0 ? FIRST : 0) | (from + length == batch.length ? LAST : 0));
+        System.arraycopy(batch, from, frame, offset + PIECE_HEADER_BYTES, length);
+        return offset + PIECE_HEADER_BYTES + length;
+    }
+
+    /** Completes a frame whose last piece ends at {@code size}. */
+    static void putHeader(byte[] frame, int size, long salt, long position) {
+        Bytes.putLong(frame, 0, salt);
+        Bytes.putLong(frame, POSITION, position);
+        Bytes.putInt(frame, BODY_LENGTH, size - HEADER_BYTES);
+        Bytes.putInt(frame, BODY_CRC, crc(frame, HEADER_BYTES, size - HEADER_BYTES));
+        Bytes.putInt(frame, HEADER_CRC, crc(frame, 0, HEADER_CRC));
+    }
+
+    /** Whether a frame was begun here, for this journal and this position. */
+    static boolean hasHeader(byte[] bytes, int offset, long salt, long position) {
+        return bytes.length - offset >= HEADER_BYTES
+                && Bytes.getLong(bytes, offset) == salt
+                && Bytes.getLong(bytes, offset + POSITION) == position
+                && Bytes.getInt(bytes, offset + HEADER_CRC) == crc(bytes, offset, HEADER_CRC);
+    }
+
+    /** The size of the frame here, without its padding, or 0 if there is no whole one. */
+    static int intactSize(byte[] bytes, int offset, long salt, long position) {
+        if (!hasHeader(bytes, offset, salt, position)) {
+            return 0;
+        }
+        int body = Bytes.getInt(bytes, offset + BODY_LENGTH);
+        boolean intact = body >= 0
+                && body <= bytes.length - offset - HEADER_BYTES
+                && Bytes.getInt(bytes, offset + BODY_CRC) == crc(bytes, offset + HEADER_BYTES, body);
+        return intact ? HEADER_BYTES + body : 0;
+    }
+
+    static void visitPieces(byte[] bytes, int offset, int size, PieceVisitor visitor) {
+        int end = offset + size;
+        for (int at = offset + HEADER_BYTES; at < end; ) {
+            int header = end - at < PIECE_HEADER_BYTES ? -1 : Bytes.getInt(bytes, at);
+            int length = header >>> 2;
+            at += PIECE_HEADER_BYTES;
+            if (length > end - at) {
+                throw new DamagedException("a journal frame holds a piece that is longer than itself");
+            }
+            visitor.visit(bytes, at, length, (header & FIRST) != 0, (header & LAST) != 0);
+            at += length;
+        }
+    }
+
+    private static int crc(byte[] bytes, int offset, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, offset, length);
+        return (int) crc.getValue();
+    }
+}

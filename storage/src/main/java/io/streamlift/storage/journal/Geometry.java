@@ -1,0 +1,36 @@
+package io.streamlift.storage.journal;
+
+import static io.streamlift.protocol.Invariants.check;
+
+/**
+ * The journal's sizes. The first three are part of its format.
+ *
+ * @param blockBytes frames fill whole blocks, so that no sector is written again while it holds acknowledged data
+ * @param frameBytes the most that one write and flush may carry
+ * @param spareSegments how many recycled segments a busy journal keeps ahead of itself
+ */
+public record Geometry(int blockBytes, int frameBytes, int segmentBytes, int spareSegments) {
+    public static final Geometry STANDARD = new Geometry(4096, 1 << 20, 8 << 20, 32);
+
+    public Geometry {
+        check(blockBytes >= 2 * Frames.HEADER_BYTES, "a block must have room beside a frame's header");
+        check(frameBytes % blockBytes == 0 && segmentBytes % blockBytes == 0, "sizes must be whole blocks");
+        check(spareSegments >= 1, "the next segment must always be kept");
+    }
+
+    long segmentOf(long position) {
+        return position / segmentBytes;
+    }
+
+    int offsetOf(long position) {
+        return (int) (position % segmentBytes);
+    }
+
+    long startOf(long segment) {
+        return segment * segmentBytes;
+    }
+
+    int wholeBlocks(int bytes) {
+        return Math.ceilDiv(bytes, blockBytes) * blockBytes;
+    }
+}

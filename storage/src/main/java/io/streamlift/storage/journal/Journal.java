@@ -1,0 +1,150 @@
+package io.streamlift.storage.journal;
+
+import io.streamlift.storage.file.Folder;
+import io.streamlift.storage.file.OpenFile;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
+
+/**
+ * Appends batches with group commit: whatever arrives during one flush goes into the next frame.
+ *
+ * <p>A frame is begun only once the one before it is flushed. Recovery relies on that: only the last frame can be torn,
+ * so a broken frame with any frame after it is damage.
+ *
+ * <p>The queue is bounded by its callers, who limit what they have in flight.
+ */
+public final class Journal implements AutoCloseable {
+    private record Entry(byte[] batch, LongConsumer durable) {}
+
+    private final Geometry geometry;
+    private final Segments segments;
+    private final Executor writer;
+    private final long salt;
+
+    private final Queue<Entry> queue = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean busy = new AtomicBoolean();
+    private volatile long durablePosition;
+
+    // These belong to the writer's tasks, of which there is one at a time.
+    private final byte[] frame;
+    private final List<LongConsumer> endedInFrame = new ArrayList<>();
+    private int framedOfFirst;
+    private OpenFile file;
+    private long fileSegment;
+
+    /**
+     * Continues a recovered journal.
+     *
+     * @param writer runs the writes and flushes, and should run nothing else
+     * @param preparer creates, recycles and deletes segments
+     */
+    public Journal(Folder folder, Recovery recovered, Executor writer, Executor preparer) {
+        recovered.requireIntact();
+        this.geometry = recovered.geometry();
+        this.salt = recovered.salt();
+        this.writer = writer;
+        durablePosition = recovered.end();
+        frame = new byte[geometry.frameBytes()];
+        segments = new Segments(folder, geometry, recovered.segments(), durablePosition, preparer);
+        fileSegment = geometry.segmentOf(durablePosition);
+        file = folder.open(Segments.name(fileSegment));
+        if (recovered.endsTorn()) {
+            // Otherwise a second torn write could supply just what the first one lacked, and bring it back.
+            file.write(geometry.offsetOf(durablePosition), frame, geometry.blockBytes());
+            file.flush();
+        }
+    }
+
+    /** Lays out an empty journal, which ends at position 0. */
+    public static void format(Folder folder, Geometry geometry) {
+        Segments.create(folder, geometry, 0);
+    }
+
+    /** Queues a batch, from any thread. The callbacks come in order, on the writer, and must not block. */
+    public void append(byte[] batch, LongConsumer durable) {
+        queue.add(new Entry(batch, durable));
+        wake();
+    }
+
+    /** Where the next frame starts. Every batch appended from now on lies at or after it. */
+    public long durablePosition() {
+        return durablePosition;
+    }
+
+    /** Lets the segments that lie wholly before the position be reused. */
+    public void release(long position) {
+        segments.release(position);
+    }
+
+    /** Gives spare segments back to the file system, for a node that has gone quiet. */
+    public void shrink() {
+        segments.shrink();
+    }
+
+    /** Closes the current file. The executors must have stopped. */
+    @Override
+    public void close() {
+        file.close();
+    }
+
+    private void wake() {
+        if (!queue.isEmpty() && busy.compareAndSet(false, true)) {
+            writer.execute(this::write);
+        }
+    }
+
+    private void write() {
+        long position = durablePosition;
+        if (queue.isEmpty()) {
+            rest();
+            return;
+        }
+        int room = segments.room(position, () -> writer.execute(this::write));
+        if (room == 0) {
+            return;
+        }
+        int size = fillFrame(Math.min(room, frame.length));
+        Frames.putHeader(frame, size, salt, position);
+        int padded = geometry.wholeBlocks(size);
+        Arrays.fill(frame, size, padded, (byte) 0);
+        if (geometry.segmentOf(position) != fileSegment) {
+            file.close();
+            file = segments.open(++fileSegment);
+        }
+        file.write(geometry.offsetOf(position), frame, padded);
+        writer.execute(() -> flush(position + padded));
+    }
+
+    private int fillFrame(int capacity) {
+        int size = Frames.HEADER_BYTES;
+        for (Entry entry; capacity - size > Frames.PIECE_HEADER_BYTES && (entry = queue.peek()) != null; ) {
+            int length = Math.min(entry.batch().length - framedOfFirst, capacity - size - Frames.PIECE_HEADER_BYTES);
+            size = Frames.putPiece(frame, size, entry.batch(), framedOfFirst, length);
+            framedOfFirst += length;
+            if (framedOfFirst == entry.batch().length) {
+                framedOfFirst = 0;
+                endedInFrame.add(queue.remove().durable());
+            }
+        }
+        return size;
+    }
+
+    private void flush(long end) {
+        file.flush();
+        durablePosition = end;
+        endedInFrame.forEach(durable -> durable.accept(end));
+        endedInFrame.clear();
+        rest();
+    }
+
+    private void rest() {
+        busy.set(false);
+        wake();
+    }
+}

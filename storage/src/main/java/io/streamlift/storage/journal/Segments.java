@@ -1,0 +1,153 @@
+package io.streamlift.storage.journal;
+
+import io.streamlift.storage.file.Folder;
+import io.streamlift.storage.file.OpenFile;
+import java.util.Locale;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps files ready ahead of the journal. Segment {@code n} holds the positions from {@code n * segmentBytes} on. It is
+ * written in full before use, because flushing an overwrite does not have to flush the file system's own journal.
+ *
+ * <p>The journal's end always lies inside a segment that exists: the last block of one is not written until the next is
+ * there. So a journal that stops at a missing file has lost that file.
+ */
+final class Segments {
+    private static final String PREFIX = "journal-";
+    private static final String DRAFT = "segment.draft";
+    private static final int ZERO_FILL_BYTES = 1 << 20;
+
+    private final Folder folder;
+    private final Geometry geometry;
+    private final Executor preparer;
+
+    // Guarded by this, which is never held during I/O.
+    private final NavigableSet<Long> ready;
+    private long current;
+    private long releasedBelow;
+    private boolean shrinking;
+    private boolean busy;
+    private @Nullable Runnable waitingWriter;
+
+    Segments(Folder folder, Geometry geometry, NavigableSet<Long> existing, long end, Executor preparer) {
+        this.folder = folder;
+        this.geometry = geometry;
+        this.preparer = preparer;
+        ready = new TreeSet<>(existing);
+        current = geometry.segmentOf(end);
+    }
+
+    static String name(long segment) {
+        return String.format(Locale.ROOT, "%s%012d", PREFIX, segment);
+    }
+
+    static NavigableSet<Long> list(Folder folder) {
+        NavigableSet<Long> segments = new TreeSet<>();
+        for (String name : folder.list()) {
+            if (name.matches(PREFIX + "[0-9]{12}")) {
+                segments.add(Long.parseLong(name.substring(PREFIX.length())));
+            }
+        }
+        return segments;
+    }
+
+    static void create(Folder folder, Geometry geometry, long segment) {
+        byte[] zeros = new byte[Math.min(ZERO_FILL_BYTES, geometry.segmentBytes())];
+        try (OpenFile file = folder.create(DRAFT)) {
+            for (int offset = 0; offset < geometry.segmentBytes(); offset += zeros.length) {
+                file.write(offset, zeros, Math.min(zeros.length, geometry.segmentBytes() - offset));
+                // In steps, so that the journal's own flush never queues behind a whole segment.
+                file.flush();
+            }
+        }
+        folder.rename(DRAFT, name(segment));
+    }
+
+    OpenFile open(long segment) {
+        return folder.open(name(segment));
+    }
+
+    /** How much may be written at the position. If nothing may, {@code retry} is run once that has changed. */
+    synchronized int room(long position, Runnable retry) {
+        current = geometry.segmentOf(position);
+        shrinking = false;
+        int room = geometry.segmentBytes() - geometry.offsetOf(position);
+        if (spares() == 0) {
+            room -= geometry.blockBytes();
+            waitingWriter = room == 0 ? retry : null;
+            wake();
+        }
+        return room;
+    }
+
+    synchronized void release(long position) {
+        releasedBelow = Math.max(releasedBelow, geometry.segmentOf(position));
+        wake();
+    }
+
+    synchronized void shrink() {
+        shrinking = true;
+        wake();
+    }
+
+    private long spares() {
+        return ready.last() - current;
+    }
+
+    private void wake() {
+        if (!busy) {
+            busy = true;
+            preparer.execute(() -> nextChore().run());
+        }
+    }
+
+    /** Takes a file out of {@link #ready} before touching it, and puts one in only afterwards. */
+    private synchronized Runnable nextChore() {
+        long next = ready.last() + 1;
+        if (ready.first() < releasedBelow) {
+            long free = ready.removeFirst();
+            if (spares() >= geometry.spareSegments()) {
+                return () -> delete(free);
+            }
+            return () -> {
+                folder.rename(name(free), name(next));
+                added(next);
+            };
+        }
+        if (spares() == 0) {
+            return () -> {
+                create(folder, geometry, next);
+                added(next);
+            };
+        }
+        if (shrinking && spares() > 1) {
+            long surplus = ready.removeLast();
+            return () -> delete(surplus);
+        }
+        busy = false;
+        return () -> {};
+    }
+
+    private void delete(long segment) {
+        folder.delete(name(segment));
+        choreDone();
+    }
+
+    private synchronized void added(long segment) {
+        ready.add(segment);
+        if (waitingWriter != null) {
+            Runnable retry = waitingWriter;
+            waitingWriter = null;
+            retry.run();
+        }
+        choreDone();
+    }
+
+    private synchronized void choreDone() {
+        busy = false;
+        wake();
+    }
+}

@@ -1,0 +1,76 @@
+package io.streamlift.storage.memory;
+
+import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/** A file that remembers what each unflushed write replaced. */
+final class MemoryFile {
+    /** Smaller than any real sector, so that even short writes tear. */
+    static final int SECTOR_BYTES = 64;
+
+    private byte[] bytes = new byte[0];
+    private int flushedSize;
+
+    /** The flushed content of every sector written since, by its offset. */
+    private final NavigableMap<Integer, byte[]> flushedSectors = new TreeMap<>();
+
+    int size() {
+        return bytes.length;
+    }
+
+    byte[] read(int offset, int length) {
+        Objects.checkFromIndexSize(offset, length, bytes.length);
+        return Arrays.copyOfRange(bytes, offset, offset + length);
+    }
+
+    void write(int offset, byte[] source, int length) {
+        if (offset + length > bytes.length) {
+            bytes = Arrays.copyOf(bytes, offset + length);
+        }
+        for (int sector = offset - offset % SECTOR_BYTES; sector < offset + length; sector += SECTOR_BYTES) {
+            flushedSectors.computeIfAbsent(sector, at -> Arrays.copyOfRange(bytes, at, at + SECTOR_BYTES));
+        }
+        System.arraycopy(source, 0, bytes, offset, length);
+    }
+
+    void flush() {
+        flushedSectors.clear();
+        flushedSize = bytes.length;
+    }
+
+    /** Keeps none, all or some of the unflushed sectors, and may leave one that it did not keep as noise. */
+    void crash(RandomGenerator random) {
+        if (flushedSectors.isEmpty()) {
+            return;
+        }
+        int keepInFour = random.nextInt(5);
+        flushedSectors.forEach((sector, old) -> {
+            if (random.nextInt(4) >= keepInFour) {
+                byte[] left = old.clone();
+                if (random.nextInt(8) == 0) {
+                    random.nextBytes(left);
+                }
+                System.arraycopy(left, 0, bytes, sector, Math.min(SECTOR_BYTES, bytes.length - sector));
+            }
+        });
+        if (bytes.length > flushedSize && random.nextBoolean()) {
+            bytes = Arrays.copyOf(bytes, random.nextInt(flushedSize, bytes.length));
+        }
+        flush();
+    }
+
+    void flipBit(long bit) {
+        bytes[(int) (bit / Byte.SIZE)] ^= (byte) (1 << (bit % Byte.SIZE));
+    }
+
+    MemoryFile copy() {
+        MemoryFile copy = new MemoryFile();
+        copy.bytes = bytes.clone();
+        copy.flushedSize = flushedSize;
+        copy.flushedSectors.putAll(flushedSectors);
+        return copy;
+    }
+}
