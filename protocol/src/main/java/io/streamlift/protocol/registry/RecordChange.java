@@ -8,10 +8,17 @@ import java.util.List;
 public sealed interface RecordChange {
     StreamName stream();
 
-    /** Creates the stream if it does not exist, at the default factor, with the sender first in its quorum. */
+    /**
+     * Creates the stream if it does not exist, at the default factor, with the sender first in its quorum. If the sender
+     * is draining, it is as if the slot's home had created it first. If the cluster has fewer nodes than the factor,
+     * nothing is created.
+     */
     record Create(StreamName stream) implements RecordChange {}
 
-    /** Sets {@code next} on a settled record. */
+    /**
+     * Sets {@code next} on a settled record. Refused if it names a retired node, or changes the factor against the
+     * stream's latest wave.
+     */
     record Plan(StreamName stream, int epoch, NodeList next) implements RecordChange {}
 
     /**

@@ -1,0 +1,122 @@
+package io.streamlift.registry.placement;
+
+import io.streamlift.protocol.cluster.NodeList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/** Chooses quorums from one set of nodes. Immutable, and the same arguments always give the same choice. */
+public final class Placement {
+    private final Ring ring;
+    private final int[] accepting;
+
+    public Placement(List<Site> sites) {
+        ring = new Ring(sites);
+        accepting =
+                ring.sites().stream().filter(Site::accepts).mapToInt(Site::id).toArray();
+    }
+
+    /** A placement that knows only some of these nodes. */
+    public Placement within(IntPredicate allowed) {
+        return new Placement(
+                ring.sites().stream().filter(site -> allowed.test(site.id())).toList());
+    }
+
+    public boolean contains(int node) {
+        return ring.contains(node);
+    }
+
+    public boolean accepts(int node) {
+        return ring.accepts(node);
+    }
+
+    /** The nodes that accept replicas, in ring order. */
+    public NodeList accepting() {
+        return NodeList.of(accepting);
+    }
+
+    public boolean canExtend(NodeList kept, int factor) {
+        return kept.size() + accepting.length - kept.count(this::accepts) >= factor;
+    }
+
+    /**
+     * A quorum that begins with as many of the kept nodes as fit. It is smaller than the factor only if the nodes run
+     * out. Each further node is from the zone used least so far, and is one of the slot's usual nodes if possible.
+     */
+    public NodeList extend(NodeList kept, int factor, NodeList usual, int slot) {
+        int scrambled = scramble(slot);
+        NodeList begun = kept;
+        if (kept.isEmpty() && accepting.length > 0) {
+            int home = usual.first(this::accepts);
+            begun = NodeList.of(home != NodeList.NOBODY ? home : accepting[slot % accepting.length]);
+        }
+        return grow(begun, factor, usual, scrambled % Ring.WINDOW);
+    }
+
+    /** The same nodes, with a first that varies evenly by slot. */
+    public static NodeList withSpreadLeader(NodeList quorum, int slot) {
+        return NodeList.of(quorum.get(scramble(slot) / Ring.WINDOW % quorum.size()))
+                .union(quorum);
+    }
+
+    NodeList grow(NodeList kept, int factor, NodeList usual, int variant) {
+        if (kept.isEmpty() || kept.size() == factor) {
+            return kept;
+        }
+        int[] chosen = new int[factor];
+        int count = Math.min(kept.size(), factor);
+        for (int i = 0; i < count; i++) {
+            chosen[i] = kept.get(i);
+        }
+        // A stream that lives away from its slot would bring its owner a stranger's peers, and every slot others.
+        int[] candidates = candidates(usual.contains(chosen[0]) ? usual : NodeList.EMPTY, chosen[0], variant);
+        while (count < factor) {
+            int next = best(candidates, chosen, count);
+            if (next == NodeList.NOBODY) {
+                break;
+            }
+            chosen[count++] = next;
+        }
+        return NodeList.of(Arrays.copyOf(chosen, count));
+    }
+
+    private int[] candidates(NodeList usual, int owner, int variant) {
+        int[] neighbours = ring.neighbours(owner, variant);
+        int[] all = new int[usual.size() + neighbours.length];
+        for (int i = 0; i < usual.size(); i++) {
+            all[i] = usual.get(i);
+        }
+        System.arraycopy(neighbours, 0, all, usual.size(), neighbours.length);
+        return all;
+    }
+
+    private int best(int[] candidates, int[] chosen, int count) {
+        int best = NodeList.NOBODY;
+        int fewest = Integer.MAX_VALUE;
+        for (int i = 0; i < candidates.length && fewest > 0; i++) {
+            int sharing = accepts(candidates[i]) ? sharingZone(candidates[i], chosen, count) : Integer.MAX_VALUE;
+            if (sharing < fewest) {
+                fewest = sharing;
+                best = candidates[i];
+            }
+        }
+        return best;
+    }
+
+    /** How many of the chosen are in the node's zone, or the largest number if it is one of them. */
+    private int sharingZone(int node, int[] chosen, int count) {
+        int sharing = 0;
+        for (int i = 0; i < count; i++) {
+            if (chosen[i] == node) {
+                return Integer.MAX_VALUE;
+            }
+            sharing += ring.zoneOf(chosen[i]) == ring.zoneOf(node) ? 1 : 0;
+        }
+        return sharing;
+    }
+
+    /** Homes are dealt by the slot's remainder, so other choices must not follow it too. */
+    private static int scramble(int slot) {
+        return (slot * 0x9E3779B1) >>> 12;
+    }
+}

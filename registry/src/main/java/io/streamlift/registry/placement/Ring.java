@@ -1,0 +1,93 @@
+package io.streamlift.registry.placement;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Nodes in a circle, each zone spread evenly around it. */
+final class Ring {
+    /** A node replicates to the next six, and six others replicate to it: a dozen peers. */
+    static final int WINDOW = 6;
+
+    /** Enough nodes beyond the window to meet every zone, and to fill any quorum. */
+    private static final int RESERVE = 12;
+
+    private record Place(Site site, double angle, int zone) {}
+
+    private final Place[] places;
+    private final int[] indexById;
+    private final int zones;
+
+    Ring(List<Site> sites) {
+        Map<String, List<Site>> byZone = new TreeMap<>();
+        for (Site site : sites) {
+            byZone.computeIfAbsent(site.zone(), _ -> new ArrayList<>()).add(site);
+        }
+        List<Place> all = new ArrayList<>();
+        int zone = 0;
+        for (List<Site> members : byZone.values()) {
+            members.sort(Comparator.comparingInt(Site::seat));
+            for (int rank = 0; rank < members.size(); rank++) {
+                all.add(new Place(members.get(rank), (rank + 0.5) / members.size(), zone));
+            }
+            zone++;
+        }
+        all.sort(Comparator.comparingDouble(Place::angle).thenComparingInt(Place::zone));
+        zones = zone;
+        places = all.toArray(Place[]::new);
+        indexById = new int[sites.stream().mapToInt(Site::id).max().orElse(0) + 1];
+        Arrays.fill(indexById, -1);
+        for (int i = 0; i < places.length; i++) {
+            indexById[places[i].site().id()] = i;
+        }
+    }
+
+    List<Site> sites() {
+        return Arrays.stream(places).map(Place::site).toList();
+    }
+
+    boolean contains(int node) {
+        return node < indexById.length && indexById[node] >= 0;
+    }
+
+    boolean accepts(int node) {
+        return contains(node) && places[indexById[node]].site().accepts();
+    }
+
+    /** A number that two nodes share exactly if they share a zone. */
+    int zoneOf(int node) {
+        return contains(node) ? places[indexById[node]].zone() : -node;
+    }
+
+    /**
+     * The accepting nodes after this one, best first: the window of those in other zones, begun at a place that the
+     * variant picks, then the reserve.
+     */
+    int[] neighbours(int node, int variant) {
+        int start = contains(node) ? indexById[node] : node;
+        int[] window = new int[WINDOW];
+        int[] reserve = new int[RESERVE];
+        int inWindow = 0;
+        int inReserve = 0;
+        for (int step = 1; step <= places.length && inWindow + inReserve < WINDOW + RESERVE; step++) {
+            Place place = places[(start + step) % places.length];
+            if (!place.site().accepts() || place.site().id() == node) {
+                continue;
+            }
+            if (inWindow < WINDOW && (zones == 1 || place.zone() != zoneOf(node))) {
+                window[inWindow++] = place.site().id();
+            } else if (inReserve < RESERVE) {
+                reserve[inReserve++] = place.site().id();
+            }
+        }
+        int[] ordered = new int[inWindow + inReserve];
+        for (int i = 0; i < inWindow; i++) {
+            ordered[i] = window[(variant + i) % inWindow];
+        }
+        System.arraycopy(reserve, 0, ordered, inWindow, inReserve);
+        return ordered;
+    }
+}

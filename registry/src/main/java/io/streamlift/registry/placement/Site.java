@@ -1,0 +1,9 @@
+package io.streamlift.registry.placement;
+
+/**
+ * What placement knows of a node.
+ *
+ * @param seat orders the node within its zone; a new id inherits the seat of the name it takes over
+ * @param accepts whether it may be given replicas that it does not hold yet
+ */
+public record Site(int id, int seat, String zone, boolean accepts) {}

@@ -1,0 +1,190 @@
+package io.streamlift.registry.state;
+
+import static io.streamlift.registry.state.Rejection.require;
+
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.NodeRequest.Boot;
+import io.streamlift.protocol.registry.NodeRequest.Heartbeat;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryReply.Booted;
+import io.streamlift.protocol.registry.RegistryReply.Pulse;
+import io.streamlift.protocol.registry.RegistryReply.Retired;
+import io.streamlift.protocol.registry.RegistryReply.Unavailable;
+import io.streamlift.protocol.registry.Witness;
+import io.streamlift.registry.table.NodeEntry;
+import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.Tables;
+import io.streamlift.registry.work.JobBoard;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+
+/** Witnesses every disk, and lets only one that is not behind start (P5). */
+final class Boots {
+    /** Four missed heartbeats: how long a process must be silent before one that does not follow on from it may start. */
+    private static final long SILENCE_MILLIS = 2_000;
+
+    private static final int MAX_LABEL_CHARS = 255;
+
+    private final Tables tables;
+    private final NodeTable nodes;
+    private final Roster roster;
+    private final JobBoard jobs;
+
+    Boots(Tables tables, Roster roster, JobBoard jobs) {
+        this.tables = tables;
+        this.roster = roster;
+        this.jobs = jobs;
+        nodes = tables.nodes;
+    }
+
+    RegistryReply boot(Boot boot) {
+        UUID cluster = tables.globals.cluster;
+        require(
+                boot.cluster() == null || cluster.equals(boot.cluster()),
+                "the data directory belongs to cluster " + boot.cluster() + ", but this registry is that of "
+                        + cluster);
+        require(!boot.name().isBlank(), "a node needs a name");
+        for (String label : List.of(boot.name(), boot.zone(), boot.address(), boot.http())) {
+            require(
+                    label.length() <= MAX_LABEL_CHARS,
+                    "a node's name, zone and addresses may have " + MAX_LABEL_CHARS + " characters each");
+        }
+        NodeEntry node = nodes.withToken(boot.token());
+        return node == null ? join(boot) : restart(node, boot);
+    }
+
+    private RegistryReply join(Boot boot) {
+        require(boot.lastBoot() == 0, "the data directory has been in use, but this registry has no record of it");
+        if (boot.damaged()) {
+            return new Retired("the disk is damaged");
+        }
+        NodeEntry predecessor = nodes.named(boot.name());
+        if (predecessor != null && mayBeRunning(predecessor)) {
+            return new Unavailable("a node named '" + boot.name() + "' is running at " + predecessor.info.address()
+                    + "; a new data directory takes over that name only once it has stopped");
+        }
+        NodeEntry node = nodes.add(boot.token(), boot.name());
+        issueBoot(node, boot);
+        roster.joined(node.id(), predecessor);
+        return booted(node);
+    }
+
+    private RegistryReply restart(NodeEntry node, Boot boot) {
+        if (node.isRetired()) {
+            return retired(node);
+        }
+        if (node.attempt.equals(boot.attempt())) {
+            return booted(node);
+        }
+        require(
+                node.name().equals(boot.name()),
+                "the data directory belongs to node '" + node.name() + "', not '" + boot.name() + "'");
+        require(
+                boot.lastBoot() <= node.boot,
+                "the data directory has boot " + boot.lastBoot() + ", which this registry never issued");
+        // Neither verdict changes anything: the request may be a late one from an earlier start of a healthy disk.
+        if (boot.damaged()) {
+            return new Retired("the disk of node '" + node.name() + "' is damaged");
+        }
+        if (boot.lastBoot() < node.witnessedBoot || boot.position() < node.witnessedPosition) {
+            return new Retired("the disk of node '" + node.name() + "' is old: it ends at boot " + boot.lastBoot()
+                    + ", position " + boot.position() + ", but had reached boot " + node.witnessedBoot + ", position "
+                    + node.witnessedPosition);
+        }
+        if (boot.lastBoot() < node.boot && mayBeRunning(node)) {
+            return new Unavailable(
+                    "another start of node '" + node.name() + "' was admitted a moment ago, and may be running");
+        }
+        issueBoot(nodes.edit(node.id()), boot);
+        return booted(node);
+    }
+
+    private boolean mayBeRunning(NodeEntry node) {
+        return node.isUp() && tables.globals.nowMillis - node.heardMillis < SILENCE_MILLIS;
+    }
+
+    private void issueBoot(NodeEntry node, Boot boot) {
+        node.boot++;
+        node.attempt = boot.attempt();
+        node.bootedProven = node.farewell && node.proven;
+        node.farewell = false;
+        node.proven = node.bootedProven;
+        node.sequence = 0;
+        roster.heardFrom(node.id());
+        nodes.setInfo(
+                new NodeInfo(node.id(), boot.name(), boot.zone(), boot.address(), boot.http(), NodeInfo.State.UP));
+    }
+
+    private Booted booted(NodeEntry node) {
+        Set<Integer> peers = new TreeSet<>();
+        if (!node.bootedProven) {
+            tables.census.forEach((shape, _) -> {
+                if (shape.lists(node.id())) {
+                    shape.nodes().stream()
+                            .filter(id -> id != node.id() && !node.shunned.contains(id))
+                            .forEach(peers::add);
+                }
+            });
+        }
+        NodeList toCompare =
+                NodeList.of(peers.stream().mapToInt(Integer::intValue).toArray());
+        return new Booted(node.id(), node.boot, toCompare, node.shunned, nodes.view());
+    }
+
+    RegistryReply heartbeat(Heartbeat beat) {
+        int id = beat.disk().node();
+        if (nodes.exists(id) && nodes.get(id).isRetired()) {
+            return retired(nodes.get(id));
+        }
+        requireCurrent(beat.disk());
+        witness(beat.disk());
+        NodeEntry node = nodes.edit(id);
+        if (beat.sequence() >= node.sequence && !node.farewell) {
+            node.sequence = beat.sequence();
+            node.shunned = beat.shunned();
+            node.farewell = beat.farewell();
+            node.proven = beat.proven();
+            nodes.setDiskUse(id, beat.usedBytes(), beat.freeBytes());
+            if (beat.farewell()) {
+                roster.markDown(id);
+            } else {
+                roster.heardFrom(id);
+            }
+        }
+        boolean current = beat.viewVersion() == tables.globals.viewVersion;
+        return new Pulse(tables.globals.position, jobs.jobsOf(id), current ? null : nodes.view());
+    }
+
+    /** Whether the statement is about the latest boot of a node that is not retired. */
+    boolean isCurrent(Witness disk) {
+        return nodes.exists(disk.node())
+                && !nodes.get(disk.node()).isRetired()
+                && nodes.get(disk.node()).boot == disk.boot();
+    }
+
+    void requireCurrent(Witness disk) {
+        if (!isCurrent(disk)) {
+            require(nodes.exists(disk.node()), "there is no node with id " + disk.node());
+            NodeEntry node = nodes.get(disk.node());
+            throw new Rejection(
+                    node.isRetired()
+                            ? retired(node).reason()
+                            : "node '" + node.name() + "' is in boot " + node.boot + ", not " + disk.boot()
+                                    + ": it has been started again");
+        }
+    }
+
+    /** Takes a statement that {@link #isCurrent}. A journal's position grows across boots too. */
+    void witness(Witness disk) {
+        NodeEntry node = nodes.edit(disk.node());
+        node.witnessedBoot = disk.boot();
+        node.witnessedPosition = Math.max(node.witnessedPosition, disk.position());
+    }
+
+    private static Retired retired(NodeEntry node) {
+        return new Retired("node '" + node.name() + "' (id " + node.id() + ") is retired");
+    }
+}

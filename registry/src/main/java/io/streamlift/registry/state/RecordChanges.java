@@ -1,0 +1,151 @@
+package io.streamlift.registry.state;
+
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.NodeRequest.Change;
+import io.streamlift.protocol.registry.RecordChange;
+import io.streamlift.protocol.registry.RecordChange.Abort;
+import io.streamlift.protocol.registry.RecordChange.Create;
+import io.streamlift.protocol.registry.RecordChange.Dropped;
+import io.streamlift.protocol.registry.RecordChange.Plan;
+import io.streamlift.protocol.registry.RecordChange.Promote;
+import io.streamlift.protocol.registry.RegistryReply.Records;
+import io.streamlift.protocol.registry.Witness;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.placement.Placement;
+import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.Row;
+import io.streamlift.registry.table.Shape;
+import io.streamlift.registry.table.Tables;
+import io.streamlift.registry.work.Waves;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The compare-and-sets on stream records. Every change to a record goes through {@link #install}. */
+final class RecordChanges {
+    private final Tables tables;
+    private final NodeTable nodes;
+    private final Waves waves;
+    private final Boots boots;
+
+    /** For creations while too few nodes can take streams. Built at most once for a request. */
+    private @Nullable Placement lastResort;
+
+    RecordChanges(Tables tables, Waves waves, Boots boots) {
+        this.tables = tables;
+        this.waves = waves;
+        this.boots = boots;
+        nodes = tables.nodes;
+    }
+
+    Records apply(Change request) {
+        boots.requireCurrent(request.sender());
+        boots.witness(request.sender());
+        lastResort = null;
+        List<StreamRecord> records = new ArrayList<>(request.changes().size());
+        for (RecordChange change : request.changes()) {
+            Row row = tables.records.current(change.stream());
+            StreamRecord record = outcome(request.sender().node(), change, row);
+            if (record.epoch() != row.record().epoch()) {
+                install(change.stream(), row, record);
+            }
+            records.add(record);
+        }
+        return new Records(records);
+    }
+
+    private StreamRecord outcome(int sender, RecordChange change, Row row) {
+        StreamRecord record = row.record();
+        return switch (change) {
+            case Create(StreamName stream) -> record.exists() ? record : create(sender, stream);
+            case Plan(StreamName stream, int epoch, NodeList next) ->
+                record.exists()
+                                && epoch == record.epoch()
+                                && !record.isMoving()
+                                && isQuorum(next)
+                                && !waves.overrules(stream, row, next)
+                        ? new StreamRecord(epoch + 1, record.quorum(), next)
+                        : record;
+            case Promote(StreamName _, int epoch, List<Witness> reliedOn) ->
+                epoch == record.epoch() && record.isMoving() ? promote(record, reliedOn) : record;
+            case Abort(StreamName _, int epoch) ->
+                epoch == record.epoch() && record.isMoving()
+                        ? new StreamRecord(epoch + 1, record.quorum(), NodeList.EMPTY)
+                        : record;
+            case Dropped(StreamName stream, int epoch) -> {
+                tables.drops.remove(sender, stream, epoch);
+                yield record;
+            }
+        };
+    }
+
+    private StreamRecord create(int sender, StreamName stream) {
+        int factor = tables.globals.defaultFactor;
+        NodeList usual = nodes.slot(stream.slot());
+        // A drained node is about to be stopped, and a client with an old view must not put a new stream on it.
+        NodeList first = nodes.get(sender).draining ? NodeList.EMPTY : NodeList.of(sender);
+        NodeList quorum = nodes.placement().extend(first, factor, usual, stream.slot());
+        if (quorum.size() < factor) {
+            if (lastResort == null) {
+                lastResort = nodes.placement(node -> !node.draining);
+            }
+            quorum = lastResort.extend(quorum, factor, usual, stream.slot());
+        }
+        return quorum.size() < factor ? StreamRecord.NONE : new StreamRecord(1, quorum, NodeList.EMPTY);
+    }
+
+    private boolean isQuorum(NodeList next) {
+        return !next.isEmpty()
+                && next.size() <= Limits.MAX_FACTOR
+                && next.all(
+                        id -> nodes.exists(id) && !nodes.get(id).isRetired() && next.count(other -> other == id) == 1);
+    }
+
+    private StreamRecord promote(StreamRecord record, List<Witness> reliedOn) {
+        for (Witness disk : reliedOn) {
+            if (!boots.isCurrent(disk)) {
+                return record;
+            }
+        }
+        if (!record.next().all(id -> isAmong(id, reliedOn))) {
+            return record;
+        }
+        reliedOn.forEach(boots::witness);
+        return new StreamRecord(record.epoch() + 1, record.next(), NodeList.EMPTY);
+    }
+
+    private static boolean isAmong(int node, List<Witness> disks) {
+        for (Witness disk : disks) {
+            if (disk.node() == node) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Stores the record, and corrects everything that is derived from records. */
+    void install(StreamName stream, Row before, StreamRecord record) {
+        StreamRecord old = before.record();
+        Row after = old.exists()
+                ? new Row(record, before.born(), waves.ruler(stream, before))
+                : new Row(record, tables.globals.wavesEnded, 0);
+        tables.records.replace(stream, before, after);
+        tables.census.add(Shape.of(record), 1);
+        waves.changed(stream, before, after);
+        if (!old.exists()) {
+            return;
+        }
+        tables.census.add(Shape.of(old), -1);
+        NodeList everyone = old.nodes().union(record.nodes());
+        for (int i = 0; i < everyone.size(); i++) {
+            int node = everyone.get(i);
+            if (!old.lists(node)) {
+                tables.drops.remove(node, stream, record.epoch());
+            } else if (!record.lists(node) && !nodes.get(node).isRetired()) {
+                tables.drops.add(node, stream, record.epoch());
+            }
+        }
+    }
+}

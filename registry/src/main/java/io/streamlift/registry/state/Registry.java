@@ -1,0 +1,241 @@
+package io.streamlift.registry.state;
+
+import static io.streamlift.protocol.Invariants.check;
+
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.AdminRequest.AddMember;
+import io.streamlift.protocol.registry.AdminRequest.CancelWave;
+import io.streamlift.protocol.registry.AdminRequest.CheckRestart;
+import io.streamlift.protocol.registry.AdminRequest.Describe;
+import io.streamlift.protocol.registry.AdminRequest.Drain;
+import io.streamlift.protocol.registry.AdminRequest.DryRun;
+import io.streamlift.protocol.registry.AdminRequest.GetWave;
+import io.streamlift.protocol.registry.AdminRequest.ListStreams;
+import io.streamlift.protocol.registry.AdminRequest.ListWaves;
+import io.streamlift.protocol.registry.AdminRequest.PauseWave;
+import io.streamlift.protocol.registry.AdminRequest.Rebalance;
+import io.streamlift.protocol.registry.AdminRequest.Recover;
+import io.streamlift.protocol.registry.AdminRequest.RemoveMember;
+import io.streamlift.protocol.registry.AdminRequest.ResumeWave;
+import io.streamlift.protocol.registry.AdminRequest.Retire;
+import io.streamlift.protocol.registry.AdminRequest.SetDefaultFactor;
+import io.streamlift.protocol.registry.AdminRequest.SetGracePeriod;
+import io.streamlift.protocol.registry.AdminRequest.SetWaveCap;
+import io.streamlift.protocol.registry.AdminRequest.StartWave;
+import io.streamlift.protocol.registry.AdminRequest.Status;
+import io.streamlift.protocol.registry.NodeRequest.Boot;
+import io.streamlift.protocol.registry.NodeRequest.Change;
+import io.streamlift.protocol.registry.NodeRequest.FindWork;
+import io.streamlift.protocol.registry.NodeRequest.Heartbeat;
+import io.streamlift.protocol.registry.NodeRequest.Lookup;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryReply.Records;
+import io.streamlift.protocol.registry.RegistryReply.Unavailable;
+import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.registry.WaveStatus;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.table.Globals;
+import io.streamlift.registry.table.Tables;
+import io.streamlift.registry.work.JobBoard;
+import io.streamlift.registry.work.Waves;
+import io.streamlift.registry.work.WorkFinder;
+import io.streamlift.storage.kv.Family;
+import io.streamlift.storage.kv.KeyValueStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The whole state machine. Whoever drives it gives each request that {@link #isQuery} to {@link #query}, puts the
+ * others in commands for {@link #apply}, and as leader applies a {@link Command#tick} every {@link #tickDelayMillis}.
+ *
+ * <p>Queries may run beside each other but not beside {@code apply}, except for {@code Lookup}, which may.
+ */
+public final class Registry {
+    /** What the store must be opened with. */
+    public static final List<Family> FAMILIES = Tables.FAMILIES;
+
+    private static final long TICK_MILLIS = 200;
+
+    /** The most that the registry's clock gains between two commands, however long the gap or the leader's jump. */
+    private static final long MAX_STEP_MILLIS = 500;
+
+    private final Tables tables;
+    private final Globals globals;
+    private final Waves waves;
+    private final JobBoard jobs;
+    private final Roster roster;
+    private final Boots boots;
+    private final RecordChanges changes;
+    private final WaveCommands waveCommands;
+    private final ClusterCommands clusterCommands;
+    private final ClusterReports reports;
+    private volatile @Nullable String failure;
+
+    /** Takes up the state in the store, as of its last command. */
+    public Registry(KeyValueStore store) {
+        tables = new Tables(store);
+        globals = tables.globals;
+        waves = new Waves(tables);
+        jobs = new JobBoard(tables, waves);
+        roster = new Roster(tables, waves);
+        boots = new Boots(tables, roster, jobs);
+        changes = new RecordChanges(tables, waves, boots);
+        waveCommands = new WaveCommands(tables, waves, roster);
+        clusterCommands = new ClusterCommands(tables, roster, changes);
+        reports = new ClusterReports(tables);
+        failure = globals.failure.isEmpty() ? null : globals.failure;
+    }
+
+    /** The position of the last command applied, or 0. */
+    public long position() {
+        return globals.position;
+    }
+
+    /** Null until the first command. */
+    public @Nullable UUID cluster() {
+        return globals.position == 0 ? null : globals.cluster;
+    }
+
+    /** Not null once a node has shown that the registry lost committed commands. It then refuses every request. */
+    public @Nullable String failure() {
+        return failure;
+    }
+
+    public boolean isInvited(String member) {
+        return globals.invitedMembers.contains(member);
+    }
+
+    /** How long after one tick the next is due. It is short while a wave is being counted, which ticks do. */
+    public long tickDelayMillis() {
+        return waves.isCounting() ? 1 : TICK_MILLIS;
+    }
+
+    public static boolean isQuery(RegistryRequest request) {
+        return switch (request) {
+            case Lookup _,
+                    FindWork _,
+                    Describe _,
+                    Status _,
+                    DryRun _,
+                    GetWave _,
+                    ListWaves _,
+                    CheckRestart _,
+                    ListStreams _ -> true;
+            default -> false;
+        };
+    }
+
+    /** Whether a member that may be behind can send this answer to a query. Any other needs a linearizable read. */
+    public static boolean mayBeStale(RegistryRequest query, RegistryReply answer) {
+        return query instanceof Lookup lookup
+                && !lookup.fresh()
+                && answer instanceof Records(List<StreamRecord> records)
+                && records.stream().allMatch(StreamRecord::exists);
+    }
+
+    /** Applies a committed command, at a position above the last, and answers its requests in order. */
+    public List<RegistryReply> apply(long position, Command command) {
+        check(position > globals.position, "commands are applied in order", position, globals.position);
+        if (globals.position == 0) {
+            globals.cluster = command.cluster();
+            globals.wallMillis = command.wallMillis();
+        }
+        globals.position = position;
+        globals.nowMillis += Math.clamp(command.wallMillis() - globals.wallMillis, 0, MAX_STEP_MILLIS);
+        globals.wallMillis = command.wallMillis();
+        if (command.requests().isEmpty()) {
+            roster.tick();
+            waves.tick();
+            jobs.invalidate();
+        }
+        List<RegistryReply> replies = new ArrayList<>(command.requests().size());
+        for (RegistryRequest request : command.requests()) {
+            noticeLostCommands(request);
+            replies.add(failure != null ? new Unavailable(failure) : answer(() -> execute(request)));
+        }
+        waves.save();
+        tables.commit();
+        return replies;
+    }
+
+    public RegistryReply query(RegistryRequest request) {
+        String reason = failure;
+        return reason != null ? new Unavailable(reason) : answer(() -> read(request));
+    }
+
+    private static RegistryReply answer(Supplier<RegistryReply> handler) {
+        try {
+            return handler.get();
+        } catch (Rejection rejection) {
+            return rejection.reply();
+        }
+    }
+
+    private RegistryReply execute(RegistryRequest request) {
+        if (request instanceof AdminRequest) {
+            jobs.invalidate();
+        }
+        return switch (request) {
+            case Boot boot -> boots.boot(boot);
+            case Heartbeat beat -> boots.heartbeat(beat);
+            case Change change -> changes.apply(change);
+            case StartWave start -> waveCommands.start(start);
+            case Drain drain -> waveCommands.drain(drain);
+            case Rebalance rebalance -> waveCommands.rebalance(rebalance);
+            case PauseWave(long id) -> waveCommands.setState(id, WaveStatus.State.PAUSED);
+            case ResumeWave(long id) -> waveCommands.setState(id, WaveStatus.State.RUNNING);
+            case CancelWave(long id) -> waveCommands.setState(id, WaveStatus.State.CANCELLED);
+            case SetWaveCap(long id, long cap) -> waveCommands.setCap(id, cap);
+            case SetDefaultFactor(int factor) -> clusterCommands.setDefaultFactor(factor);
+            case SetGracePeriod(long millis) -> clusterCommands.setGracePeriod(millis);
+            case Retire retire -> clusterCommands.retire(retire);
+            case Recover recover -> clusterCommands.recover(recover);
+            case AddMember(String name) -> clusterCommands.invite(name);
+            case RemoveMember(String name) -> clusterCommands.uninvite(name);
+            default -> throw new IllegalArgumentException("a query is not a command: " + request);
+        };
+    }
+
+    private RegistryReply read(RegistryRequest request) {
+        return switch (request) {
+            case Lookup lookup -> records(lookup.streams());
+            case Describe(StreamName stream) -> records(List.of(stream));
+            case FindWork find -> new WorkFinder(tables, waves, find).find();
+            case Status _ -> reports.status();
+            case CheckRestart(String node) -> reports.checkRestart(node);
+            case ListStreams list -> reports.list(list);
+            case DryRun run -> waveCommands.dryRun(run);
+            case GetWave(long id) -> waveCommands.get(id);
+            case ListWaves _ -> waveCommands.list();
+            default -> throw new IllegalArgumentException("a command is not a query: " + request);
+        };
+    }
+
+    private Records records(List<StreamName> streams) {
+        return new Records(streams.stream()
+                .map(stream -> tables.records.stored(stream).record())
+                .toList());
+    }
+
+    /**
+     * A node can only have seen positions before this command's. Judging that here, and not at the leader's door,
+     * keeps a deposed leader from raising the alarm. It is stored, since the log would soon outgrow the evidence.
+     */
+    private void noticeLostCommands(RegistryRequest request) {
+        long seen = switch (request) {
+            case Heartbeat beat -> beat.registryPosition();
+            case Boot boot when globals.cluster.equals(boot.cluster()) -> boot.registryPosition();
+            default -> 0;
+        };
+        if (failure == null && seen >= globals.position) {
+            globals.failure =
+                    "the registry has lost data: a node has seen position " + seen + ", but its log was only at "
+                            + globals.position + ". Start a majority of its members on their newest data directories";
+            failure = globals.failure;
+        }
+    }
+}

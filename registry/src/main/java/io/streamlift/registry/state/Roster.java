@@ -1,0 +1,98 @@
+package io.streamlift.registry.state;
+
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.registry.placement.Placement;
+import io.streamlift.registry.placement.SlotTables;
+import io.streamlift.registry.table.NodeEntry;
+import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.Tables;
+import io.streamlift.registry.work.Waves;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Nodes coming and going, and what that does to the slot table. */
+final class Roster {
+    /** Ten missed heartbeats: long enough for a node to find a new registry leader. */
+    private static final long DOWN_AFTER_MILLIS = 5_000;
+
+    private final Tables tables;
+    private final NodeTable nodes;
+    private final Waves waves;
+
+    Roster(Tables tables, Waves waves) {
+        this.tables = tables;
+        this.waves = waves;
+        nodes = tables.nodes;
+    }
+
+    void tick() {
+        long now = tables.globals.nowMillis;
+        for (NodeEntry node : nodes.all()) {
+            if (node.isUp() && now - node.heardMillis >= DOWN_AFTER_MILLIS) {
+                markDown(node.id());
+            }
+        }
+    }
+
+    void markDown(int id) {
+        if (nodes.isUp(id)) {
+            nodes.edit(id).downMillis = tables.globals.nowMillis;
+            nodes.setState(id, NodeInfo.State.DOWN);
+        }
+    }
+
+    void heardFrom(int id) {
+        nodes.edit(id).heardMillis = tables.globals.nowMillis;
+        if (!nodes.isUp(id)) {
+            // If all were down, the fault was hardly theirs, and the first back must not start repairing the rest.
+            if (nodes.all().stream().noneMatch(NodeEntry::isUp)) {
+                nodes.all().forEach(node -> nodes.edit(node.id()).downMillis = tables.globals.nowMillis);
+            }
+            nodes.setState(id, NodeInfo.State.UP);
+        }
+    }
+
+    /** Seats a new id. Once streams exist no home changes, since clients would then miss every stream of that slot. */
+    void joined(int id, @Nullable NodeEntry predecessor) {
+        List<NodeList> slots = nodes.slots();
+        if (predecessor != null && !predecessor.isRetired()) {
+            markRetired(predecessor.id());
+            slots = SlotTables.succeed(slots, predecessor.id(), id);
+        }
+        setSlots(tables.census.total() == 0 ? SlotTables.spread(slots, lasting()) : SlotTables.fill(slots, lasting()));
+    }
+
+    void retire(int id) {
+        markRetired(id);
+        setSlots(SlotTables.without(nodes.slots(), id, lasting()));
+    }
+
+    void setDraining(int id, boolean draining) {
+        nodes.setDraining(id, draining);
+        setSlots(
+                draining
+                        ? SlotTables.without(nodes.slots(), id, lasting())
+                        : SlotTables.fill(nodes.slots(), lasting()));
+    }
+
+    void spreadSlots() {
+        setSlots(SlotTables.spread(nodes.slots(), nodes.placement()));
+    }
+
+    private void markRetired(int id) {
+        nodes.setState(id, NodeInfo.State.RETIRED);
+        tables.drops.removeAll(id);
+    }
+
+    /** The slot table outlasts an outage, so being down costs a node no place in it. */
+    private Placement lasting() {
+        return nodes.placement(node -> !node.draining);
+    }
+
+    private void setSlots(List<NodeList> slots) {
+        if (nodes.setSlots(slots)) {
+            waves.slotsChanged();
+        }
+    }
+}

@@ -1,0 +1,180 @@
+package io.streamlift.registry.state;
+
+import static io.streamlift.registry.state.Rejection.require;
+
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.AdminRequest.Drain;
+import io.streamlift.protocol.registry.AdminRequest.DryRun;
+import io.streamlift.protocol.registry.AdminRequest.Rebalance;
+import io.streamlift.protocol.registry.AdminRequest.StartWave;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.protocol.registry.WaveStatus.Kind;
+import io.streamlift.protocol.registry.WaveStatus.State;
+import io.streamlift.registry.table.NameRange;
+import io.streamlift.registry.table.NodeEntry;
+import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.Tables;
+import io.streamlift.registry.work.Wave;
+import io.streamlift.registry.work.WaveReports;
+import io.streamlift.registry.work.Waves;
+import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** An operator's requests about waves, checked and carried out. */
+final class WaveCommands {
+    private final Tables tables;
+    private final NodeTable nodes;
+    private final Waves waves;
+    private final Roster roster;
+    private final WaveReports reports;
+
+    WaveCommands(Tables tables, Waves waves, Roster roster) {
+        this.tables = tables;
+        this.waves = waves;
+        this.roster = roster;
+        nodes = tables.nodes;
+        reports = new WaveReports(tables, waves);
+    }
+
+    RegistryReply start(StartWave request) {
+        return once(request.token(), () -> {
+            WaveSpec spec = request.spec();
+            validate(spec);
+            if (!spec.onto().isEmpty()) {
+                requireNoActive(
+                        wave -> wave.kind() == Kind.REBALANCE, "is a rebalance, which would move the streams back");
+            }
+            return waves.start(request.token(), Kind.UPGRADE, spec, NodeList.NOBODY);
+        });
+    }
+
+    RegistryReply drain(Drain request) {
+        return once(request.token(), () -> {
+            requireCap(request.capBytesPerSecond());
+            NodeEntry node = Rejection.requireUnretiredNode(nodes, request.node());
+            requireNoActive(wave -> wave.drained() == node.id(), "is already draining that node");
+            long others = nodes.countLasting() - (node.draining ? 0 : 1);
+            require(
+                    others >= tables.globals.defaultFactor,
+                    "new streams need " + tables.globals.defaultFactor + " nodes, but only " + others
+                            + " would be left; add a node first");
+            require(
+                    tables.census.sum(shape ->
+                                    shape.lists(node.id()) && shape.quorum().size() > others)
+                            == 0,
+                    "some of its streams have a higher factor than the " + others
+                            + " nodes that would be left; add a node first");
+            roster.setDraining(node.id(), true);
+            WaveSpec spec = WaveSpec.of(Selection.ofNode(node.name()), 0).withCap(request.capBytesPerSecond());
+            return waves.start(request.token(), Kind.DRAIN, spec, node.id());
+        });
+    }
+
+    RegistryReply rebalance(Rebalance request) {
+        return once(request.token(), () -> {
+            requireCap(request.capBytesPerSecond());
+            requireNoActive(wave -> wave.kind() == Kind.REBALANCE, "is already rebalancing");
+            requireNoActive(
+                    wave -> !wave.spec().onto().isEmpty(),
+                    "moves streams onto chosen nodes, which a rebalance would undo");
+            require(!nodes.placement().accepting().isEmpty(), "no node is up and has room");
+            roster.spreadSlots();
+            WaveSpec spec = WaveSpec.of(Selection.EVERYTHING, 0).withCap(request.capBytesPerSecond());
+            return waves.start(request.token(), Kind.REBALANCE, spec, NodeList.NOBODY);
+        });
+    }
+
+    RegistryReply setState(long id, State state) {
+        return withWave(id, wave -> {
+            if (wave.state() != state) {
+                requireActive(wave);
+                waves.setState(wave, state);
+                if (state == State.CANCELLED && wave.kind() == Kind.DRAIN) {
+                    roster.setDraining(wave.drained(), false);
+                }
+            }
+        });
+    }
+
+    RegistryReply setCap(long id, long bytesPerSecond) {
+        return withWave(id, wave -> {
+            requireCap(bytesPerSecond);
+            requireActive(wave);
+            waves.setCap(wave, bytesPerSecond);
+        });
+    }
+
+    RegistryReply get(long id) {
+        return withWave(id, _ -> {});
+    }
+
+    RegistryReply list() {
+        return new RegistryReply.Waves(waves.all().stream().map(reports::status).toList());
+    }
+
+    RegistryReply dryRun(DryRun request) {
+        validate(request.spec());
+        return reports.estimate(request.spec(), request.after());
+    }
+
+    private RegistryReply once(UUID token, Supplier<Wave> start) {
+        Wave wave = waves.withToken(token);
+        if (wave == null) {
+            require(waves.hasRoom(), "there are too many waves at once; let the oldest end, or cancel it");
+            wave = start.get();
+        }
+        return new RegistryReply.Wave(reports.status(wave));
+    }
+
+    private RegistryReply withWave(long id, Consumer<Wave> action) {
+        Wave wave = waves.get(id);
+        if (wave == null) {
+            return new RegistryReply.NotFound("there is no wave " + id);
+        }
+        action.accept(wave);
+        return new RegistryReply.Wave(reports.status(wave));
+    }
+
+    private void validate(WaveSpec spec) {
+        requireCap(spec.capBytesPerSecond());
+        Selection selection = spec.selection();
+        require(
+                selection.prefix().getBytes(StandardCharsets.UTF_8).length <= Limits.MAX_NAME_BYTES,
+                "the prefix is longer than any stream name");
+        require(!NameRange.of(selection).isEmpty(), "no name can be in that range");
+        if (selection.node() != null) {
+            Rejection.requireNode(nodes, selection.node());
+        }
+        for (String name : spec.onto()) {
+            require(!Rejection.requireUnretiredNode(nodes, name).draining, "node '" + name + "' is being drained");
+        }
+        require(new HashSet<>(spec.onto()).size() == spec.onto().size(), "a node to move onto is named twice");
+        Rejection.requireFactor(
+                spec.factor(),
+                spec.onto().isEmpty() ? nodes.countLasting() : spec.onto().size());
+    }
+
+    private void requireNoActive(Predicate<Wave> conflicts, String why) {
+        for (Wave wave : waves.active()) {
+            require(!conflicts.test(wave), "wave " + wave.id() + " " + why + "; let it end, or cancel it");
+        }
+    }
+
+    private static void requireActive(Wave wave) {
+        require(
+                wave.isActive(),
+                "wave " + wave.id() + " is already " + wave.state().name().toLowerCase(Locale.ROOT));
+    }
+
+    private static void requireCap(long bytesPerSecond) {
+        require(bytesPerSecond >= 0, "the cap must be a number of bytes a second, or 0 for none");
+    }
+}

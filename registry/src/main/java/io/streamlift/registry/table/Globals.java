@@ -1,0 +1,85 @@
+package io.streamlift.registry.table;
+
+import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.protocol.wire.WireReader;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+
+/** The single row of settings, clocks and counters, written with every command. */
+public final class Globals {
+    private static final int FORMAT = 1;
+
+    /** Named by the first command. */
+    public UUID cluster = new UUID(0, 0);
+
+    /** The position of the last command applied, or 0. */
+    public long position;
+
+    /** The stamp on the last command. */
+    public long wallMillis;
+
+    /** How long the registry has been at work. It stands still during an outage, which so makes no node look dead. */
+    public long nowMillis;
+
+    public long viewVersion;
+    public int defaultFactor = 1;
+    public long graceMillis = 60_000;
+    public long lastWaveId;
+    public long wavesEnded;
+
+    /** The lowest id of a wave that may still have a say over a stream. */
+    public long oldestContender;
+
+    /** Why the registry refuses everything, or empty. */
+    public String failure = "";
+
+    /** The names under which a new member may join. */
+    public final Set<String> invitedMembers = new TreeSet<>();
+
+    private final Meta meta;
+
+    Globals(Meta meta) {
+        this.meta = meta;
+        meta.load(Meta.Kind.GLOBALS, this::read);
+    }
+
+    private void read(WireReader in) {
+        int format = in.u8();
+        if (format != FORMAT) {
+            throw new MalformedException(
+                    "the registry's state has format " + format + ", but this version reads " + FORMAT);
+        }
+        cluster = in.uuid();
+        position = in.varlong();
+        wallMillis = in.fixed64();
+        nowMillis = in.varlong();
+        viewVersion = in.varlong();
+        defaultFactor = in.varint();
+        graceMillis = in.varlong();
+        lastWaveId = in.varlong();
+        wavesEnded = in.varlong();
+        oldestContender = in.varlong();
+        failure = in.string();
+        invitedMembers.addAll(in.list(WireReader::string));
+    }
+
+    void save() {
+        meta.put(Meta.key(Meta.Kind.GLOBALS, 0), out -> {
+            out.u8(FORMAT);
+            out.uuid(cluster);
+            out.varint(position);
+            out.fixed64(wallMillis);
+            out.varint(nowMillis);
+            out.varint(viewVersion);
+            out.varint(defaultFactor);
+            out.varint(graceMillis);
+            out.varint(lastWaveId);
+            out.varint(wavesEnded);
+            out.varint(oldestContender);
+            out.string(failure);
+            out.list(List.copyOf(invitedMembers), (name, to) -> to.string(name));
+        });
+    }
+}

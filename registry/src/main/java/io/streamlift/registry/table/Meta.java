@@ -1,0 +1,70 @@
+package io.streamlift.registry.table;
+
+import io.streamlift.protocol.wire.Bytes;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.storage.kv.Cursor;
+import io.streamlift.storage.kv.Family;
+import io.streamlift.storage.kv.KeyValueStore;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** The small rows that are loaded whole at start. A key is a kind, a number, and for tallies a shape. */
+public final class Meta {
+    static final Family FAMILY = new Family("meta", Family.Tuning.SCANS);
+
+    /** Stored by ordinal: add only at the end. */
+    public enum Kind {
+        GLOBALS,
+        SLOTS,
+        NODE,
+        CENSUS,
+        WAVE,
+        WAVE_TALLY
+    }
+
+    private final KeyValueStore store;
+    private final Writes writes;
+
+    Meta(KeyValueStore store, Writes writes) {
+        this.store = store;
+        this.writes = writes;
+    }
+
+    public static byte[] key(Kind kind, long number) {
+        byte[] key = new byte[1 + Long.BYTES];
+        key[0] = (byte) kind.ordinal();
+        Bytes.putLong(key, 1, number);
+        return key;
+    }
+
+    /** Reads every row of a kind, by rising number. */
+    public void load(Kind kind, Consumer<WireReader> reader) {
+        load(new byte[] {(byte) kind.ordinal()}, (_, value) -> reader.accept(value));
+    }
+
+    /** Reads the rest of the key, and the value, of every row under a prefix. */
+    void load(byte[] prefix, BiConsumer<WireReader, WireReader> reader) {
+        try (Cursor cursor = store.forward(FAMILY, prefix, Keys.concat(prefix, Keys.HIGHEST))) {
+            while (cursor.next()) {
+                byte[] key = cursor.key();
+                reader.accept(
+                        new WireReader(key, prefix.length, key.length - prefix.length), new WireReader(cursor.value()));
+            }
+        }
+    }
+
+    public void put(byte[] key, Consumer<WireWriter> writer) {
+        WireWriter out = new WireWriter(64);
+        writer.accept(out);
+        writes.batch().put(FAMILY, key, out.toByteArray());
+    }
+
+    public void delete(byte[] key) {
+        writes.batch().delete(FAMILY, key);
+    }
+
+    void deleteUnder(byte[] prefix) {
+        writes.batch().deleteRange(FAMILY, prefix, Keys.concat(prefix, Keys.HIGHEST));
+    }
+}

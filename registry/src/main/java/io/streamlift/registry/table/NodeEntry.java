@@ -1,0 +1,116 @@
+package io.streamlift.registry.table;
+
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import java.util.UUID;
+
+/** One node id. Change it only by way of {@link NodeTable#edit}, or the change is not stored. */
+public final class NodeEntry {
+    public final UUID token;
+
+    /** The first id that bore this node's name. */
+    public final int seat;
+
+    public NodeInfo info;
+    public boolean draining;
+    public long toDrop;
+
+    /** The last boot number issued. */
+    public int boot;
+
+    /** The start of the process that was given that number. */
+    public UUID attempt = new UUID(0, 0);
+
+    /** Whether the boot before it ended in a proven farewell. */
+    public boolean bootedProven;
+
+    /** The highest boot and position that anyone has reported of the disk. */
+    public int witnessedBoot;
+
+    public long witnessedPosition;
+
+    /** The highest heartbeat of this boot; the next three fields are from it. */
+    public long sequence;
+
+    public NodeList shunned = NodeList.EMPTY;
+    public boolean farewell;
+    public boolean proven;
+    public long usedBytes;
+    public long freeBytes;
+
+    /** By {@link Globals#nowMillis}. */
+    public long heardMillis;
+
+    /** When its grace period began, while it is down. */
+    public long downMillis;
+
+    NodeEntry(UUID token, int seat, NodeInfo info) {
+        this.token = token;
+        this.seat = seat;
+        this.info = info;
+    }
+
+    public int id() {
+        return info.id();
+    }
+
+    public String name() {
+        return info.name();
+    }
+
+    public boolean isUp() {
+        return info.state() == NodeInfo.State.UP;
+    }
+
+    public boolean isRetired() {
+        return info.state() == NodeInfo.State.RETIRED;
+    }
+
+    /** The last twentieth of a disk is kept for the streams that are on it. */
+    public boolean isNearlyFull() {
+        return freeBytes < usedBytes / 19;
+    }
+
+    static NodeEntry read(WireReader in) {
+        NodeEntry node = new NodeEntry(in.uuid(), in.varint(), NodeInfo.read(in));
+        node.draining = in.bool();
+        node.toDrop = in.varlong();
+        node.boot = in.varint();
+        node.attempt = in.uuid();
+        node.bootedProven = in.bool();
+        node.witnessedBoot = in.varint();
+        node.witnessedPosition = in.varlong();
+        node.sequence = in.varlong();
+        node.shunned = NodeList.read(in);
+        node.farewell = in.bool();
+        node.proven = in.bool();
+        node.usedBytes = in.varlong();
+        node.freeBytes = in.varlong();
+        node.heardMillis = in.varlong();
+        node.downMillis = in.varlong();
+        return node;
+    }
+
+    void write(WireWriter out) {
+        out.uuid(token);
+        out.varint(seat);
+        info.write(out);
+        out.bool(draining);
+        out.varint(toDrop);
+        out.varint(boot);
+        out.uuid(attempt);
+        out.bool(bootedProven);
+        out.varint(witnessedBoot);
+        out.varint(witnessedPosition);
+        out.varint(sequence);
+        shunned.write(out);
+        out.bool(farewell);
+        out.bool(proven);
+        out.varint(usedBytes);
+        out.varint(freeBytes);
+        out.varint(heardMillis);
+        out.varint(downMillis);
+    }
+}

@@ -1,0 +1,191 @@
+package io.streamlift.registry.table;
+
+import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.registry.placement.Placement;
+import io.streamlift.registry.placement.Site;
+import io.streamlift.registry.placement.SlotTables;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Every node there has ever been, the slot table, and the view and placement that follow from them. */
+public final class NodeTable {
+    private final Meta meta;
+    private final Globals globals;
+    private final List<NodeEntry> entries = new ArrayList<>();
+    private final Map<UUID, NodeEntry> byToken = new HashMap<>();
+    private final Map<String, NodeEntry> byName = new HashMap<>();
+    private final BitSet dirty = new BitSet();
+    private List<NodeList> slots = SlotTables.EMPTY;
+    private @Nullable ClusterView view;
+    private @Nullable Placement placement;
+
+    NodeTable(Meta meta, Globals globals) {
+        this.meta = meta;
+        this.globals = globals;
+        meta.load(Meta.Kind.NODE, in -> index(NodeEntry.read(in)));
+        meta.load(Meta.Kind.SLOTS, in -> slots = List.copyOf(in.list(NodeList::read)));
+        placement = placement(NodeTable::takesStreams);
+    }
+
+    public List<NodeEntry> all() {
+        return Collections.unmodifiableList(entries);
+    }
+
+    public boolean exists(int id) {
+        return id >= 1 && id <= entries.size();
+    }
+
+    public NodeEntry get(int id) {
+        return entries.get(id - 1);
+    }
+
+    /** The entry, which will be stored when the command ends. */
+    public NodeEntry edit(int id) {
+        dirty.set(id);
+        return get(id);
+    }
+
+    public @Nullable NodeEntry withToken(UUID token) {
+        return byToken.get(token);
+    }
+
+    /** The latest id with this name, which may be retired. */
+    public @Nullable NodeEntry named(String name) {
+        return byName.get(name);
+    }
+
+    public boolean isUp(int id) {
+        return get(id).isUp();
+    }
+
+    public boolean isLost(NodeList quorum) {
+        return !quorum.majority(id -> !get(id).isRetired());
+    }
+
+    /** Whether the node is retired, or has been down for longer than the grace period. */
+    public boolean isOverdue(int id) {
+        NodeEntry node = get(id);
+        return node.isRetired() || (!node.isUp() && globals.nowMillis - node.downMillis >= globals.graceMillis);
+    }
+
+    /** How many nodes could hold streams, once they are up. */
+    public long countLasting() {
+        return entries.stream()
+                .filter(node -> !node.isRetired() && !node.draining)
+                .count();
+    }
+
+    public NodeEntry add(UUID token, String name) {
+        int id = entries.size() + 1;
+        NodeEntry predecessor = named(name);
+        NodeInfo info = new NodeInfo(id, name, "", "", "", NodeInfo.State.DOWN);
+        index(new NodeEntry(token, predecessor == null ? id : predecessor.seat, info));
+        viewChanged();
+        return edit(id);
+    }
+
+    public void setInfo(NodeInfo info) {
+        if (!info.equals(get(info.id()).info)) {
+            edit(info.id()).info = info;
+            viewChanged();
+        }
+    }
+
+    public void setState(int id, NodeInfo.State state) {
+        NodeInfo info = get(id).info;
+        setInfo(new NodeInfo(id, info.name(), info.zone(), info.address(), info.http(), state));
+    }
+
+    public void setDraining(int id, boolean draining) {
+        edit(id).draining = draining;
+        placement = null;
+    }
+
+    public void setDiskUse(int id, long usedBytes, long freeBytes) {
+        NodeEntry node = edit(id);
+        boolean wasFull = node.isNearlyFull();
+        node.usedBytes = usedBytes;
+        node.freeBytes = freeBytes;
+        if (wasFull != node.isNearlyFull()) {
+            placement = null;
+        }
+    }
+
+    public NodeList slot(int slot) {
+        return slots.get(slot);
+    }
+
+    public List<NodeList> slots() {
+        return slots;
+    }
+
+    /** Returns whether the table differs from the one before. */
+    public boolean setSlots(List<NodeList> table) {
+        if (table.equals(slots)) {
+            return false;
+        }
+        slots = table;
+        meta.put(Meta.key(Meta.Kind.SLOTS, 0), out -> out.list(table, NodeList::write));
+        viewChanged();
+        return true;
+    }
+
+    /** For commands only: it caches. */
+    public ClusterView view() {
+        if (view == null) {
+            view = new ClusterView(
+                    globals.cluster,
+                    globals.viewVersion,
+                    entries.stream().map(node -> node.info).toList(),
+                    slots);
+        }
+        return view;
+    }
+
+    /** Places streams on the nodes that can take them now. Every command leaves it built, so queries only read. */
+    public Placement placement() {
+        if (placement == null) {
+            placement = placement(NodeTable::takesStreams);
+        }
+        return placement;
+    }
+
+    /** A placement over the nodes that are not retired, of which those that pass the test accept replicas. */
+    public Placement placement(Predicate<NodeEntry> accepts) {
+        return new Placement(entries.stream()
+                .filter(node -> !node.isRetired())
+                .map(node -> new Site(node.id(), node.seat, node.info.zone(), accepts.test(node)))
+                .toList());
+    }
+
+    void save() {
+        dirty.stream().forEach(id -> meta.put(Meta.key(Meta.Kind.NODE, id), get(id)::write));
+        dirty.clear();
+        placement = placement();
+    }
+
+    private static boolean takesStreams(NodeEntry node) {
+        return node.isUp() && !node.draining && !node.isNearlyFull();
+    }
+
+    private void index(NodeEntry node) {
+        entries.add(node);
+        byToken.put(node.token, node);
+        byName.put(node.name(), node);
+    }
+
+    private void viewChanged() {
+        globals.viewVersion++;
+        view = null;
+        placement = null;
+    }
+}

@@ -1,0 +1,100 @@
+package io.streamlift.registry.table;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.storage.kv.Batch;
+import io.streamlift.storage.kv.Cursor;
+import io.streamlift.storage.kv.Family;
+import io.streamlift.storage.kv.KeyValueStore;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records by name, and a copy of each under every member of its quorum. The copies make a node's pass over its
+ * streams one sequential read, where keys alone would cost a random read for each.
+ */
+public final class RecordTable {
+    /** The most rows that one scan reads, which keeps a scan to a few milliseconds. */
+    public static final int SCAN_ROWS = 8192;
+
+    static final Family RECORDS = new Family("records", Family.Tuning.LOOKUPS);
+    static final Family BY_NODE = new Family("by-node", Family.Tuning.SCANS);
+
+    /** Sees the rows of a scan. */
+    public interface Visitor {
+        /** Returns false to end the scan after this row. */
+        boolean visit(StreamName stream, Row row);
+    }
+
+    private final KeyValueStore store;
+    private final Writes writes;
+    private final Map<StreamName, Row> unwritten = new HashMap<>();
+
+    RecordTable(KeyValueStore store, Writes writes) {
+        this.store = store;
+        this.writes = writes;
+    }
+
+    /** The row as of the last finished command. Reads only the store, so it may run beside a command. */
+    public Row stored(StreamName stream) {
+        byte[] bytes = store.get(RECORDS, stream.utf8());
+        return bytes == null ? Row.NONE : Row.decode(bytes);
+    }
+
+    /** The row with the changes of the command being applied. */
+    public Row current(StreamName stream) {
+        Row row = unwritten.get(stream);
+        return row != null ? row : stored(stream);
+    }
+
+    public void replace(StreamName stream, Row before, Row after) {
+        unwritten.put(stream, after);
+        byte[] value = after.encode();
+        Batch batch = writes.batch();
+        batch.put(RECORDS, stream.utf8(), value);
+        NodeList quorum = after.record().quorum();
+        for (int i = 0; i < quorum.size(); i++) {
+            batch.put(BY_NODE, Keys.ofNode(quorum.get(i), stream.utf8()), value);
+        }
+        NodeList old = before.record().quorum();
+        for (int i = 0; i < old.size(); i++) {
+            if (!quorum.contains(old.get(i))) {
+                batch.delete(BY_NODE, Keys.ofNode(old.get(i), stream.utf8()));
+            }
+        }
+    }
+
+    /** Visits stored rows in name order. Returns the last name visited, or null if the range ended. */
+    public @Nullable StreamName scan(NameRange range, Visitor visitor) {
+        return range.isEmpty()
+                ? null
+                : scan(store.forward(RECORDS, range.from(), range.toExclusive()), StreamName::decode, visitor);
+    }
+
+    /** As {@link #scan}, for the streams with this node in their quorum. */
+    public @Nullable StreamName scanNode(int node, NameRange range, Visitor visitor) {
+        if (range.isEmpty()) {
+            return null;
+        }
+        Cursor cursor = store.forward(BY_NODE, Keys.ofNode(node, range.from()), Keys.ofNode(node, range.toExclusive()));
+        return scan(cursor, Keys::nameOfNodeKey, visitor);
+    }
+
+    private static @Nullable StreamName scan(Cursor cursor, Function<byte[], StreamName> names, Visitor visitor) {
+        try (cursor) {
+            for (int rows = 1; cursor.next(); rows++) {
+                StreamName stream = names.apply(cursor.key());
+                if (!visitor.visit(stream, Row.decode(cursor.value())) || rows == SCAN_ROWS) {
+                    return stream;
+                }
+            }
+            return null;
+        }
+    }
+
+    void committed() {
+        unwritten.clear();
+    }
+}

@@ -1,0 +1,28 @@
+package io.streamlift.registry.table;
+
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+
+/**
+ * A stream's record as stored, with what decides which of several waves it obeys.
+ *
+ * @param born how many waves had ended when the stream was created; none of those has a say over it
+ * @param wave the wave that it obeyed at its last change, or 0; no earlier one has a say over it
+ */
+public record Row(StreamRecord record, long born, long wave) {
+    public static final Row NONE = new Row(StreamRecord.NONE, 0, 0);
+
+    static Row decode(byte[] bytes) {
+        WireReader in = new WireReader(bytes);
+        return new Row(StreamRecord.read(in), in.varlong(), in.varlong());
+    }
+
+    byte[] encode() {
+        WireWriter out = new WireWriter(48);
+        record.write(out);
+        out.varint(born);
+        out.varint(wave);
+        return out.toByteArray();
+    }
+}

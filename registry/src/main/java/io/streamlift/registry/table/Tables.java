@@ -1,0 +1,42 @@
+package io.streamlift.registry.table;
+
+import io.streamlift.storage.kv.Family;
+import io.streamlift.storage.kv.KeyValueStore;
+import java.util.List;
+
+/** All of the registry's tables, over one store. */
+public final class Tables {
+    public static final List<Family> FAMILIES =
+            List.of(RecordTable.RECORDS, RecordTable.BY_NODE, DropTable.DROPS, Meta.FAMILY);
+
+    public final Meta meta;
+    public final Globals globals;
+    public final NodeTable nodes;
+    public final RecordTable records;
+    public final DropTable drops;
+
+    /** How many records there are of each shape. */
+    public final Tally census;
+
+    private final Writes writes;
+
+    public Tables(KeyValueStore store) {
+        writes = new Writes(store);
+        meta = new Meta(store, writes);
+        globals = new Globals(meta);
+        nodes = new NodeTable(meta, globals);
+        census = new Tally(meta, Meta.key(Meta.Kind.CENSUS, 0));
+        records = new RecordTable(store, writes);
+        drops = new DropTable(store, writes, nodes);
+    }
+
+    /** Ends a command: writes everything it changed. */
+    public void commit() {
+        nodes.save();
+        census.save();
+        globals.save();
+        writes.commit();
+        records.committed();
+        drops.committed();
+    }
+}

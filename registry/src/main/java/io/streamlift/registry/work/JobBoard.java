@@ -1,0 +1,91 @@
+package io.streamlift.registry.work;
+
+import io.streamlift.protocol.registry.Job;
+import io.streamlift.protocol.registry.WaveStatus;
+import io.streamlift.registry.table.Shape;
+import io.streamlift.registry.table.Tables;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Which jobs each node has, worked out from the counts by shape. Not stored, and never more than a tick old. */
+public final class JobBoard {
+    /** Far above any wave's id, which is the id of its job. */
+    static final long REPAIR = Long.MAX_VALUE;
+
+    static final long DROP = REPAIR - 1;
+    static final long FINISH = REPAIR - 2;
+
+    private record Posting(Job job, BitSet nodes) {}
+
+    private final Tables tables;
+    private final Waves waves;
+    private @Nullable List<Posting> postings;
+
+    public JobBoard(Tables tables, Waves waves) {
+        this.tables = tables;
+        this.waves = waves;
+    }
+
+    public void invalidate() {
+        postings = null;
+    }
+
+    /** Most urgent first. */
+    public List<Job> jobsOf(int node) {
+        if (postings == null) {
+            postings = post();
+        }
+        return postings.stream()
+                .filter(posting -> posting.nodes().get(node))
+                .map(Posting::job)
+                .toList();
+    }
+
+    private List<Posting> post() {
+        Targets targets = new Targets(tables.nodes);
+        List<Wave> running = waves.active().stream()
+                .filter(wave -> wave.state == WaveStatus.State.RUNNING)
+                .toList();
+        Posting repair = standing(REPAIR, Job.Kind.REPAIR);
+        Posting drop = standing(DROP, Job.Kind.DROP);
+        Posting finish = standing(FINISH, Job.Kind.FINISH);
+        tables.census.forEach((shape, count) -> {
+            if (targets.needsRepair(shape.quorum())) {
+                if (shape.isMoving() || targets.canRepair(shape.quorum())) {
+                    repair.nodes().set(targets.worker(shape.quorum()));
+                }
+            } else if (shape.isMoving() && count > claimed(running, shape, count)) {
+                finish.nodes().set(targets.worker(shape.quorum()));
+            }
+        });
+        tables.nodes.all().forEach(node -> drop.nodes().set(node.id(), node.toDrop > 0));
+
+        List<Posting> all = new ArrayList<>(List.of(repair, drop, finish));
+        for (Wave wave : running) {
+            BitSet workers = new BitSet();
+            waves.forEachPending(wave, (shape, _) -> {
+                if (shape.isMoving() || targets.canAdvance(wave, shape.quorum())) {
+                    workers.set(targets.worker(shape.quorum()));
+                }
+            });
+            all.add(new Posting(
+                    new Job(wave.id, Job.Kind.WAVE, wave.spec.capBytesPerSecond(), wave.spec.paced()), workers));
+        }
+        return all;
+    }
+
+    /** How many streams of the shape running waves will see to. */
+    private static long claimed(List<Wave> running, Shape shape, long count) {
+        long claimed = 0;
+        for (Wave wave : running) {
+            claimed += shape.lists(wave.drained) ? count : wave.pending.of(shape);
+        }
+        return claimed;
+    }
+
+    private static Posting standing(long id, Job.Kind kind) {
+        return new Posting(new Job(id, kind, 0, true), new BitSet());
+    }
+}

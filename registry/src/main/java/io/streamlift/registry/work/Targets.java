@@ -1,0 +1,117 @@
+package io.streamlift.registry.work;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.placement.Placement;
+import io.streamlift.registry.table.NodeTable;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The quorum that a stream should be given, with the nodes as they are now. A promotion needs every member of the new
+ * quorum, so a target holds only nodes that are up. Made for one query and thrown away.
+ */
+final class Targets {
+    private final NodeTable nodes;
+    private final Placement anywhere;
+    private final Map<Long, Placement> pools = new HashMap<>();
+
+    Targets(NodeTable nodes) {
+        this.nodes = nodes;
+        anywhere = nodes.placement();
+    }
+
+    /** The first of a slot's nodes, or none if it has too few. */
+    static NodeList usualQuorum(NodeList usual, int factor) {
+        return usual.size() < factor
+                ? NodeList.EMPTY
+                : NodeList.of(usual.stream().limit(factor).toArray());
+    }
+
+    /** The node that gets the stream's jobs, or nobody while too few are up to move it. */
+    int worker(NodeList quorum) {
+        return quorum.majority(nodes::isUp) ? quorum.first(nodes::isUp) : NodeList.NOBODY;
+    }
+
+    boolean needsRepair(NodeList quorum) {
+        return quorum.count(nodes::isOverdue) > 0;
+    }
+
+    boolean canRepair(NodeList quorum) {
+        return canReplace(quorum, NodeList.NOBODY);
+    }
+
+    /** Empty if there is none for now. */
+    NodeList forRepair(StreamName stream, NodeList quorum) {
+        return replace(stream, quorum, NodeList.NOBODY);
+    }
+
+    boolean canAdvance(Wave wave, NodeList quorum) {
+        return switch (wave.kind) {
+            case UPGRADE -> pool(wave).canExtend(keptByUpgrade(wave, quorum), wave.spec.factor());
+            case DRAIN -> canReplace(quorum, wave.drained);
+            case REBALANCE -> true; // It depends on the slot, which a shape does not tell.
+        };
+    }
+
+    /** Empty if there is none for now. */
+    NodeList forWave(Wave wave, StreamName stream, NodeList quorum) {
+        return switch (wave.kind) {
+            case UPGRADE -> canAdvance(wave, quorum) ? upgrade(wave, stream, quorum) : NodeList.EMPTY;
+            case DRAIN -> replace(stream, quorum, wave.drained);
+            case REBALANCE -> {
+                NodeList usual = usualQuorum(nodes.slot(stream.slot()), quorum.size());
+                yield usual.all(id -> anywhere.accepts(id) || (quorum.contains(id) && nodes.isUp(id)))
+                        ? usual
+                        : NodeList.EMPTY;
+            }
+        };
+    }
+
+    private NodeList upgrade(Wave wave, StreamName stream, NodeList quorum) {
+        NodeList kept = keptByUpgrade(wave, quorum);
+        if (wave.spec.onto().isEmpty()) {
+            return place(stream, quorum, kept, wave.spec.factor());
+        }
+        NodeList target = pool(wave).extend(kept, wave.spec.factor(), NodeList.EMPTY, stream.slot());
+        // A follower that happens to be on the list would otherwise lead every stream it has.
+        return kept.isEmpty() || kept.contains(quorum.get(0))
+                ? target
+                : Placement.withSpreadLeader(target, stream.slot());
+    }
+
+    private NodeList keptByUpgrade(Wave wave, NodeList quorum) {
+        return quorum.filter(id -> nodes.isUp(id) && !nodes.get(id).draining && wave.allows(id));
+    }
+
+    private boolean canReplace(NodeList quorum, int leaving) {
+        NodeList kept = keptBesides(quorum, leaving);
+        return kept.all(nodes::isUp) && anywhere.canExtend(kept, quorum.size());
+    }
+
+    private NodeList replace(StreamName stream, NodeList quorum, int leaving) {
+        return canReplace(quorum, leaving)
+                ? place(stream, quorum, keptBesides(quorum, leaving), quorum.size())
+                : NodeList.EMPTY;
+    }
+
+    private NodeList keptBesides(NodeList quorum, int leaving) {
+        return quorum.filter(id -> id != leaving && !nodes.isOverdue(id));
+    }
+
+    /** If the stream needs a new first, its slot's home is the best, since clients look there. */
+    private NodeList place(StreamName stream, NodeList quorum, NodeList kept, int factor) {
+        NodeList usual = nodes.slot(stream.slot());
+        NodeList target = anywhere.extend(kept, factor, usual, stream.slot());
+        int home = usual.first(_ -> true);
+        return !target.contains(quorum.get(0)) && target.contains(home)
+                ? NodeList.of(home).union(target)
+                : target;
+    }
+
+    private Placement pool(Wave wave) {
+        return wave.spec.onto().isEmpty()
+                ? anywhere
+                : pools.computeIfAbsent(wave.id, _ -> anywhere.within(wave::allows));
+    }
+}

@@ -1,0 +1,178 @@
+package io.streamlift.registry.work;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.protocol.registry.WaveStatus.Kind;
+import io.streamlift.protocol.registry.WaveStatus.State;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.registry.table.Meta;
+import io.streamlift.registry.table.NameRange;
+import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.Row;
+import io.streamlift.registry.table.Tables;
+import io.streamlift.registry.table.Tally;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One wave and its counters.
+ *
+ * <p>A sweep counts the selected streams in name order, a few thousand to a tick. A change to a stream that the sweep
+ * has passed corrects the counters itself, and one that it has not is left to the sweep, so they are exact at its end.
+ * A drain needs no sweep: the census already says how many records list its node.
+ */
+public final class Wave {
+    final long id;
+    final UUID token;
+    final Kind kind;
+
+    /** The node of a drain, and otherwise nobody. */
+    final int drained;
+
+    final NameRange range;
+    final long startedMillis;
+
+    /** The streams counted so far that obey this wave and are short of its goal. */
+    final Tally pending;
+
+    WaveSpec spec;
+    State state = State.RUNNING;
+    long selected;
+    boolean counted;
+
+    @Nullable
+    StreamName sweptTo;
+
+    /** How many waves had ended before this one did. */
+    long endRank = Long.MAX_VALUE;
+
+    long endedMillis;
+
+    /** When it ended by the registry's own clock, which cannot jump. */
+    long endedUptimeMillis;
+
+    long shortAtEnd;
+    long lostAtEnd;
+
+    private final Set<String> onto;
+    private final NodeTable nodes;
+
+    Wave(long id, UUID token, Kind kind, WaveSpec spec, int drained, long startedMillis, Tables tables) {
+        this.id = id;
+        this.token = token;
+        this.kind = kind;
+        this.spec = spec;
+        this.drained = drained;
+        this.startedMillis = startedMillis;
+        range = NameRange.of(spec.selection());
+        onto = new HashSet<>(spec.onto());
+        nodes = tables.nodes;
+        pending = new Tally(tables.meta, Meta.key(Meta.Kind.WAVE_TALLY, id));
+    }
+
+    public long id() {
+        return id;
+    }
+
+    public Kind kind() {
+        return kind;
+    }
+
+    public WaveSpec spec() {
+        return spec;
+    }
+
+    public State state() {
+        return state;
+    }
+
+    public int drained() {
+        return drained;
+    }
+
+    public boolean isActive() {
+        return state == State.RUNNING || state == State.PAUSED;
+    }
+
+    /**
+     * Nodes are matched by name, which an id never changes. So the answer for a row stays the same while nodes come
+     * and go, and the counters stay right.
+     */
+    boolean selects(StreamName stream, Row row) {
+        if (row.born() > endRank || !range.contains(stream)) {
+            return false;
+        }
+        String node = spec.selection().node();
+        return node == null
+                || row.wave() == id
+                || row.record()
+                                .quorum()
+                                .count(member -> nodes.get(member).name().equals(node))
+                        > 0;
+    }
+
+    /** A move away from the goal counts too, or the wave could end just before it is undone. */
+    boolean isShort(StreamName stream, StreamRecord record) {
+        return !isGoal(stream, record.quorum()) || (record.isMoving() && !isGoal(stream, record.next()));
+    }
+
+    boolean allows(int node) {
+        return onto.isEmpty() || onto.contains(nodes.get(node).name());
+    }
+
+    boolean hasSwept(StreamName stream) {
+        return counted || (sweptTo != null && stream.compareTo(sweptTo) <= 0);
+    }
+
+    private boolean isGoal(StreamName stream, NodeList quorum) {
+        return switch (kind) {
+            case UPGRADE -> quorum.size() == spec.factor() && quorum.all(this::allows);
+            case DRAIN -> !quorum.contains(drained);
+            case REBALANCE -> {
+                NodeList usual = Targets.usualQuorum(nodes.slot(stream.slot()), quorum.size());
+                yield usual.isEmpty() || (usual.get(0) == quorum.get(0) && usual.all(quorum::contains));
+            }
+        };
+    }
+
+    static Wave read(WireReader in, Tables tables) {
+        Wave wave = new Wave(
+                in.varlong(), in.uuid(), in.oneOf(Kind.values()), WaveSpec.read(in), in.varint(), in.fixed64(), tables);
+        wave.state = in.oneOf(State.values());
+        wave.selected = in.varlong();
+        wave.counted = in.bool();
+        wave.sweptTo = in.bool() ? StreamName.read(in) : null;
+        wave.endRank = in.varlong();
+        wave.endedMillis = in.fixed64();
+        wave.endedUptimeMillis = in.varlong();
+        wave.shortAtEnd = in.varlong();
+        wave.lostAtEnd = in.varlong();
+        return wave;
+    }
+
+    void write(WireWriter out) {
+        out.varint(id);
+        out.uuid(token);
+        out.u8(kind.ordinal());
+        spec.write(out);
+        out.varint(drained);
+        out.fixed64(startedMillis);
+        out.u8(state.ordinal());
+        out.varint(selected);
+        out.bool(counted);
+        out.bool(sweptTo != null);
+        if (sweptTo != null) {
+            sweptTo.write(out);
+        }
+        out.varint(endRank);
+        out.fixed64(endedMillis);
+        out.varint(endedUptimeMillis);
+        out.varint(shortAtEnd);
+        out.varint(lostAtEnd);
+    }
+}

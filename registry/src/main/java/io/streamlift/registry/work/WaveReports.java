@@ -1,0 +1,140 @@
+package io.streamlift.registry.work;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.RegistryReply.Estimate;
+import io.streamlift.protocol.registry.WaveEstimate;
+import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.protocol.registry.WaveStatus;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.table.NodeEntry;
+import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.RecordTable;
+import io.streamlift.registry.table.Row;
+import io.streamlift.registry.table.Shape;
+import io.streamlift.registry.table.Tables;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What an operator is told of a wave, real or imagined. Changes nothing. */
+public final class WaveReports {
+    private static final int NAMES_SHOWN = 5;
+
+    private final Tables tables;
+    private final Waves waves;
+    private final NodeTable nodes;
+
+    public WaveReports(Tables tables, Waves waves) {
+        this.tables = tables;
+        this.waves = waves;
+        nodes = tables.nodes;
+    }
+
+    public WaveStatus status(Wave wave) {
+        long left = wave.isActive() ? waves.remaining(wave, _ -> true) : wave.shortAtEnd;
+        long lost = wave.isActive() ? waves.remaining(wave, shape -> nodes.isLost(shape.quorum())) : wave.lostAtEnd;
+        long selected = Math.max(wave.selected, left);
+        List<String> obstacles = wave.isActive() ? obstacles(wave) : new ArrayList<>();
+        if (lost > 0) {
+            obstacles.add(lost + " streams are lost and were left out");
+        }
+        return new WaveStatus(
+                wave.id,
+                wave.kind,
+                wave.spec,
+                wave.state,
+                wave.counted,
+                selected,
+                selected - left,
+                lost,
+                wave.startedMillis,
+                wave.endedMillis,
+                String.join("; ", obstacles));
+    }
+
+    /** One page of a dry run. */
+    public Estimate estimate(WaveSpec spec, @Nullable StreamName after) {
+        Wave wave = new Wave(Long.MAX_VALUE, new UUID(0, 0), WaveStatus.Kind.UPGRADE, spec, NodeList.NOBODY, 0, tables);
+        DryRun run = new DryRun(wave);
+        StreamName last = tables.records.scan(wave.range.after(after), run);
+        return new Estimate(new WaveEstimate(run.selected, run.toMove, run.bytes, run.copies), last);
+    }
+
+    private final class DryRun implements RecordTable.Visitor {
+        private final Wave wave;
+        private final Targets targets = new Targets(nodes);
+        private final long[] replicas = new long[nodes.all().size() + 1];
+        private final Map<String, Long> copies = new TreeMap<>();
+        private long selected;
+        private long toMove;
+        private long bytes;
+
+        DryRun(Wave wave) {
+            this.wave = wave;
+            tables.census.forEach((shape, count) -> shape.quorum().stream().forEach(id -> replicas[id] += count));
+        }
+
+        @Override
+        public boolean visit(StreamName stream, Row row) {
+            if (!wave.selects(stream, row)) {
+                return true;
+            }
+            selected++;
+            if (wave.isShort(stream, row.record())) {
+                toMove++;
+                NodeList quorum = row.record().quorum();
+                long meanBytes = nodes.get(quorum.get(0)).usedBytes / replicas[quorum.get(0)];
+                targets.forWave(wave, stream, quorum).filter(id -> !quorum.contains(id)).stream()
+                        .forEach(id -> {
+                            copies.merge(nodes.get(id).name(), 1L, Long::sum);
+                            bytes = Math.min(bytes, Long.MAX_VALUE - meanBytes) + meanBytes;
+                        });
+            }
+            return true;
+        }
+    }
+
+    private List<String> obstacles(Wave wave) {
+        List<String> obstacles = new ArrayList<>();
+        if (wave.state == WaveStatus.State.PAUSED) {
+            obstacles.add("it is paused");
+        }
+        Targets targets = new Targets(nodes);
+        Predicate<Shape> waits =
+                shape -> targets.worker(shape.quorum()) == NodeList.NOBODY && !nodes.isLost(shape.quorum());
+        long waiting = waves.remaining(wave, waits);
+        if (waiting > 0) {
+            obstacles.add(waiting + " streams wait for nodes that are down: " + names(node -> !node.isUp()));
+        }
+        long unplaced = waves.remaining(
+                wave,
+                shape -> targets.worker(shape.quorum()) != NodeList.NOBODY
+                        && !shape.isMoving()
+                        && !targets.canAdvance(wave, shape.quorum()));
+        String unable =
+                names(node -> wave.allows(node.id()) && !nodes.placement().accepts(node.id()));
+        if (unplaced > 0) {
+            obstacles.add(unplaced + " streams have too few nodes to go to"
+                    + (unable.isEmpty() ? "" : "; down, draining or nearly full: " + unable));
+        }
+        String awaited = names(node -> !node.draining && !nodes.placement().accepts(node.id()));
+        if (wave.kind == WaveStatus.Kind.REBALANCE && !awaited.isEmpty()) {
+            obstacles.add("streams that belong on these nodes wait until they are up and have room: " + awaited);
+        }
+        return obstacles;
+    }
+
+    private String names(Predicate<NodeEntry> test) {
+        List<String> names = nodes.all().stream()
+                .filter(node -> !node.isRetired() && test.test(node))
+                .map(NodeEntry::name)
+                .toList();
+        return names.size() <= NAMES_SHOWN
+                ? String.join(", ", names)
+                : String.join(", ", names.subList(0, NAMES_SHOWN)) + " and " + (names.size() - NAMES_SHOWN) + " more";
+    }
+}

@@ -1,0 +1,265 @@
+package io.streamlift.registry.work;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.protocol.registry.WaveStatus.Kind;
+import io.streamlift.protocol.registry.WaveStatus.State;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.table.Meta;
+import io.streamlift.registry.table.Row;
+import io.streamlift.registry.table.Shape;
+import io.streamlift.registry.table.Tables;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All waves, and which of them a stream obeys.
+ *
+ * <p>Of the upgrades that select a stream, the latest has it, for good: not even its end or cancellation hands the
+ * stream back. Drains and rebalances keep each stream's factor, so they run beside upgrades and take nothing from them.
+ */
+public final class Waves {
+    /** Every record change is held against each of these. */
+    private static final int MAX_CONTENDERS = 256;
+
+    private static final int MAX_ACTIVE = 64;
+    private static final int MAX_REMEMBERED = 1000;
+
+    /** How long after an upgrade has ended a plan for one that it overruled may still be on its way. */
+    private static final long STALE_PLAN_MILLIS = 30_000;
+
+    private final Tables tables;
+    private final NavigableMap<Long, Wave> all = new TreeMap<>();
+    private final Set<Wave> dirty = new LinkedHashSet<>();
+    private List<Wave> active = List.of();
+
+    /** The upgrades that have a say, latest first: the oldest that is active or has just ended, and all since. */
+    private List<Wave> contenders = List.of();
+
+    public Waves(Tables tables) {
+        this.tables = tables;
+        tables.meta.load(Meta.Kind.WAVE, in -> {
+            Wave wave = Wave.read(in, tables);
+            all.put(wave.id, wave);
+        });
+        reindex();
+    }
+
+    public Collection<Wave> all() {
+        return Collections.unmodifiableCollection(all.values());
+    }
+
+    public List<Wave> active() {
+        return active;
+    }
+
+    public @Nullable Wave get(long id) {
+        return all.get(id);
+    }
+
+    public @Nullable Wave withToken(UUID token) {
+        return all.values().stream()
+                .filter(wave -> wave.token.equals(token))
+                .findAny()
+                .orElse(null);
+    }
+
+    public boolean hasRoom() {
+        return active.size() < MAX_ACTIVE && contenders.size() < MAX_CONTENDERS;
+    }
+
+    public boolean isCounting() {
+        return active.stream().anyMatch(wave -> !wave.counted);
+    }
+
+    public Wave start(UUID token, Kind kind, WaveSpec spec, int drained) {
+        Wave wave =
+                new Wave(++tables.globals.lastWaveId, token, kind, spec, drained, tables.globals.wallMillis, tables);
+        if (kind == Kind.DRAIN) {
+            wave.counted = true;
+            wave.selected = remaining(wave, _ -> true);
+        } else if (kind == Kind.UPGRADE) {
+            recount(other -> other.kind == Kind.UPGRADE
+                    && !other.range.intersect(wave.range).isEmpty());
+        }
+        all.put(wave.id, wave);
+        dirty.add(wave);
+        reindex();
+        return wave;
+    }
+
+    public void setState(Wave wave, State state) {
+        wave.state = state;
+        dirty.add(wave);
+        if (!wave.isActive()) {
+            wave.shortAtEnd = remaining(wave, _ -> true);
+            wave.lostAtEnd = remaining(wave, shape -> tables.nodes.isLost(shape.quorum()));
+            wave.pending.clear();
+            wave.endRank = tables.globals.wavesEnded++;
+            wave.endedMillis = tables.globals.wallMillis;
+            wave.endedUptimeMillis = tables.globals.nowMillis;
+            reindex();
+        }
+    }
+
+    public void setCap(Wave wave, long bytesPerSecond) {
+        wave.spec = wave.spec.withCap(bytesPerSecond);
+        dirty.add(wave);
+    }
+
+    /** A rebalance's goal is the slot table, so its counters mean nothing once that changes. */
+    public void slotsChanged() {
+        recount(wave -> wave.kind == Kind.REBALANCE);
+    }
+
+    /** The id of the upgrade that the stream obeys, or 0. */
+    public long ruler(StreamName stream, Row row) {
+        for (Wave wave : contenders) {
+            if (wave.id <= row.wave()) {
+                break;
+            }
+            if (wave.selects(stream, row)) {
+                return wave.id;
+            }
+        }
+        return row.wave();
+    }
+
+    /** Whether a plan would change the factor to another than the stream's latest upgrade asked for. */
+    public boolean overrules(StreamName stream, Row row, NodeList next) {
+        if (next.size() == row.record().factor()) {
+            return false;
+        }
+        Wave wave = all.get(ruler(stream, row));
+        return wave != null && wave.spec.factor() != next.size() && contenders.contains(wave);
+    }
+
+    /** Keeps the counters right. {@code before} is {@link Row#NONE} for a new stream. */
+    public void changed(StreamName stream, Row before, Row after) {
+        for (Wave wave : active) {
+            if (wave.kind != Kind.DRAIN && wave.hasSwept(stream)) {
+                if (before.record().exists()) {
+                    count(wave, stream, before, -1);
+                }
+                count(wave, stream, after, 1);
+            }
+        }
+    }
+
+    /** Sweeps a little further, and ends the waves that have nothing left but lost streams. */
+    public void tick() {
+        active.stream().filter(wave -> !wave.counted).findFirst().ifPresent(this::sweep);
+        for (Wave wave : active) {
+            if (wave.counted && remaining(wave, shape -> !tables.nodes.isLost(shape.quorum())) == 0) {
+                setState(wave, State.DONE);
+            }
+        }
+        dismissOldestContender();
+        forgetOldest();
+    }
+
+    public void save() {
+        for (Wave wave : dirty) {
+            tables.meta.put(Meta.key(Meta.Kind.WAVE, wave.id), wave::write);
+            wave.pending.save();
+        }
+        dirty.clear();
+    }
+
+    boolean isPending(Wave wave, StreamName stream, Row row) {
+        if (wave.kind == Kind.UPGRADE) {
+            return wave.selects(stream, row) && wave.isShort(stream, row.record()) && ruler(stream, row) == wave.id;
+        }
+        return wave.isShort(stream, row.record());
+    }
+
+    /** Visits the shapes of an active wave's streams that are short of its goal. */
+    void forEachPending(Wave wave, ObjLongConsumer<Shape> action) {
+        if (wave.kind != Kind.DRAIN) {
+            wave.pending.forEach(action);
+            return;
+        }
+        tables.census.forEach((shape, count) -> {
+            if (shape.lists(wave.drained)) {
+                action.accept(shape, count);
+            }
+        });
+    }
+
+    long remaining(Wave wave, Predicate<Shape> test) {
+        return wave.kind == Kind.DRAIN
+                ? tables.census.sum(shape -> shape.lists(wave.drained) && test.test(shape))
+                : wave.pending.sum(test);
+    }
+
+    private void sweep(Wave wave) {
+        wave.sweptTo = tables.records.scan(wave.range.after(wave.sweptTo), (stream, row) -> {
+            count(wave, stream, row, 1);
+            return true;
+        });
+        wave.counted = wave.sweptTo == null;
+        dirty.add(wave);
+    }
+
+    private void count(Wave wave, StreamName stream, Row row, int sign) {
+        if (wave.selects(stream, row)) {
+            wave.selected += sign;
+            if (isPending(wave, stream, row)) {
+                wave.pending.add(Shape.of(row.record()), sign);
+            }
+            dirty.add(wave);
+        }
+    }
+
+    private void recount(Predicate<Wave> affected) {
+        for (Wave wave : active) {
+            if (affected.test(wave)) {
+                wave.pending.clear();
+                wave.selected = 0;
+                wave.counted = false;
+                wave.sweptTo = null;
+                dirty.add(wave);
+            }
+        }
+    }
+
+    private void reindex() {
+        active = all.values().stream().filter(Wave::isActive).toList();
+        contenders = all.tailMap(tables.globals.oldestContender).values().stream()
+                .filter(wave -> wave.kind == Kind.UPGRADE)
+                .toList()
+                .reversed();
+    }
+
+    private void dismissOldestContender() {
+        Wave oldest = contenders.isEmpty() ? null : contenders.getLast();
+        if (oldest != null
+                && !oldest.isActive()
+                && tables.globals.nowMillis - oldest.endedUptimeMillis >= STALE_PLAN_MILLIS) {
+            tables.globals.oldestContender = oldest.id + 1;
+            reindex();
+        }
+    }
+
+    private void forgetOldest() {
+        if (all.size() > MAX_REMEMBERED) {
+            all.values().stream()
+                    .filter(wave -> !wave.isActive() && !contenders.contains(wave))
+                    .findFirst()
+                    .ifPresent(wave -> {
+                        all.remove(wave.id);
+                        dirty.remove(wave);
+                        tables.meta.delete(Meta.key(Meta.Kind.WAVE, wave.id));
+                    });
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package io.streamlift.registry.work;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.NodeRequest.FindWork;
+import io.streamlift.protocol.registry.RegistryReply.Work;
+import io.streamlift.protocol.registry.WaveStatus;
+import io.streamlift.protocol.registry.WorkItem;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.table.NameRange;
+import io.streamlift.registry.table.Row;
+import io.streamlift.registry.table.Tables;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
+
+/** Answers one {@link FindWork} from a bounded stretch of the node's streams. */
+public final class WorkFinder {
+    private static final int MAX_ITEMS = 4096;
+
+    /** Each of these costs a random read. */
+    private static final int MAX_DROPS = 1024;
+
+    private final Tables tables;
+    private final Waves waves;
+    private final Targets targets;
+    private final FindWork request;
+
+    public WorkFinder(Tables tables, Waves waves, FindWork request) {
+        this.tables = tables;
+        this.waves = waves;
+        this.request = request;
+        targets = new Targets(tables.nodes);
+    }
+
+    public Work find() {
+        if (request.job() == JobBoard.DROP) {
+            return drops();
+        }
+        if (request.job() == JobBoard.REPAIR) {
+            return scan(
+                    NameRange.ALL, (_, row) -> targets.needsRepair(row.record().quorum()), targets::forRepair);
+        }
+        if (request.job() == JobBoard.FINISH) {
+            return scan(NameRange.ALL, this::isAbandoned, (_, _) -> NodeList.EMPTY);
+        }
+        Wave wave = waves.get(request.job());
+        if (wave == null || wave.state != WaveStatus.State.RUNNING) {
+            return new Work(List.of(), null);
+        }
+        return scan(
+                wave.range,
+                (stream, row) -> waves.isPending(wave, stream, row),
+                (stream, quorum) -> targets.forWave(wave, stream, quorum));
+    }
+
+    private Work scan(
+            NameRange range, BiPredicate<StreamName, Row> inJob, BiFunction<StreamName, NodeList, NodeList> targetOf) {
+        int limit = Math.clamp(request.limit(), 1, MAX_ITEMS);
+        List<WorkItem> items = new ArrayList<>();
+        StreamName last = tables.records.scanNode(request.node(), range.after(request.after()), (stream, row) -> {
+            StreamRecord record = row.record();
+            if (targets.worker(record.quorum()) == request.node() && inJob.test(stream, row)) {
+                NodeList target = record.isMoving() ? NodeList.EMPTY : targetOf.apply(stream, record.quorum());
+                if (record.isMoving() || !target.isEmpty()) {
+                    items.add(new WorkItem(stream, record, target));
+                }
+            }
+            return items.size() < limit;
+        });
+        return new Work(items, last);
+    }
+
+    private boolean isAbandoned(StreamName stream, Row row) {
+        return row.record().isMoving()
+                && !targets.needsRepair(row.record().quorum())
+                && waves.active().stream()
+                        .noneMatch(
+                                wave -> wave.state == WaveStatus.State.RUNNING && waves.isPending(wave, stream, row));
+    }
+
+    private Work drops() {
+        int limit = Math.clamp(request.limit(), 1, MAX_DROPS);
+        List<StreamName> streams = tables.drops.list(request.node(), request.after(), limit);
+        List<WorkItem> items = streams.stream()
+                .map(stream ->
+                        new WorkItem(stream, tables.records.stored(stream).record(), NodeList.EMPTY))
+                .toList();
+        return new Work(items, streams.size() < limit ? null : streams.getLast());
+    }
+}
