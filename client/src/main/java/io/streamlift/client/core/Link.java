@@ -223,6 +223,11 @@ final class Link {
             dispatcher.heardOfView(pong.viewVersion(), node);
             return;
         }
+        if (response.id() == 0 && response instanceof Response.Failure farewell) {
+            // No request has this id: the node is saying why it closes the connection.
+            giveUp(farewell.message());
+            return;
+        }
         Long id = response.id();
         Call call = sent.remove(id);
         if (call == null) {

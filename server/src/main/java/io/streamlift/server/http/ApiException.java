@@ -1,0 +1,97 @@
+package io.streamlift.server.http;
+
+import io.streamlift.client.StreamliftException;
+import io.streamlift.protocol.stream.Event;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import tools.jackson.core.JsonGenerator;
+
+/** Every error that the API gives: a status, a code for programs and a message for people. */
+final class ApiException extends RuntimeException {
+    private final int status;
+    private final String code;
+    private final Map<String, String> headers;
+    private final Consumer<JsonGenerator> details;
+
+    private ApiException(
+            int status, String code, String message, Map<String, String> headers, Consumer<JsonGenerator> details) {
+        super(message, null, false, false);
+        this.status = status;
+        this.code = code;
+        this.headers = headers;
+        this.details = details;
+    }
+
+    private ApiException(int status, String code, String message) {
+        this(status, code, message, Map.of(), _ -> {});
+    }
+
+    static ApiException malformed(String message) {
+        return new ApiException(400, "malformed", message);
+    }
+
+    static ApiException notFound(String message) {
+        return new ApiException(404, "not_found", message);
+    }
+
+    static ApiException methodNotAllowed(String allowed) {
+        return new ApiException(405, "method_not_allowed", "use " + allowed, Map.of("allow", allowed), _ -> {});
+    }
+
+    static ApiException wrongPosition(long expected, long next) {
+        return new ApiException(
+                409,
+                "wrong_position",
+                "the stream's next position is " + next + ", not " + expected,
+                Map.of(),
+                out -> out.writeNumberProperty("next_position", next));
+    }
+
+    static ApiException lost(String message) {
+        return new ApiException(410, "lost", message);
+    }
+
+    static ApiException tooLarge(String message) {
+        return new ApiException(413, "too_large", message);
+    }
+
+    static ApiException internal() {
+        return new ApiException(500, "internal", "the node met a bug, and has logged it");
+    }
+
+    static ApiException refused(String message) {
+        return new ApiException(503, "refused", message);
+    }
+
+    static ApiException overloaded() {
+        return refused("this node holds as many HTTP bodies as it has room for");
+    }
+
+    /** Gives the events' ids, because a caller that left them to us could not otherwise retry safely. */
+    static ApiException unknown(String message, List<Event> events) {
+        List<String> ids = events.stream().map(event -> event.id().toString()).toList();
+        return new ApiException(504, "unknown", message, Map.of(), out -> Json.strings(out, "ids", ids));
+    }
+
+    /** {@code changes} says whether the request could have changed anything; if not, no outcome is in doubt. */
+    static ApiException of(StreamliftException failure, boolean changes) {
+        String message = String.valueOf(failure.getMessage());
+        return switch (failure.code()) {
+            case INVALID -> failure instanceof StreamliftException.NotFound ? notFound(message) : malformed(message);
+            case TOO_LARGE -> tooLarge(message);
+            case NO_SUCH_STREAM -> new ApiException(404, "no_such_stream", message);
+            case LOST -> lost(message);
+            case REFUSED -> refused(message);
+            case UNKNOWN -> changes ? new ApiException(504, "unknown", message) : refused(message);
+        };
+    }
+
+    Reply.Whole toReply() {
+        return new Reply.Whole(status, Json.CONTENT_TYPE, headers, Json.object(out -> {
+            out.writeStringProperty("error", code);
+            out.writeStringProperty("message", getMessage());
+            details.accept(out);
+        }));
+    }
+}

@@ -1,0 +1,84 @@
+package io.streamlift.server.http;
+
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/**
+ * A whole request. What is wrong with it is thrown as {@link ApiException}.
+ *
+ * @param thread the connection's, on which to write out what the client returns, so as not to hold up the client's own
+ */
+record ApiRequest(HttpRequest head, byte[] body, Executor thread) {
+    /** The path's segments, each decoded after the split, so that {@code %2F} is a slash inside a name. */
+    List<String> path() {
+        String path = new QueryStringDecoder(head.uri()).rawPath();
+        if (!path.startsWith("/")) {
+            throw ApiException.malformed("the path must begin with /");
+        }
+        return Arrays.stream(path.substring(1).split("/", -1))
+                .map(ApiRequest::percentDecode)
+                .toList();
+    }
+
+    /** Returns the method if it is one of these. */
+    String method(String... allowed) {
+        String method = head.method().name();
+        if (!Arrays.asList(allowed).contains(method)) {
+            throw ApiException.methodNotAllowed(String.join(", ", allowed));
+        }
+        return method;
+    }
+
+    /** The query parameter's value, or empty if it has none. */
+    String parameter(String name) {
+        try {
+            return new QueryStringDecoder(head.uri())
+                    .parameters()
+                    .getOrDefault(name, List.of(""))
+                    .getFirst();
+        } catch (IllegalArgumentException e) {
+            throw ApiException.malformed("the query is not percent-encoded: " + e.getMessage());
+        }
+    }
+
+    /** The header's value, or empty if it has none. */
+    String header(String name) {
+        return head.headers().get(name, "");
+    }
+
+    static long number(String what, String text, long least, long most) {
+        try {
+            long number = Long.parseLong(text);
+            if (number >= least && number <= most) {
+                return number;
+            }
+        } catch (NumberFormatException e) {
+            throw ApiException.malformed(what + " must be a whole number, not '" + text + "'");
+        }
+        throw ApiException.malformed(what + " must be from " + least + " to " + most + ", not " + text);
+    }
+
+    /** Strict, where the usual decoders put U+FFFD for bad UTF-8 and so would make two names into one. */
+    private static String percentDecode(String segment) {
+        ByteBuffer bytes = ByteBuffer.allocate(segment.length());
+        try {
+            int next = 0;
+            while (next < segment.length()) {
+                boolean escaped = segment.charAt(next) == '%';
+                bytes.put(
+                        (byte) (escaped ? HexFormat.fromHexDigits(segment, next + 1, next + 3) : segment.charAt(next)));
+                next += escaped ? 3 : 1;
+            }
+            return StandardCharsets.UTF_8.newDecoder().decode(bytes.flip()).toString();
+        } catch (IllegalArgumentException | IndexOutOfBoundsException | CharacterCodingException e) {
+            throw ApiException.malformed("'" + segment + "' is not percent-encoded UTF-8");
+        }
+    }
+}

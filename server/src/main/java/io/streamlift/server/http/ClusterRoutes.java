@@ -1,0 +1,140 @@
+package io.streamlift.server.http;
+
+import io.streamlift.client.Admin;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.protocol.registry.WaveStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import tools.jackson.core.JsonGenerator;
+
+/** Waves, and the state of the cluster. */
+record ClusterRoutes(StreamliftClient client, ApiRequest request) {
+    /** Leaves time for the registry to elect a leader. */
+    private static final Duration DEADLINE = Duration.ofSeconds(8);
+
+    CompletableFuture<Reply> startWave() {
+        return admin().startWave(Json.parse(request.body(), ClusterRoutes::readSpec))
+                .thenApply(ClusterRoutes::toReply);
+    }
+
+    CompletableFuture<Reply> onWave(String id, BiFunction<Admin, Long, CompletableFuture<WaveStatus>> action) {
+        if (!id.matches("[0-9]{1,18}")) {
+            throw ApiException.notFound("there is no wave '" + id + "'");
+        }
+        return action.apply(admin(), Long.parseLong(id)).thenApply(ClusterRoutes::toReply);
+    }
+
+    CompletableFuture<Reply> listWaves() {
+        return admin().waves()
+                .thenApplyAsync(
+                        waves -> Reply.json(out -> Json.objects(out, "waves", waves, ClusterRoutes::writeWave)),
+                        request.thread());
+    }
+
+    CompletableFuture<Reply> status() {
+        return admin().status()
+                .thenApplyAsync(status -> Reply.json(out -> writeCluster(status, out)), request.thread());
+    }
+
+    private Admin admin() {
+        return client.withDeadline(DEADLINE).admin();
+    }
+
+    private static WaveSpec readSpec(JsonInput in) {
+        String prefix = null;
+        long factor = 0;
+        List<String> onto = List.of();
+        long cap = 0;
+        in.beginObject("the body");
+        for (String field = in.nextField(); field != null; field = in.nextField()) {
+            switch (field) {
+                case "prefix" -> prefix = in.string();
+                case "factor" -> factor = in.number(1, Limits.MAX_FACTOR);
+                case "onto" -> onto = in.isNull() ? onto : in.list(JsonInput::string);
+                case "cap_bytes_per_second" -> cap = in.isNull() ? 0 : in.number(0, Long.MAX_VALUE);
+                default -> throw in.unknownField();
+            }
+        }
+        if (prefix == null || factor == 0) {
+            throw ApiException.malformed("a wave needs a prefix (\"\" for every stream) and a factor");
+        }
+        return WaveSpec.of(Selection.ofPrefix(prefix), (int) factor)
+                .withOnto(onto)
+                .withCap(cap);
+    }
+
+    private static Reply toReply(WaveStatus wave) {
+        return Reply.json(out -> writeWave(wave, out));
+    }
+
+    private static void writeWave(WaveStatus wave, JsonGenerator out) {
+        out.writeNumberProperty("id", wave.id());
+        out.writeStringProperty("state", lowerCase(wave.state()));
+        out.writeNumberProperty("selected", wave.selected());
+        out.writeNumberProperty("upgraded", wave.upgraded());
+        out.writeNumberProperty("lost", wave.lost());
+        out.writeBooleanProperty("counted", wave.counted());
+        out.writeStringProperty("obstacle", wave.obstacle());
+        out.writeStringProperty("kind", lowerCase(wave.kind()));
+        out.writeStringProperty("prefix", wave.spec().selection().prefix());
+        out.writeNumberProperty("factor", wave.spec().factor());
+        Json.strings(out, "onto", wave.spec().onto());
+        out.writeNumberProperty("cap_bytes_per_second", wave.spec().capBytesPerSecond());
+        Json.time(out, "started", wave.startedMillis());
+        if (wave.hasEnded()) {
+            Json.time(out, "ended", wave.endedMillis());
+        }
+    }
+
+    private static void writeCluster(ClusterStatus status, JsonGenerator out) {
+        out.writeStringProperty("cluster", status.cluster().toString());
+        out.writeNumberProperty("default_factor", status.defaultFactor());
+        out.writeObjectPropertyStart("streams");
+        out.writeNumberProperty("total", status.streams());
+        out.writeObjectPropertyStart("by_factor");
+        for (int i = 0; i < status.streamsByFactor().size(); i++) {
+            out.writeNumberProperty(
+                    String.valueOf(i + 1), status.streamsByFactor().get(i).longValue());
+        }
+        out.writeEndObject();
+        out.writeNumberProperty("syncing", status.syncing());
+        out.writeNumberProperty("degraded", status.degraded());
+        out.writeNumberProperty("waiting", status.waiting());
+        out.writeNumberProperty("lost", status.lost());
+        out.writeEndObject();
+        Json.objects(out, "nodes", status.nodes(), ClusterRoutes::writeNode);
+        Json.objects(out, "registry", status.members(), ClusterRoutes::writeMember);
+    }
+
+    private static void writeNode(ClusterStatus.NodeStatus node, JsonGenerator out) {
+        out.writeNumberProperty("id", node.info().id());
+        out.writeStringProperty("name", node.info().name());
+        out.writeStringProperty("zone", node.info().zone());
+        out.writeStringProperty("address", node.info().address());
+        out.writeStringProperty("http", node.info().http());
+        out.writeStringProperty("state", lowerCase(node.info().state()));
+        out.writeBooleanProperty("draining", node.draining());
+        out.writeBooleanProperty("proven", node.proven());
+        out.writeNumberProperty("replicas", node.replicas());
+        out.writeNumberProperty("used_bytes", node.usedBytes());
+        out.writeNumberProperty("free_bytes", node.freeBytes());
+    }
+
+    private static void writeMember(ClusterStatus.MemberStatus member, JsonGenerator out) {
+        out.writeStringProperty("name", member.name());
+        out.writeStringProperty("address", member.address());
+        out.writeBooleanProperty("leader", member.leader());
+        out.writeBooleanProperty("up", member.up());
+    }
+
+    private static String lowerCase(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+}

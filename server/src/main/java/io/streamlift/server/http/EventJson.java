@@ -1,0 +1,93 @@
+package io.streamlift.server.http;
+
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.StoredEvent;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** An event as JSON. Data and metadata appear as themselves where they are JSON, and otherwise in base 64. */
+final class EventJson {
+    private static final byte[] NO_METADATA = {};
+
+    /** {@link UUID#fromString} alone takes "1-2-3-4-5", and so would give two spellings one id. */
+    private static final Pattern ID = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
+    private EventJson() {}
+
+    static Event read(JsonInput in) {
+        UUID id = null;
+        String type = "";
+        byte[] metadata = null;
+        byte[] data = null;
+        boolean json = false;
+        in.beginObject("an event");
+        for (String field = in.nextField(); field != null; field = in.nextField()) {
+            switch (field) {
+                case "id" -> id = in.isNull() ? null : id(in.string());
+                case "type" -> type = in.isNull() ? "" : in.string();
+                case "metadata" -> metadata = in.isNull() ? metadata : once(field, metadata, in.anyValue());
+                case "metadata_base64" -> metadata = once("metadata", metadata, in.base64());
+                case "data_base64" -> data = once("data", data, in.base64());
+                case "data" -> {
+                    data = once(field, data, in.anyValue());
+                    json = true;
+                }
+                default -> throw in.unknownField();
+            }
+        }
+        if (data == null) {
+            throw ApiException.malformed("an event needs data or data_base64");
+        }
+        return new Event(
+                id == null ? UUID.randomUUID() : id, type, metadata == null ? NO_METADATA : metadata, data, json);
+    }
+
+    static void write(StoredEvent stored, JsonGenerator out) {
+        Event event = stored.event();
+        out.writeNumberProperty("position", stored.position());
+        out.writeStringProperty("id", event.id().toString());
+        out.writeStringProperty("type", event.type());
+        Json.time(out, "time", stored.timeMillis());
+        if (event.metadata().length > 0) {
+            writeContent("metadata", event.metadata(), true, out);
+        }
+        writeContent("data", event.data(), event.json(), out);
+    }
+
+    /** Any native client can call any bytes JSON. Passed on unchecked, they could forge fields, or whole events. */
+    private static void writeContent(String name, byte[] content, boolean saidToBeJson, JsonGenerator out) {
+        byte[] json = saidToBeJson ? asJson(content) : null;
+        if (json == null) {
+            out.writeStringProperty(name + "_base64", Base64.getEncoder().encodeToString(content));
+        } else {
+            out.writeName(name);
+            out.writeRawValue(new String(json, StandardCharsets.UTF_8));
+        }
+    }
+
+    private static byte @Nullable [] asJson(byte[] content) {
+        try {
+            return Json.parse(content, JsonInput::anyValue);
+        } catch (ApiException notJson) {
+            return null;
+        }
+    }
+
+    private static UUID id(String text) {
+        if (!ID.matcher(text).matches()) {
+            throw ApiException.malformed("an event's id must be a UUID");
+        }
+        return UUID.fromString(text);
+    }
+
+    private static byte[] once(String name, byte @Nullable [] earlier, byte[] value) {
+        if (earlier != null) {
+            throw ApiException.malformed("an event has " + name + " or " + name + "_base64, once");
+        }
+        return value;
+    }
+}

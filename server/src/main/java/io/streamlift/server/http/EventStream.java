@@ -1,0 +1,139 @@
+package io.streamlift.server.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.streamlift.client.EventBatch;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.StreamliftException;
+import io.streamlift.client.Subscription;
+import io.streamlift.client.SubscriptionListener;
+import io.streamlift.protocol.stream.StoredEvent;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * A tail as server-sent events, each with its position as its id. A batch counts against the subscription's window
+ * until the socket has taken it, so a slow reader slows its own subscription and holds little memory.
+ *
+ * <p>The listener's methods move to the connection's thread, in order.
+ */
+final class EventStream implements SubscriptionListener {
+    static final String CONTENT_TYPE = "text/event-stream";
+
+    /** Keeps proxies from closing a quiet tail, and shows when the reader has gone. */
+    private static final int KEEP_ALIVE_SECONDS = 15;
+
+    private final Channel channel;
+    private final Traffic traffic;
+    private final Consumer<StreamliftException> failedToOpen;
+    private Runnable unwatch = () -> {};
+    private boolean fromEnd;
+    private boolean open;
+
+    /** Until the tail is open nothing has been sent, so {@code failedToOpen} can still answer with a status. */
+    EventStream(Channel channel, Traffic traffic, Consumer<StreamliftException> failedToOpen) {
+        this.channel = channel;
+        this.traffic = traffic;
+        this.failedToOpen = failedToOpen;
+    }
+
+    void start(Reply.Tail tail) {
+        fromEnd = tail.from() == StreamliftClient.END;
+        try {
+            Subscription subscription = tail.client().subscribe(tail.stream(), tail.from(), this);
+            ChannelFutureListener unsubscribe = _ -> subscription.close();
+            var _ = channel.closeFuture().addListener(unsubscribe);
+            unwatch = () -> {
+                var _ = channel.closeFuture().removeListener(unsubscribe);
+            };
+        } catch (StreamliftException invalid) {
+            failedToOpen.accept(invalid);
+        }
+    }
+
+    @Override
+    public void onOpen(long from) {
+        channel.eventLoop().execute(() -> begin(from));
+    }
+
+    @Override
+    public void onEvents(EventBatch batch) {
+        Runnable release = batch.hold();
+        channel.eventLoop().execute(() -> {
+            ByteArrayOutputStream text = new ByteArrayOutputStream();
+            for (StoredEvent event : batch.events()) {
+                text.writeBytes(message("id: " + event.position(), Json.object(out -> EventJson.write(event, out))));
+            }
+            var _ = send(text.toByteArray()).addListener(_ -> release.run());
+        });
+    }
+
+    @Override
+    public void onError(StreamliftException error) {
+        channel.eventLoop().execute(() -> {
+            if (open) {
+                var _ = send(message(
+                        "event: error", ApiException.of(error, false).toReply().body()));
+                var _ = channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT)
+                        .addListener(ChannelFutureListener.CLOSE);
+            } else {
+                unwatch.run();
+                failedToOpen.accept(error);
+            }
+        });
+    }
+
+    private void begin(long from) {
+        open = true;
+        HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+        head.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, CONTENT_TYPE)
+                .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                .set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+        var _ = channel.write(head);
+        // Without an id, a reader cut off before its first event would come back at a later end, and miss some.
+        var _ = send(ascii(fromEnd ? "id: " + (from - 1) + "\n\n" : ": open\n\n"));
+        var keepAlive = channel.eventLoop()
+                .scheduleWithFixedDelay(this::keepAlive, KEEP_ALIVE_SECONDS, KEEP_ALIVE_SECONDS, TimeUnit.SECONDS);
+        traffic.answered(HttpResponseStatus.OK.code());
+        traffic.tails.incrementAndGet();
+        var _ = channel.closeFuture().addListener(_ -> {
+            keepAlive.cancel(false);
+            traffic.tails.decrementAndGet();
+        });
+    }
+
+    private void keepAlive() {
+        var _ = send(ascii(":\n\n"));
+    }
+
+    private ChannelFuture send(byte[] text) {
+        return channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(text)));
+    }
+
+    private static byte[] message(String firstLine, byte[] json) {
+        byte[] head = ascii(firstLine + "\ndata: ");
+        return ByteBuffer.allocate(head.length + json.length + 2)
+                .put(head)
+                .put(json)
+                .put(ascii("\n\n"))
+                .array();
+    }
+
+    private static byte[] ascii(String text) {
+        return text.getBytes(StandardCharsets.US_ASCII);
+    }
+}

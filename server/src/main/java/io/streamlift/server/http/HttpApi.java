@@ -1,0 +1,98 @@
+package io.streamlift.server.http;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.streamlift.client.StreamliftClient;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** One node's HTTP port. */
+public final class HttpApi implements AutoCloseable {
+    /** With the native port's, this leaves files for storage under a usual limit of 20,000. */
+    private static final int MAX_CONNECTIONS = 3_000;
+
+    /** Longer than the gap between a tail's keep-alives, so a tail is closed only if its reader has stopped. */
+    private static final int IDLE_SECONDS = 60;
+
+    private final Traffic traffic = new Traffic();
+    private final EventLoopGroup threads;
+    private final Routes routes;
+    private final Channel listener;
+
+    /**
+     * Listens at once, or throws {@link IllegalStateException}.
+     *
+     * @param client gives a client of this node's cluster, the same each time; asked only while the node serves
+     * @param serving until it is true, the API and the health check answer 503
+     * @param stats the node's counters, whose names end in {@code _total}, and gauges; asked only while it serves
+     */
+    public HttpApi(
+            InetSocketAddress address,
+            Supplier<StreamliftClient> client,
+            BooleanSupplier serving,
+            Supplier<Map<String, Long>> stats) {
+        routes = new Routes(client, serving, new Metrics(serving, stats, traffic));
+        threads = new MultiThreadIoEventLoopGroup(
+                Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
+                new DefaultThreadFactory("http", true),
+                NioIoHandler.newFactory());
+        ChannelFuture bound = new ServerBootstrap()
+                .group(threads)
+                .channel(NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        accept(channel);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        listener = bound.channel();
+        if (!bound.isSuccess()) {
+            close();
+            throw new IllegalStateException(
+                    "cannot listen for HTTP on " + address.getHostString() + ":" + address.getPort() + ": "
+                            + bound.cause().getMessage(),
+                    bound.cause());
+        }
+    }
+
+    public InetSocketAddress address() {
+        return (InetSocketAddress) listener.localAddress();
+    }
+
+    /** Closes the port and every connection, but not the client. */
+    @Override
+    public void close() {
+        threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    private void accept(Channel channel) {
+        var _ = channel.closeFuture().addListener(_ -> traffic.connections.decrementAndGet());
+        if (traffic.connections.incrementAndGet() > MAX_CONNECTIONS) {
+            var _ = channel.close();
+            return;
+        }
+        channel.pipeline()
+                .addLast(
+                        new IdleStateHandler(0, 0, IDLE_SECONDS),
+                        new HttpServerCodec(),
+                        new HttpServerExpectContinueHandler(),
+                        new HttpConnection(channel, routes, traffic));
+    }
+}

@@ -1,0 +1,235 @@
+package io.streamlift.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.ReferenceCountUtil;
+import io.streamlift.client.StreamliftException;
+import io.streamlift.protocol.Limits;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gathers one connection's requests and answers them one at a time, as HTTP/1.1 requires. Reading stops while a
+ * request waits behind another, so a caller that takes no answers can send no more.
+ */
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+
+    /** The largest append, in base 64, with room for the JSON around it. */
+    private static final int MAX_BODY_BYTES = 2 * Limits.MAX_APPEND_BYTES;
+
+    /** Most callers read no answer until they have sent all, so a refused body is read and dropped, up to this. */
+    private static final long MAX_DROPPED_BYTES = 64 << 20;
+
+    /** The status page needs its own inline script and nothing else; no other answer is a page at all. */
+    private static final String CONTENT_POLICY =
+            "default-src 'none'; connect-src 'self'; script-src 'unsafe-inline'; style-src 'unsafe-inline'";
+
+    private final Channel channel;
+    private final Routes routes;
+    private final Traffic traffic;
+
+    /** The first is being answered. */
+    private final Queue<Arrival> complete = new ArrayDeque<>();
+
+    private @Nullable Arrival arriving;
+
+    /** A request, and the reason if it is to be refused unread. */
+    private final class Arrival {
+        final HttpRequest head;
+        ByteArrayOutputStream body = new ByteArrayOutputStream(0);
+        long receivedBytes;
+        boolean last;
+
+        @Nullable
+        ApiException refusal;
+
+        Arrival(HttpRequest head) {
+            this.head = head;
+            this.last = !HttpUtil.isKeepAlive(head);
+        }
+
+        void add(ByteBuf part) {
+            receivedBytes += part.readableBytes();
+            if (refusal != null || !part.isReadable()) {
+                return;
+            }
+            if (receivedBytes > MAX_BODY_BYTES) {
+                refuse(ApiException.tooLarge("a request's body takes " + MAX_BODY_BYTES + " bytes at most"));
+            } else if (traffic.isFull()) {
+                refuse(ApiException.overloaded());
+            } else {
+                traffic.hold(part.readableBytes());
+                body.writeBytes(ByteBufUtil.getBytes(part));
+            }
+        }
+
+        void refuse(ApiException reason) {
+            refusal = reason;
+            dropBody();
+        }
+
+        void dropBody() {
+            traffic.release(body.size());
+            body = new ByteArrayOutputStream(0);
+        }
+    }
+
+    HttpConnection(Channel channel, Routes routes, Traffic traffic) {
+        this.channel = channel;
+        this.routes = routes;
+        this.traffic = traffic;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        try {
+            if (message instanceof HttpRequest head) {
+                arriving = new Arrival(head);
+            }
+            if (arriving != null) {
+                take(arriving, (HttpObject) message);
+            }
+        } finally {
+            ReferenceCountUtil.release(message);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (arriving != null) {
+            arriving.dropBody();
+        }
+        complete.forEach(Arrival::dropBody);
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent) {
+            var _ = channel.close();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOG.debug("closing the HTTP connection from {}", channel.remoteAddress(), cause);
+        var _ = channel.close();
+    }
+
+    private void take(Arrival arrival, HttpObject part) {
+        if (part instanceof HttpContent content) {
+            arrival.add(content.content());
+        }
+        boolean unreadable = part.decoderResult().isFailure();
+        if (unreadable) {
+            arrival.refuse(ApiException.malformed(
+                    "this is not HTTP: " + part.decoderResult().cause().getMessage()));
+        }
+        boolean abandoned = unreadable || arrival.receivedBytes > MAX_DROPPED_BYTES;
+        if (abandoned || part instanceof LastHttpContent) {
+            arrival.last |= abandoned;
+            arriving = null;
+            complete.add(arrival);
+            if (complete.size() == 1) {
+                answer(arrival);
+            } else {
+                channel.config().setAutoRead(false);
+            }
+        }
+    }
+
+    private void answer(Arrival arrival) {
+        CompletableFuture<? extends Reply> reply;
+        try {
+            reply = arrival.refusal != null
+                    ? CompletableFuture.failedFuture(arrival.refusal)
+                    : routes.answer(new ApiRequest(arrival.head, arrival.body.toByteArray(), channel.eventLoop()));
+        } catch (RuntimeException e) {
+            reply = CompletableFuture.failedFuture(e);
+        }
+        var _ = reply.whenCompleteAsync(
+                (result, failure) -> send(arrival, failure == null ? result : replyTo(arrival.head, failure)),
+                channel.eventLoop());
+    }
+
+    private void send(Arrival arrival, Reply reply) {
+        arrival.dropBody();
+        switch (reply) {
+            case Reply.Whole whole -> sendWhole(arrival, whole);
+            case Reply.Tail tail ->
+                new EventStream(channel, traffic, failure -> sendWhole(arrival, replyTo(arrival.head, failure)))
+                        .start(tail);
+        }
+    }
+
+    private void sendWhole(Arrival arrival, Reply.Whole wanted) {
+        // What was changed must be reported. What was only read can be read again, when there is room to hold it.
+        boolean dispensable = arrival.head.method().equals(HttpMethod.GET) && wanted.body().length > 64 << 10;
+        Reply.Whole reply =
+                dispensable && traffic.isFull() ? ApiException.overloaded().toReply() : wanted;
+        FullHttpResponse response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(reply.status()), Unpooled.wrappedBuffer(reply.body()));
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, reply.contentType())
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, reply.body().length)
+                .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_POLICY)
+                .set("x-content-type-options", "nosniff");
+        reply.headers().forEach(response.headers()::set);
+        HttpUtil.setKeepAlive(response.headers(), arrival.head.protocolVersion(), !arrival.last);
+        traffic.answered(reply.status());
+        traffic.hold(reply.body().length);
+        var _ = channel.writeAndFlush(response).addListener(written -> {
+            traffic.release(reply.body().length);
+            if (arrival.last || !written.isSuccess()) {
+                var _ = channel.close();
+            } else {
+                answerNext();
+            }
+        });
+    }
+
+    private void answerNext() {
+        complete.remove();
+        channel.config().setAutoRead(complete.size() <= 1);
+        if (!complete.isEmpty()) {
+            answer(complete.element());
+        }
+    }
+
+    private static Reply.Whole replyTo(HttpRequest request, Throwable thrown) {
+        Throwable failure =
+                thrown instanceof CompletionException && thrown.getCause() != null ? thrown.getCause() : thrown;
+        ApiException error = switch (failure) {
+            case ApiException api -> api;
+            case StreamliftException client ->
+                ApiException.of(client, !request.method().equals(HttpMethod.GET));
+            default -> {
+                LOG.error("an HTTP request met a bug; please report it", failure);
+                yield ApiException.internal();
+            }
+        };
+        return error.toReply();
+    }
+}

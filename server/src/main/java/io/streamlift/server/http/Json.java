@@ -1,0 +1,79 @@
+package io.streamlift.server.http;
+
+import java.io.ByteArrayOutputStream;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.json.JsonMapper;
+
+/** JSON in and out, token by token. No tree is built, so no number in an event is ever rounded. */
+final class Json {
+    static final String CONTENT_TYPE = "application/json";
+
+    private static final JsonMapper MAPPER = new JsonMapper();
+    private static final DateTimeFormatter TIME = DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSX", Locale.ROOT)
+            .withZone(ZoneOffset.UTC);
+
+    private Json() {}
+
+    /** Reads a text that holds exactly one value, or throws {@link ApiException}. */
+    static <T> T parse(byte[] text, Function<JsonInput, T> reader) {
+        try (JsonParser parser = MAPPER.createParser(text)) {
+            if (parser.nextToken() == null) {
+                throw ApiException.malformed("the body is empty");
+            }
+            T value = reader.apply(new JsonInput(parser));
+            if (parser.nextToken() != null) {
+                throw ApiException.malformed("the body goes on after its JSON");
+            }
+            return value;
+        } catch (JacksonException e) {
+            throw ApiException.malformed("the body is not JSON: " + e.getOriginalMessage());
+        }
+    }
+
+    /** What the writer writes, all on one line. */
+    static byte[] write(Consumer<JsonGenerator> writer) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (JsonGenerator out = MAPPER.createGenerator(bytes)) {
+            writer.accept(out);
+        }
+        return bytes.toByteArray();
+    }
+
+    static byte[] object(Consumer<JsonGenerator> fields) {
+        return write(out -> {
+            out.writeStartObject();
+            fields.accept(out);
+            out.writeEndObject();
+        });
+    }
+
+    static <T> void objects(JsonGenerator out, String name, List<T> items, BiConsumer<T, JsonGenerator> fields) {
+        out.writeArrayPropertyStart(name);
+        for (T item : items) {
+            out.writeStartObject();
+            fields.accept(item, out);
+            out.writeEndObject();
+        }
+        out.writeEndArray();
+    }
+
+    static void strings(JsonGenerator out, String name, List<String> items) {
+        out.writeArrayPropertyStart(name);
+        items.forEach(out::writeString);
+        out.writeEndArray();
+    }
+
+    static void time(JsonGenerator out, String name, long millis) {
+        out.writeStringProperty(name, TIME.format(Instant.ofEpochMilli(millis)));
+    }
+}

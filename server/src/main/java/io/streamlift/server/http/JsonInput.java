@@ -1,0 +1,86 @@
+package io.streamlift.server.http;
+
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/** A parser that stands on a value, and throws an {@link ApiException} that names the field if it is the wrong kind. */
+record JsonInput(JsonParser parser) {
+    void beginObject(String what) {
+        if (parser.currentToken() != JsonToken.START_OBJECT) {
+            throw ApiException.malformed(what + " must be a JSON object");
+        }
+    }
+
+    /** Moves to the next field's value and returns its name, or null at the end of the object. */
+    @Nullable
+    String nextField() {
+        String name = parser.nextName();
+        if (name != null) {
+            parser.nextToken();
+        }
+        return name;
+    }
+
+    /** A misspelt {@code expected_position} that was ignored would make an append unconditional. */
+    ApiException unknownField() {
+        return ApiException.malformed("there is no field '" + parser.currentName() + "'");
+    }
+
+    boolean isNull() {
+        return parser.currentToken() == JsonToken.VALUE_NULL;
+    }
+
+    String string() {
+        require(JsonToken.VALUE_STRING, "a string");
+        return parser.getString();
+    }
+
+    long number(long least, long most) {
+        require(JsonToken.VALUE_NUMBER_INT, "a whole number");
+        return ApiRequest.number(parser.currentName(), parser.getString(), least, most);
+    }
+
+    byte[] base64() {
+        try {
+            return Base64.getDecoder().decode(string());
+        } catch (IllegalArgumentException e) {
+            throw ApiException.malformed(parser.currentName() + " is not base 64: " + e.getMessage());
+        }
+    }
+
+    <T> List<T> list(Function<JsonInput, T> reader) {
+        require(JsonToken.START_ARRAY, "an array");
+        List<T> items = new ArrayList<>();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+            items.add(reader.apply(this));
+        }
+        return items;
+    }
+
+    /** Any value, as UTF-8 with no space between its tokens, and with every number spelt as it was. */
+    byte[] anyValue() {
+        return Json.write(out -> {
+            int depth = 0;
+            do {
+                JsonToken token = parser.currentToken();
+                depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+                if (token.isNumeric()) {
+                    out.writeNumber(parser.getString());
+                } else {
+                    out.copyCurrentEvent(parser);
+                }
+            } while (depth > 0 && parser.nextToken() != null);
+        });
+    }
+
+    private void require(JsonToken token, String kind) {
+        if (parser.currentToken() != token) {
+            throw ApiException.malformed(parser.streamReadContext().pathAsPointer() + " must be " + kind);
+        }
+    }
+}

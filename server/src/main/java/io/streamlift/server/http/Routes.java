@@ -1,0 +1,93 @@
+package io.streamlift.server.http;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.streamlift.client.Admin;
+import io.streamlift.client.StreamliftClient;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** Which request goes where. */
+final class Routes {
+    private final Supplier<StreamliftClient> client;
+    private final BooleanSupplier serving;
+    private final Metrics metrics;
+    private final byte[] statusPage = resource("status.html");
+
+    Routes(Supplier<StreamliftClient> client, BooleanSupplier serving, Metrics metrics) {
+        this.client = client;
+        this.serving = serving;
+        this.metrics = metrics;
+    }
+
+    CompletableFuture<? extends Reply> answer(ApiRequest request) {
+        List<String> path = request.path();
+        if (path.size() > 1 && path.getFirst().equals("v1")) {
+            return answerV1(request, path.subList(1, path.size()));
+        }
+        Supplier<Reply> page = switch (String.join("/", path)) {
+            case "" -> () -> Reply.ok("text/html; charset=utf-8", statusPage);
+            case "metrics" -> metrics::scrape;
+            case "healthz" -> this::health;
+            default -> throw noSuchPath();
+        };
+        request.method("GET", "HEAD");
+        return completedFuture(page.get());
+    }
+
+    /** The second segment, where there is one, is a stream's name or a wave's id. */
+    private CompletableFuture<? extends Reply> answerV1(ApiRequest request, List<String> path) {
+        requireServing();
+        List<String> shape = new ArrayList<>(path);
+        String subject = path.size() > 1 ? shape.set(1, "*") : "";
+        StreamRoutes streams = new StreamRoutes(client.get(), request);
+        ClusterRoutes cluster = new ClusterRoutes(client.get(), request);
+        return switch (String.join(" ", shape)) {
+            case "streams * events" ->
+                request.method("GET", "POST").equals("GET") ? streams.read(subject) : streams.append(subject);
+            case "streams *" -> only("GET", request, () -> streams.describe(subject));
+            case "waves" -> request.method("GET", "POST").equals("GET") ? cluster.listWaves() : cluster.startWave();
+            case "waves *" -> only("GET", request, () -> cluster.onWave(subject, Admin::wave));
+            case "waves * pause" -> only("POST", request, () -> cluster.onWave(subject, Admin::pauseWave));
+            case "waves * resume" -> only("POST", request, () -> cluster.onWave(subject, Admin::resumeWave));
+            case "waves * cancel" -> only("POST", request, () -> cluster.onWave(subject, Admin::cancelWave));
+            case "cluster" -> only("GET", request, cluster::status);
+            default -> throw noSuchPath();
+        };
+    }
+
+    private Reply health() {
+        requireServing();
+        return Reply.json(out -> out.writeStringProperty("status", "serving"));
+    }
+
+    private void requireServing() {
+        if (!serving.getAsBoolean()) {
+            throw ApiException.refused("this node is starting or stopping");
+        }
+    }
+
+    private static <T> T only(String method, ApiRequest request, Supplier<T> route) {
+        request.method(method);
+        return route.get();
+    }
+
+    private static ApiException noSuchPath() {
+        return ApiException.notFound("there is no such path; a slash in a stream's name is written %2F");
+    }
+
+    private static byte[] resource(String name) {
+        try (InputStream in = requireNonNull(Routes.class.getResourceAsStream(name))) {
+            return in.readAllBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

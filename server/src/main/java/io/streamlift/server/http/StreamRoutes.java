@@ -1,0 +1,97 @@
+package io.streamlift.server.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.streamlift.client.AppendResult;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.protocol.stream.StoredEvent;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Appending to, reading and describing one stream. */
+record StreamRoutes(StreamliftClient client, ApiRequest request) {
+    /** Long enough to ride out a failover, and short enough that a caller hears from us before it gives up. */
+    private static final Duration DEADLINE = Duration.ofSeconds(4);
+
+    private static final Duration TAIL_DEADLINE = Duration.ofSeconds(10);
+    private static final int DEFAULT_LIMIT = 1_000;
+    private static final int MAX_READ_BYTES = 4 << 20;
+
+    CompletableFuture<Reply> append(String stream) {
+        AppendBody body = AppendBody.parse(request.body());
+        return client.withDeadline(DEADLINE)
+                .append(stream, body.expected(), body.events())
+                .thenApply(result -> switch (result) {
+                    case AppendResult.Appended(long first, long next) ->
+                        Reply.json(out -> {
+                            out.writeNumberProperty("first_position", first);
+                            out.writeNumberProperty("next_position", next);
+                        });
+                    case AppendResult.WrongPosition(long next) ->
+                        throw ApiException.wrongPosition(body.expected(), next);
+                    case AppendResult.Refused(String reason) -> throw ApiException.refused(reason);
+                    case AppendResult.Unknown(String reason) -> throw ApiException.unknown(reason, body.events());
+                    case AppendResult.Lost(String reason) -> throw ApiException.lost(reason);
+                    case AppendResult.Invalid(String reason, boolean tooLarge) ->
+                        throw tooLarge ? ApiException.tooLarge(reason) : ApiException.malformed(reason);
+                });
+    }
+
+    CompletableFuture<Reply> read(String stream) {
+        boolean backward = switch (request.parameter("direction")) {
+            case "", "forward" -> false;
+            case "backward" -> true;
+            default -> throw ApiException.malformed("direction must be forward or backward");
+        };
+        if (request.header("accept").contains(EventStream.CONTENT_TYPE)) {
+            return completedFuture(tail(stream, backward));
+        }
+        long from = from(backward ? StreamliftClient.END : 0);
+        if (from == StreamliftClient.END && !backward) {
+            throw ApiException.malformed("only a backward read or a tail can start at the end");
+        }
+        StreamliftClient reader = client.withDeadline(DEADLINE).withMaxReadBytes(MAX_READ_BYTES);
+        return (backward ? reader.readBackward(stream, from, limit()) : reader.read(stream, from, limit()))
+                .thenApplyAsync(StreamRoutes::page, request.thread());
+    }
+
+    CompletableFuture<Reply> describe(String stream) {
+        return client.withDeadline(DEADLINE)
+                .describe(stream)
+                .thenApply(info -> Reply.json(out -> {
+                    out.writeNumberProperty("epoch", info.epoch());
+                    Json.strings(out, "nodes", info.nodes());
+                    out.writeNumberProperty("factor", info.factor());
+                    Json.strings(out, "next", info.next());
+                }));
+    }
+
+    private Reply tail(String stream, boolean backward) {
+        if (backward) {
+            throw ApiException.malformed("a tail runs forward");
+        }
+        String lastSeen = request.header("last-event-id");
+        long from =
+                lastSeen.isEmpty() ? from(0) : 1 + ApiRequest.number("Last-Event-ID", lastSeen, -1, Long.MAX_VALUE - 1);
+        return new Reply.Tail(client.withDeadline(TAIL_DEADLINE), stream, from);
+    }
+
+    private long from(long unlessGiven) {
+        String from = request.parameter("from");
+        return switch (from) {
+            case "" -> unlessGiven;
+            case "end" -> StreamliftClient.END;
+            default -> ApiRequest.number("from", from, 0, Long.MAX_VALUE);
+        };
+    }
+
+    private int limit() {
+        String limit = request.parameter("limit");
+        return limit.isEmpty() ? DEFAULT_LIMIT : (int) ApiRequest.number("limit", limit, 1, Integer.MAX_VALUE);
+    }
+
+    private static Reply page(List<StoredEvent> events) {
+        return Reply.json(out -> Json.objects(out, "events", events, EventJson::write));
+    }
+}
