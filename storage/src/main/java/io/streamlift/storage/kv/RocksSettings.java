@@ -53,7 +53,8 @@ final class RocksSettings implements AutoCloseable {
                 .setRateLimiter(own(new RateLimiter(BACKGROUND_BYTES_PER_SECOND, REFILL_MICROS)))
                 .setMaxBackgroundJobs(1 + CORES)
                 .setMaxCompactionTriggerWakeupSeconds(60)
-                .setMaxOpenFiles(4096)
+                // Expiring whole files by age requires every file to stay open: about 16 for each GiB.
+                .setMaxOpenFiles(-1)
                 .setManifestPreallocationSize(0)
                 .setMaxLogFileSize(4 * MIB)
                 .setKeepLogFileNum(3);
@@ -68,7 +69,7 @@ final class RocksSettings implements AutoCloseable {
         ColumnFamilyOptions options = own(new ColumnFamilyOptions())
                 .setWriteBufferSize(memoryBytes / 4)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
-                .setTargetFileSizeBase(32 * MIB)
+                .setTargetFileSizeBase(64 * MIB)
                 // Compaction yields the processor to everything else, so give it slack before writes are held up.
                 .setLevel0SlowdownWritesTrigger(40)
                 .setLevel0StopWritesTrigger(60);
