@@ -1,0 +1,85 @@
+package io.streamlift.node;
+
+import io.streamlift.node.agent.Shards;
+import io.streamlift.node.call.Caller;
+import io.streamlift.node.host.ClientLink;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.shard.Shard;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One client's connection to a node. One thread at a time calls it; it passes each request to the right shard. */
+public final class ClientSession {
+    private final ClientLink link;
+    private final Supplier<Node.@Nullable Running> node;
+
+    /** Each element belongs to its shard's loop. */
+    private final @Nullable Caller[] callers;
+
+    ClientSession(ClientLink link, Supplier<Node.@Nullable Running> node, int shards) {
+        this.link = link;
+        this.node = node;
+        this.callers = new Caller[shards];
+    }
+
+    public void receive(List<Request> requests) {
+        Node.Running running = node.get();
+        if (running == null) {
+            // Not even a pong: to a client, a node that has not booted is down.
+            return;
+        }
+        Shards shards = running.shards();
+        List<List<Request>> byShard = new ArrayList<>(callers.length);
+        for (int i = 0; i < callers.length; i++) {
+            byShard.add(new ArrayList<>());
+        }
+        for (Request request : requests) {
+            byShard.get(request instanceof Request.ForStream about ? shards.indexOf(about.stream()) : 0)
+                    .add(request);
+        }
+        for (int i = 0; i < callers.length; i++) {
+            Shard shard = shards.get(i);
+            List<Request> share = byShard.get(i);
+            if (!share.isEmpty()) {
+                shard.context().host.execute(() -> serve(shard, share));
+            }
+        }
+    }
+
+    /** Ends the session's subscriptions. */
+    public void close() {
+        Node.Running running = node.get();
+        if (running != null) {
+            running.shards().tell(shard -> callerOn(shard).close());
+        }
+    }
+
+    private void serve(Shard shard, List<Request> requests) {
+        ShardContext context = shard.context();
+        Caller caller = callerOn(shard);
+        for (Request request : requests) {
+            switch (request) {
+                case Request.ForStream about -> shard.serve(caller, about);
+                case Request.Ping(var id) ->
+                    caller.send(new Response.Pong(id, context.membership.view().version()));
+                case Request.FetchView(var id) -> caller.send(new Response.View(id, context.membership.view()));
+                case Request.Administer(var id, var admin) ->
+                    context.host.ask(admin, reply -> caller.send(new Response.Administered(id, reply)));
+            }
+        }
+    }
+
+    private Caller callerOn(Shard shard) {
+        int index = shard.context().index;
+        Caller caller = callers[index];
+        if (caller == null) {
+            caller = shard.caller(link);
+            callers[index] = caller;
+        }
+        return caller;
+    }
+}

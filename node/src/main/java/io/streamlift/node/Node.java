@@ -1,0 +1,165 @@
+package io.streamlift.node;
+
+import io.streamlift.node.agent.Agent;
+import io.streamlift.node.agent.Shards;
+import io.streamlift.node.agent.Startup;
+import io.streamlift.node.batch.Membership;
+import io.streamlift.node.host.ClientLink;
+import io.streamlift.node.host.Host;
+import io.streamlift.node.host.NodeSettings;
+import io.streamlift.node.peer.PeerFrame;
+import io.streamlift.node.peer.PeerMessage;
+import io.streamlift.node.peer.Sender;
+import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.shard.Shard;
+import io.streamlift.node.stats.NodeStats;
+import io.streamlift.node.stats.Stats;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.storage.Identity;
+import io.streamlift.storage.NodeStorage;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One node: a shard for each host, and the agent that speaks for them all. Any thread may call it. */
+public final class Node {
+    /** Told, on the first loop, how the node fares. */
+    public interface Listener {
+        /** The node has booted, and answers from now on. */
+        void serving(int node, UUID cluster);
+
+        /** The node cannot start, or has been retired while running. Its process should exit. */
+        void failed(String reason);
+    }
+
+    record Running(Shards shards, Agent agent) {}
+
+    private final NodeSettings settings;
+    private final NodeStorage storage;
+    private final List<Host> hosts;
+    private final Supplier<UUID> tokens;
+    private final Listener listener;
+    private final NodeStats stats;
+    private volatile @Nullable Running running;
+    private boolean stopping;
+
+    /** {@code tokens} gives a value that has never been given before, anywhere. */
+    public Node(
+            NodeSettings settings, NodeStorage storage, List<Host> hosts, Supplier<UUID> tokens, Listener listener) {
+        this.settings = settings;
+        this.storage = storage;
+        this.hosts = List.copyOf(hosts);
+        this.tokens = tokens;
+        this.listener = listener;
+        this.stats = new NodeStats(hosts.stream().map(_ -> new Stats()).toList());
+    }
+
+    /** Recovers the disk and boots with the registry, waiting for it as long as it takes. */
+    public void start() {
+        Startup.Listener outcome = new Startup.Listener() {
+            @Override
+            public void booted(RegistryReply.Booted booted, Identity identity, long journalPosition) {
+                if (!stopping) {
+                    serve(booted, identity, journalPosition);
+                }
+            }
+
+            @Override
+            public void refused(String reason) {
+                listener.failed(reason);
+            }
+        };
+        home().execute(new Startup(
+                settings, storage, home(), tokens, stats.shards().get(0), outcome)::run);
+    }
+
+    private void serve(RegistryReply.Booted booted, Identity identity, long journalPosition) {
+        long memoryBytes = settings.memoryBytes() / hosts.size();
+        List<Shard> all = new ArrayList<>();
+        for (Host host : hosts) {
+            int index = all.size();
+            ShardContext context = new ShardContext(
+                    host,
+                    storage.openShard(host),
+                    stats.shards().get(index),
+                    new Membership(booted),
+                    index,
+                    journalPosition,
+                    memoryBytes);
+            booted.shunned().stream().forEach(peer -> context.peers.setShunned(peer, true));
+            all.add(new Shard(context, memoryBytes / 5));
+        }
+        Shards shards = new Shards(all);
+        Agent agent = new Agent(shards, storage, identity, booted, listener::failed);
+        shards.tell(Shard::start);
+        running = new Running(shards, agent);
+        agent.start();
+        listener.serving(booted.node(), booted.view().cluster());
+    }
+
+    /** Takes a frame from a peer. Throws {@link MalformedException} if it is not one. */
+    public void receive(byte[] peerFrame) {
+        PeerFrame frame = PeerFrame.decode(peerFrame);
+        Running now = running;
+        if (now == null) {
+            return;
+        }
+        Shards shards = now.shards();
+        Sender sender = frame.sender();
+        Map<Integer, List<PeerMessage>> byShard = new LinkedHashMap<>();
+        for (PeerMessage message : frame.messages()) {
+            int index = switch (message) {
+                case StreamMessage about -> shards.indexOf(about.stream());
+                case PeerMessage.Ping(var shard) -> shard % shards.count();
+                case PeerMessage.Pong(var shard) -> shard % shards.count();
+                case PeerMessage.Compare _, PeerMessage.Compared _ -> -1;
+            };
+            if (index < 0) {
+                home().execute(() -> now.agent().receive(sender, message));
+            } else {
+                byShard.computeIfAbsent(index, _ -> new ArrayList<>()).add(message);
+            }
+        }
+        byShard.forEach((index, messages) ->
+                hosts.get(index).execute(() -> shards.get(index).receive(sender, messages)));
+    }
+
+    /** Notes that a connection to a peer has closed or been refused. */
+    public void linkBroke(int peer) {
+        Running now = running;
+        if (now != null) {
+            now.shards().tell(shard -> shard.context().peers.linkBroke(peer));
+        }
+    }
+
+    public ClientSession connect(ClientLink link) {
+        return new ClientSession(link, () -> running, hosts.size());
+    }
+
+    /** Hands over what the node leads, flushes, and says farewell to the registry. Then runs {@code done}. */
+    public void stop(Runnable done) {
+        home().execute(() -> {
+            Running now = running;
+            boolean first = !stopping;
+            stopping = true;
+            if (now == null || !first) {
+                done.run();
+            } else {
+                now.agent().stop(done);
+            }
+        });
+    }
+
+    public NodeStats stats() {
+        return stats;
+    }
+
+    private Host home() {
+        return hosts.get(0);
+    }
+}

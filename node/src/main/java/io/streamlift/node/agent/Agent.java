@@ -1,0 +1,169 @@
+package io.streamlift.node.agent;
+
+import io.streamlift.node.peer.PeerMessage;
+import io.streamlift.node.peer.Sender;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.shard.Shard;
+import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.Witness;
+import io.streamlift.storage.Identity;
+import io.streamlift.storage.NodeStorage;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Keeps a running node in touch with the registry: it sends heartbeats and acts on the answers. */
+public final class Agent {
+    private static final long HEARTBEAT_MILLIS = 500;
+
+    /** Saving the identity flushes on the loop, so the registry's position is saved only now and then. */
+    private static final long SAVE_MILLIS = 600_000;
+
+    private final Shards shards;
+    private final ShardContext home;
+    private final NodeStorage storage;
+    private final Consumer<String> retired;
+    private final Comparison comparison;
+    private final Witnessing witnessing;
+    private final Shunning shunning;
+    private final Jobs jobs;
+    private final Sweeper sweeper;
+    private final Identity identity;
+    private long sequence;
+    private long journalPosition;
+    private long registryPosition;
+    private long savedMillis;
+    private boolean stopped;
+
+    public Agent(
+            Shards shards,
+            NodeStorage storage,
+            Identity identity,
+            RegistryReply.Booted booted,
+            Consumer<String> retired) {
+        this.shards = shards;
+        this.home = shards.home();
+        this.storage = storage;
+        this.identity = identity;
+        this.retired = retired;
+        comparison = new Comparison(shards, booted.toCompare());
+        witnessing = new Witnessing(shards);
+        shunning = new Shunning(shards, comparison, booted.shunned());
+        jobs = new Jobs(shards);
+        sweeper = new Sweeper(shards);
+        registryPosition = identity.registryPosition();
+        savedMillis = home.nowMillis();
+    }
+
+    public void start() {
+        comparison.tick();
+        sweeper.start();
+        beat();
+    }
+
+    public void receive(Sender sender, PeerMessage message) {
+        if (stopped || !home.peers.admit(sender)) {
+            return;
+        }
+        if (message instanceof PeerMessage.Compare question) {
+            witnessing.answer(sender.node(), question);
+        } else if (message instanceof PeerMessage.Compared answer) {
+            comparison.take(sender.node(), answer);
+        }
+    }
+
+    /** Stops every shard, then tells the registry where the journal ends, so that the next start has nothing to prove. */
+    public void stop(Runnable done) {
+        stopped = true;
+        jobs.update(List.of());
+        shards.ask(
+                Shard::stop,
+                () -> report(true, _ -> {
+                    saveRegistryPosition();
+                    done.run();
+                }));
+    }
+
+    private void beat() {
+        if (stopped) {
+            return;
+        }
+        home.host.schedule(HEARTBEAT_MILLIS, this::beat);
+        comparison.tick();
+        shunning.tick();
+        // A node whose disk has stalled is of no use to anyone, and should be given no work.
+        if (!home.journal.isStalled()) {
+            report(false, reply -> {
+                if (reply instanceof RegistryReply.Retired(var reason) && !stopped) {
+                    fail(reason);
+                } else if (reply instanceof RegistryReply.Rejected(var reason) && !stopped) {
+                    fail(reason);
+                } else if (reply instanceof RegistryReply.Pulse pulse && !stopped) {
+                    take(pulse);
+                }
+            });
+        }
+    }
+
+    private void fail(String reason) {
+        stopped = true;
+        shards.ask(Shard::stop, () -> {});
+        retired.accept(reason);
+    }
+
+    /** Gathers the journal's position from every shard, after what the heartbeat is to say of shunning was decided. */
+    private void report(boolean farewell, Consumer<RegistryReply> answered) {
+        long number = ++sequence;
+        NodeList shunned = shunning.report(number);
+        boolean proven = comparison.isComplete();
+        long[] positions = new long[shards.count()];
+        shards.ask(
+                (shard, done) -> {
+                    positions[shard.context().index] = shard.context().journal.durablePosition();
+                    done.run();
+                },
+                () -> {
+                    journalPosition = Math.max(
+                            journalPosition, Arrays.stream(positions).max().orElseThrow());
+                    Witness disk = new Witness(home.self(), home.membership.boot(), journalPosition);
+                    long viewVersion = home.membership.view().version();
+                    home.host.ask(
+                            new NodeRequest.Heartbeat(
+                                    disk,
+                                    number,
+                                    shunned,
+                                    farewell,
+                                    proven,
+                                    viewVersion,
+                                    registryPosition,
+                                    storage.usedBytes(),
+                                    storage.freeBytes()),
+                            reply -> {
+                                if (reply instanceof RegistryReply.Pulse) {
+                                    shunning.committed(number);
+                                }
+                                answered.accept(reply);
+                            });
+                });
+    }
+
+    private void take(RegistryReply.Pulse pulse) {
+        registryPosition = Math.max(registryPosition, pulse.registryPosition());
+        ClusterView view = pulse.view();
+        if (view != null) {
+            shards.tell(shard -> shard.context().membership.offer(view));
+        }
+        jobs.update(pulse.jobs());
+        if (home.nowMillis() - savedMillis > SAVE_MILLIS) {
+            saveRegistryPosition();
+        }
+    }
+
+    private void saveRegistryPosition() {
+        savedMillis = home.nowMillis();
+        storage.save(new Identity(identity.token(), identity.cluster(), identity.boot(), registryPosition));
+    }
+}

@@ -1,0 +1,93 @@
+package io.streamlift.node.agent;
+
+import static java.util.Objects.requireNonNull;
+
+import io.streamlift.node.log.Summary;
+import io.streamlift.node.peer.PeerMessage;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.stats.Stat;
+import io.streamlift.protocol.cluster.NodeList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * After an unclean stop, proves the node's replicas in bulk: it pages through each peer's summaries of the streams
+ * they share, and only those that differ are left needing a round of their own.
+ */
+final class Comparison {
+    private static final long RESEND_MILLIS = 1_000;
+
+    private static final class Cursor {
+        PeerMessage.Compare question;
+        long askedMillis = Long.MIN_VALUE / 2;
+        boolean comparing;
+
+        Cursor(PeerMessage.Compare question) {
+            this.question = question;
+        }
+    }
+
+    private final Shards shards;
+    private final ShardContext home;
+    private final Map<Integer, Cursor> cursors = new LinkedHashMap<>();
+
+    Comparison(Shards shards, NodeList peers) {
+        this.shards = shards;
+        this.home = shards.home();
+        peers.stream()
+                .forEach(peer -> cursors.put(peer, new Cursor(new PeerMessage.Compare(home.membership.boot(), null))));
+    }
+
+    boolean isComplete() {
+        return cursors.isEmpty();
+    }
+
+    boolean isPending(int peer) {
+        return cursors.containsKey(peer);
+    }
+
+    void tick() {
+        for (int peer : List.copyOf(cursors.keySet())) {
+            Cursor cursor = requireNonNull(cursors.get(peer));
+            if (home.membership.view().isRetired(peer)) {
+                finish(peer);
+            } else if (!cursor.comparing && home.nowMillis() - cursor.askedMillis >= RESEND_MILLIS) {
+                ask(peer, cursor);
+            }
+        }
+        home.stats.set(Stat.PEERS_TO_COMPARE, cursors.size());
+    }
+
+    void take(int peer, PeerMessage.Compared answer) {
+        Cursor cursor = cursors.get(peer);
+        if (cursor == null || cursor.comparing || !cursor.question.equals(answer.question())) {
+            return;
+        }
+        cursor.comparing = true;
+        shards.share(
+                answer.summaries(),
+                Summary::stream,
+                (shard, share, done) -> shard.auditor().compare(share, done),
+                () -> {
+                    cursor.comparing = false;
+                    if (answer.resumeAfter() == null) {
+                        home.stats.count(Stat.PEERS_COMPARED);
+                        finish(peer);
+                    } else {
+                        cursor.question = new PeerMessage.Compare(home.membership.boot(), answer.resumeAfter());
+                        ask(peer, cursor);
+                    }
+                });
+    }
+
+    private void ask(int peer, Cursor cursor) {
+        cursor.askedMillis = home.nowMillis();
+        home.peers.send(peer, cursor.question);
+    }
+
+    private void finish(int peer) {
+        cursors.remove(peer);
+        shards.tell(shard -> shard.context().membership.compared(peer));
+    }
+}

@@ -1,0 +1,121 @@
+package io.streamlift.node.agent;
+
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.registry.Job;
+import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.WorkItem;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pulls this node's share of waves, repairs and clean-ups from the registry, a page at a time and only when there is
+ * room, so that nothing queues there. It makes pass after pass over a job for as long as the registry lists it.
+ */
+final class Jobs {
+    private static final int PAGE = 512;
+    private static final long PAUSE_MILLIS = 300;
+
+    private final class Puller {
+        final Job job;
+
+        @Nullable
+        StreamName after;
+
+        boolean asking;
+        boolean atEnd;
+        boolean listed = true;
+        int pagesOut;
+
+        Puller(Job job) {
+            this.job = job;
+        }
+
+        void pull() {
+            if (atEnd && pagesOut == 0 && !asking) {
+                atEnd = false;
+                pause();
+            } else if (listed && !asking && !atEnd && pagesOut <= 2 * shards.count()) {
+                asking = true;
+                home.host.ask(new NodeRequest.FindWork(home.self(), job.id(), after, PAGE), this::take);
+            }
+        }
+
+        void take(RegistryReply reply) {
+            if (!listed || !(reply instanceof RegistryReply.Work work)) {
+                pause();
+                return;
+            }
+            asking = false;
+            after = work.resumeAfter();
+            atEnd = after == null;
+            pagesOut++;
+            shards.share(
+                    work.items(),
+                    WorkItem::stream,
+                    (shard, share, done) -> shard.mover().take(job.kind(), share, done),
+                    () -> {
+                        pagesOut--;
+                        pull();
+                    });
+            pull();
+        }
+
+        void pause() {
+            asking = true;
+            home.host.schedule(PAUSE_MILLIS, () -> {
+                asking = false;
+                pull();
+            });
+        }
+    }
+
+    private final Shards shards;
+    private final ShardContext home;
+    private final Map<Long, Puller> pullers = new LinkedHashMap<>();
+    private long capBytesPerSecond;
+    private boolean paced = true;
+
+    Jobs(Shards shards) {
+        this.shards = shards;
+        this.home = shards.home();
+    }
+
+    void update(List<Job> jobs) {
+        for (Puller puller : List.copyOf(pullers.values())) {
+            if (jobs.stream().noneMatch(job -> job.id() == puller.job.id())) {
+                puller.listed = false;
+                pullers.remove(puller.job.id());
+                if (puller.job.kind() == Job.Kind.WAVE) {
+                    shards.tell(shard -> shard.mover().cancelWaiting());
+                }
+            }
+        }
+        limit(jobs.stream().filter(job -> job.kind() == Job.Kind.WAVE).toList());
+        for (Job job : jobs) {
+            if (!pullers.containsKey(job.id())) {
+                Puller puller = new Puller(job);
+                pullers.put(job.id(), puller);
+                puller.pull();
+            }
+        }
+    }
+
+    /** Waves share one budget, so the strictest limits apply to all. */
+    private void limit(List<Job> waves) {
+        long cap = waves.stream()
+                .mapToLong(Job::capBytesPerSecond)
+                .filter(each -> each > 0)
+                .min()
+                .orElse(0);
+        boolean byFeedback = waves.isEmpty() || waves.stream().anyMatch(Job::paced);
+        if (cap != capBytesPerSecond || byFeedback != paced) {
+            capBytesPerSecond = cap;
+            paced = byFeedback;
+            shards.tell(shard -> shard.context().pacer.limit(Math.ceilDiv(cap, shards.count()), byFeedback));
+        }
+    }
+}

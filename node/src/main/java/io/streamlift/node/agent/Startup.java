@@ -1,0 +1,134 @@
+package io.streamlift.node.agent;
+
+import io.streamlift.node.host.Host;
+import io.streamlift.node.host.NodeSettings;
+import io.streamlift.node.log.Recovery;
+import io.streamlift.node.stats.Stat;
+import io.streamlift.node.stats.Stats;
+import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.storage.DamagedException;
+import io.streamlift.storage.Identity;
+import io.streamlift.storage.NodeStorage;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes a data directory from whatever state it is in to a boot number. Until one committed registry command has
+ * compared the disk with all that was ever reported of it, the node journals nothing and answers nobody (P5).
+ */
+public final class Startup {
+    private static final Logger LOG = LoggerFactory.getLogger(Startup.class);
+    private static final long RETRY_MILLIS = 200;
+
+    /** How starting ends. */
+    public interface Listener {
+        void booted(RegistryReply.Booted booted, Identity identity, long journalPosition);
+
+        void refused(String reason);
+    }
+
+    private final NodeSettings settings;
+    private final NodeStorage storage;
+    private final Host host;
+    private final Supplier<UUID> tokens;
+    private final Stats stats;
+    private final Listener listener;
+    private String lastObstacle = "";
+
+    public Startup(
+            NodeSettings settings,
+            NodeStorage storage,
+            Host host,
+            Supplier<UUID> tokens,
+            Stats stats,
+            Listener listener) {
+        this.settings = settings;
+        this.storage = storage;
+        this.host = host;
+        this.tokens = tokens;
+        this.stats = stats;
+        this.listener = listener;
+    }
+
+    public void run() {
+        Identity identity;
+        try {
+            identity = storage.identity();
+        } catch (DamagedException e) {
+            // The registry retires the old id when a new one takes its name.
+            startAfresh(e.toString(), null);
+            return;
+        }
+        recover(identity == null ? newIdentity(null) : identity);
+    }
+
+    private void recover(Identity identity) {
+        try {
+            boot(identity, Recovery.run(storage, settings.memoryBytes() / 2), false);
+        } catch (DamagedException e) {
+            LOG.error("The data directory is damaged: {}", e.getMessage());
+            boot(identity, 0, true);
+        }
+    }
+
+    private void boot(Identity identity, long position, boolean damaged) {
+        ask(
+                new NodeRequest.Boot(
+                        identity.token(),
+                        tokens.get(),
+                        identity.cluster(),
+                        settings.name(),
+                        settings.zone(),
+                        settings.address(),
+                        settings.http(),
+                        identity.boot(),
+                        position,
+                        damaged,
+                        identity.registryPosition()),
+                identity);
+    }
+
+    private void ask(NodeRequest.Boot request, Identity identity) {
+        host.ask(request, reply -> {
+            switch (reply) {
+                case RegistryReply.Booted booted
+                when !request.damaged() -> {
+                    Identity saved = new Identity(
+                            identity.token(), booted.view().cluster(), booted.boot(), identity.registryPosition());
+                    storage.save(saved);
+                    listener.booted(booted, saved, request.position());
+                }
+                case RegistryReply.Booted _ -> startAfresh("it is damaged", identity.cluster());
+                case RegistryReply.Retired(var reason) -> startAfresh(reason, identity.cluster());
+                case RegistryReply.Unavailable(var reason) -> {
+                    if (!reason.equals(lastObstacle)) {
+                        LOG.info("Waiting for the registry: {}", reason);
+                    }
+                    lastObstacle = reason;
+                    host.schedule(RETRY_MILLIS, () -> ask(request, identity));
+                }
+                case RegistryReply.Rejected(var reason) -> listener.refused(reason);
+                default -> listener.refused("the registry answered a boot with " + reply);
+            }
+        });
+    }
+
+    private void startAfresh(String reason, @Nullable UUID cluster) {
+        LOG.warn(
+                "This disk cannot be trusted ({}). Its files are set aside, not deleted, and the machine joins as a new node.",
+                reason);
+        stats.count(Stat.DISKS_SET_ASIDE);
+        storage.setAside();
+        recover(newIdentity(cluster));
+    }
+
+    private Identity newIdentity(@Nullable UUID cluster) {
+        Identity identity = new Identity(tokens.get(), cluster, 0, 0);
+        storage.save(identity);
+        return identity;
+    }
+}

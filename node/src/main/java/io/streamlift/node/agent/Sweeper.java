@@ -1,0 +1,54 @@
+package io.streamlift.node.agent;
+
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.storage.SealedState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Goes round the replicas that storage lists as unsettled. This is how a replica that missed entries converges with no
+ * new append, and how a move or a notice that was lost is made good: against state, not against notices.
+ */
+final class Sweeper {
+    private static final int PAGE = 128;
+    private static final long PAGE_PAUSE_MILLIS = 10;
+    private static final long PASS_PAUSE_MILLIS = 2_000;
+
+    /** Passes that skip no stream follow a peer's return for this long, by when all it missed has been sealed. */
+    private static final long THOROUGH_MILLIS = 15_000;
+
+    private final Shards shards;
+    private final ShardContext home;
+    private long returnsSeen = -1;
+    private long thoroughUntilMillis;
+
+    Sweeper(Shards shards) {
+        this.shards = shards;
+        this.home = shards.home();
+    }
+
+    void start() {
+        if (home.peers.returns() != returnsSeen) {
+            returnsSeen = home.peers.returns();
+            thoroughUntilMillis = home.nowMillis() + THOROUGH_MILLIS;
+        }
+        page(null, home.nowMillis() < thoroughUntilMillis);
+    }
+
+    private void page(@Nullable StreamName after, boolean thorough) {
+        home.storage.scanUnsettled(
+                after,
+                PAGE,
+                states -> shards.share(
+                        states,
+                        SealedState::stream,
+                        (shard, share, done) -> shard.auditor().settle(share, thorough, done),
+                        () -> {
+                            if (states.size() < PAGE) {
+                                home.host.schedule(PASS_PAUSE_MILLIS, this::start);
+                            } else {
+                                home.host.schedule(PAGE_PAUSE_MILLIS, () -> page(states.getLast().stream(), thorough));
+                            }
+                        }));
+    }
+}

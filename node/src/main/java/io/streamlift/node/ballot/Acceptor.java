@@ -1,0 +1,91 @@
+package io.streamlift.node.ballot;
+
+import io.streamlift.node.log.Ballot;
+import io.streamlift.node.log.Piece;
+import io.streamlift.node.log.StreamLog;
+import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.stats.Stat;
+import io.streamlift.protocol.cluster.NodeList;
+
+/** The rule for following: how a replica answers candidates and leaders. No answer leaves before what it states is flushed. */
+public final class Acceptor {
+    private final ShardContext shard;
+
+    public Acceptor(ShardContext shard) {
+        this.shard = shard;
+    }
+
+    public void prepare(Replica replica, int from, Ballot ballot) {
+        if (accepts(replica, from, ballot)) {
+            answer(replica, from, new StreamMessage.Vote(ballot, replica.log().last(), needs(replica)));
+        }
+    }
+
+    public void replicate(Replica replica, int from, StreamMessage.Replicate message) {
+        Piece piece = message.piece();
+        if (!piece.runs().isEmpty() && shard.isBehind()) {
+            // As good as lost: the leader finds out when it next probes, and sends it again.
+            shard.stats.count(Stat.PIECES_SHED);
+            return;
+        }
+        Ballot ballot = message.ballot();
+        if (!accepts(replica, from, ballot)) {
+            return;
+        }
+        StreamLog log = replica.log();
+        if (!log.holds(piece.after())) {
+            answer(
+                    replica,
+                    from,
+                    new StreamMessage.Mismatch(ballot, message.round(), log.last(), log.committed(), needs(replica)));
+            return;
+        }
+        shard.replicas.accept(replica, piece);
+        if (message.provenBoot() == shard.membership.boot()) {
+            shard.replicas.prove(replica);
+        }
+        answer(
+                replica,
+                from,
+                new StreamMessage.Ack(ballot, message.round(), piece.end().max(log.committed()), needs(replica)));
+    }
+
+    /** Serves the log that was voted and no other: a disk that was rolled back may promise again with less. */
+    public void fetch(Replica replica, int from, StreamMessage.Fetch fetch) {
+        if (fetch.voted().equals(replica.log().last()) && replica.log().holds(fetch.after())) {
+            shard.history.piece(replica, fetch.after(), false, piece -> {
+                if (piece != null && fetch.voted().equals(replica.log().last())) {
+                    answer(replica, from, new StreamMessage.Fetched(fetch.ballot(), piece));
+                }
+            });
+        }
+    }
+
+    /** Promises the ballot if it may, and otherwise tells its owner why not. */
+    private boolean accepts(Replica replica, int from, Ballot ballot) {
+        Ballot promised = replica.state().promised();
+        if (promised.isAbove(ballot)) {
+            answer(replica, from, new StreamMessage.Refusal(promised));
+            return false;
+        }
+        if (!ballot.fits(replica.record()) || !replica.record().lists(shard.self())) {
+            shard.send(from, replica, new StreamMessage.Notice());
+            return false;
+        }
+        if (!shard.peers.mayTakePart(ballot, replica.record())) {
+            return false;
+        }
+        shard.replicas.promise(replica, ballot);
+        return true;
+    }
+
+    private NodeList needs(Replica replica) {
+        return shard.membership.needs(replica.state());
+    }
+
+    private void answer(Replica replica, int to, StreamMessage.Body body) {
+        shard.replicas.afterDurable(replica, () -> shard.send(to, replica, body));
+    }
+}

@@ -1,0 +1,182 @@
+package io.streamlift.node.ballot;
+
+import static io.streamlift.protocol.Invariants.check;
+
+import io.streamlift.node.log.Ballot;
+import io.streamlift.node.log.Piece;
+import io.streamlift.node.log.Point;
+import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.stats.Stat;
+import io.streamlift.protocol.cluster.StreamRecord;
+
+/**
+ * The rule for taking over. Every change of ballot goes this way, even when the leader stays.
+ *
+ * <pre>
+ *   promise it ourselves, durably -> collect durable promises -> adopt the best log among them -> won
+ * </pre>
+ */
+public final class Election {
+    private static final long RESEND_MILLIS = 200;
+
+    /** A candidate that lacks more committed events than this lets the better voter lead rather than freeze the stream. */
+    private static final long YIELD_EVENTS = 1_000;
+
+    /** How an election ends, unless its owner gives up first. */
+    public interface Listener {
+        /** {@code adopted} says whether the log changed. */
+        void won(Ballot ballot, boolean adopted);
+
+        void yieldTo(int betterVoter);
+    }
+
+    private enum Phase {
+        PROMISING,
+        COLLECTING,
+        ADOPTING,
+        OVER
+    }
+
+    private final ShardContext shard;
+    private final Replica replica;
+    private final Ballot ballot;
+    private final Listener listener;
+    private final Voters voters;
+    private Phase phase = Phase.PROMISING;
+    private int votes;
+    private int bestVoter;
+    private Point best;
+    private Point fetched = Point.START;
+    private long askedMillis;
+    private long progressMillis;
+
+    /** Chooses the lowest ballot of the record's epoch that is above both the replica's promise and {@code seen}. */
+    public Election(ShardContext shard, Replica replica, boolean joint, Ballot seen, Listener listener) {
+        this.shard = shard;
+        this.replica = replica;
+        this.listener = listener;
+        StreamRecord record = replica.record();
+        Ballot highest = seen.max(replica.state().promised());
+        int term = highest.epoch() == record.epoch() && highest.joint() == joint ? highest.term() + 1 : 1;
+        ballot = new Ballot(record.epoch(), joint, term, shard.self(), shard.membership.boot());
+        check(ballot.isAbove(highest), "a new ballot is above every known one", ballot, highest);
+        check(record.quorum().contains(shard.self()), "only a member of the quorum may lead", record, shard.self());
+        voters = new Voters(record, joint);
+        bestVoter = shard.self();
+        best = replica.log().last();
+        progressMillis = shard.nowMillis();
+    }
+
+    public void start() {
+        shard.replicas.promise(replica, ballot);
+        // Others are asked only afterwards, so that no ballot exists which its own candidate's disk does not know of.
+        shard.replicas.afterDurable(replica, () -> {
+            if (phase == Phase.PROMISING) {
+                phase = Phase.COLLECTING;
+                ask();
+                count();
+            }
+        });
+    }
+
+    public void cancel() {
+        phase = Phase.OVER;
+    }
+
+    public long idleMillis() {
+        return shard.nowMillis() - progressMillis;
+    }
+
+    public void voted(int from, StreamMessage.Vote vote) {
+        if (phase != Phase.COLLECTING || !vote.ballot().equals(ballot) || !voters.votes(from)) {
+            return;
+        }
+        votes |= voters.bit(from);
+        voters.setNeeds(from, vote.needs());
+        if (vote.last().isAfter(best)) {
+            best = vote.last();
+            bestVoter = from;
+        }
+        count();
+    }
+
+    public void fetched(int from, StreamMessage.Fetched answer) {
+        Piece piece = answer.piece();
+        if (phase != Phase.ADOPTING
+                || from != bestVoter
+                || !answer.ballot().equals(ballot)
+                || !piece.after().equals(fetched)) {
+            return;
+        }
+        progressMillis = shard.nowMillis();
+        shard.replicas.accept(replica, piece);
+        fetched = piece.end();
+        if (piece.committed().position() - fetched.position() > YIELD_EVENTS) {
+            phase = Phase.OVER;
+            listener.yieldTo(bestVoter);
+        } else if (best.isAfter(fetched)) {
+            ask();
+        } else {
+            shard.stats.count(Stat.LOGS_ADOPTED);
+            win(true);
+        }
+    }
+
+    public void tick() {
+        if (shard.nowMillis() - askedMillis >= RESEND_MILLIS) {
+            ask();
+        }
+        if (phase == Phase.COLLECTING) {
+            count();
+        }
+    }
+
+    private void ask() {
+        askedMillis = shard.nowMillis();
+        if (phase == Phase.ADOPTING) {
+            shard.send(bestVoter, replica, new StreamMessage.Fetch(ballot, best, fetched));
+        } else if (phase == Phase.COLLECTING) {
+            for (int i = 0; i < voters.nodes().size(); i++) {
+                int node = voters.nodes().get(i);
+                // An unproven voter is asked again: what it needs shrinks as its node compares with peers.
+                boolean counted = (votes & voters.bit(node)) != 0 && voters.vouchesFor(votes, node);
+                if (node != shard.self() && voters.votes(node) && !counted) {
+                    shard.send(node, replica, new StreamMessage.Prepare(ballot));
+                }
+            }
+        }
+    }
+
+    private void count() {
+        voters.setNeeds(shard.self(), shard.membership.needs(replica.state()));
+        votes |= voters.bit(shard.self());
+        if (!voters.carries(votes) || !shard.peers.mayTakePart(ballot, replica.record())) {
+            return;
+        }
+        if (bestVoter == shard.self()) {
+            win(false);
+        } else {
+            phase = Phase.ADOPTING;
+            fetched = replica.log().committed();
+            ask();
+        }
+    }
+
+    private void win(boolean adopted) {
+        check(
+                replica.state().promised().equals(ballot),
+                "a winner has promised nobody else",
+                ballot,
+                replica.state().promised());
+        check(
+                replica.log().last().equals(best),
+                "a winner holds the best log",
+                replica.log().last(),
+                best);
+        phase = Phase.OVER;
+        shard.stats.count(Stat.ELECTIONS_WON);
+        listener.won(ballot, adopted);
+    }
+}

@@ -1,0 +1,217 @@
+package io.streamlift.node.ballot;
+
+import io.streamlift.node.log.Piece;
+import io.streamlift.node.log.Point;
+import io.streamlift.node.log.StreamLog;
+import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.node.replica.History;
+import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.stats.Stat;
+import java.util.List;
+
+/**
+ * Sends the leader's log to one other member: live entries at once, a backlog piece by piece as the pacer allows.
+ * Nothing is sent twice unless the member says that it lacks it.
+ */
+final class Shipper {
+    private static final int WINDOW_BYTES = 1 << 20;
+    private static final long PROBE_MILLIS = 250;
+    private static final long MAX_PROBE_MILLIS = 2_000;
+
+    /** A member that has this much uncommitted is told the commit point, so that it can seal it. */
+    private static final int NOTICE_BYTES = 2 << 10;
+
+    private final ShardContext shard;
+    private final Replica replica;
+    private final Term term;
+    final Progress member;
+
+    /** The point up to which the log has been sent. */
+    private Point sent;
+
+    /** Mismatches of earlier rounds are echoes of one that has been dealt with. */
+    private long rewoundInRound;
+
+    private long sentRound;
+    private long sentMillis;
+    private long heardMillis;
+    private long probeMillis = PROBE_MILLIS;
+    private int unackedBytes;
+    private int windowBytes;
+    private long windowRound;
+    private int bytesSinceNotice;
+
+    /** Whether a piece is waiting for the pacer or the disk. */
+    private boolean fetching;
+
+    private boolean unreadable;
+
+    /**
+     * While there is a backlog, where the log ended when it was found; otherwise -1. What is appended later costs no
+     * budget, so the gap closes at the budget's rate however hot the stream is.
+     */
+    private long backlogEnd = -1;
+
+    Shipper(ShardContext shard, Replica replica, Term term, Progress member, Point from) {
+        this.shard = shard;
+        this.replica = replica;
+        this.term = term;
+        this.member = member;
+        this.sent = from;
+        this.heardMillis = shard.nowMillis();
+    }
+
+    /** Starts a sync node's copy. */
+    void beginBacklog() {
+        backlogEnd = replica.log().last().position();
+    }
+
+    /** Sends what there is room for, and at least an empty message if the member has not been sent {@code round}. */
+    void pump(long round) {
+        if (!shard.peers.isAlive(member.node)) {
+            return;
+        }
+        StreamLog log = replica.log();
+        while (!fetching
+                && !unreadable
+                && log.last().isAfter(sent)
+                && unackedBytes < WINDOW_BYTES
+                && !shard.peers.isCongested(member.node)) {
+            if (backlogEnd < 0 && sent.position() < log.memoryStart()) {
+                beginBacklog();
+            }
+            fetching = true;
+            if (sent.position() < backlogEnd && !term.waitsFor(member.node)) {
+                shard.pacer.admitCopy(() -> fetch(true), term.isUrgent(member.node));
+            } else {
+                fetch(false);
+            }
+        }
+        if (sentRound < round) {
+            probe();
+        }
+    }
+
+    private void fetch(boolean paced) {
+        if (term.isOver()) {
+            return;
+        }
+        Point from = sent;
+        // Charged before the read, or a burst of reads would all be admitted on the same budget.
+        int estimate = paced && from.position() < replica.log().memoryStart()
+                ? (int) Math.min(History.PIECE_BYTES, 512 * (backlogEnd - from.position()))
+                : 0;
+        shard.pacer.charge(estimate);
+        shard.history.piece(replica, from, paced, piece -> {
+            fetching = false;
+            unreadable = piece == null;
+            if (piece != null && !term.isOver() && from.equals(sent)) {
+                shard.pacer.charge(paced ? piece.sizeBytes() - estimate : 0);
+                shard.stats.add(Stat.COPIED_BYTES, from.position() < backlogEnd ? piece.sizeBytes() : 0);
+                send(piece);
+            }
+            if (paced || replica.log().last().isAfter(sent)) {
+                term.pumpSoon();
+            }
+        });
+    }
+
+    void probe() {
+        send(new Piece(sent, List.of(), replica.log().committed()));
+    }
+
+    private void send(Piece piece) {
+        int bytes = piece.sizeBytes();
+        if (!isAwaitingAnswer()) {
+            heardMillis = shard.nowMillis();
+        }
+        sentRound = shard.nextRound();
+        sentMillis = shard.nowMillis();
+        sent = piece.end();
+        unackedBytes += bytes;
+        if (windowBytes == 0) {
+            windowBytes = unackedBytes;
+            windowRound = sentRound;
+        }
+        bytesSinceNotice = sent.isAfter(piece.committed()) ? bytesSinceNotice + bytes : 0;
+        if (sent.equals(replica.log().last())) {
+            backlogEnd = -1;
+        }
+        shard.send(
+                member.node,
+                replica,
+                new StreamMessage.Replicate(term.ballot(), sentRound, piece, member.vouched ? member.boot : 0));
+    }
+
+    void acked(long round, Point held) {
+        heard();
+        if (round >= windowRound) {
+            unackedBytes = round == sentRound ? 0 : unackedBytes - windowBytes;
+            windowBytes = unackedBytes;
+            windowRound = sentRound;
+        }
+        sent = sent.max(held);
+        if (replica.log().last().isAfter(sent)) {
+            term.pumpSoon();
+        }
+    }
+
+    /** Goes back to where the member's log and ours are known to match.  */
+    void rewind(StreamMessage.Mismatch mismatch) {
+        heard();
+        if (mismatch.round() <= rewoundInRound) {
+            return;
+        }
+        shard.stats.count(Stat.FOLLOWER_MISMATCHES);
+        rewoundInRound = sentRound;
+        sent = replica.log().commonPoint(mismatch.last(), mismatch.committed());
+        unackedBytes = 0;
+        windowBytes = 0;
+        if (!term.votes(member.node)) {
+            beginBacklog();
+        }
+        term.pumpSoon();
+    }
+
+    /** Probes a member whose answer is overdue or was not enough. Says whether there is more to do for it. */
+    boolean tick(boolean leaderIsWaiting) {
+        if (!shard.peers.isAlive(member.node)) {
+            return false;
+        }
+        StreamLog log = replica.log();
+        boolean behind = member.held < log.last().position();
+        if (bytesSinceNotice >= NOTICE_BYTES && !behind && log.committed().equals(log.last())) {
+            probe();
+        }
+        boolean unfinished = behind || isAwaitingAnswer() || member.vouched;
+        if ((unfinished || leaderIsWaiting)
+                && shard.nowMillis() - sentMillis >= probeMillis
+                && (!fetching || isAwaitingAnswer())) {
+            probeMillis = Math.min(MAX_PROBE_MILLIS, probeMillis + probeMillis / 2);
+            unreadable = false;
+            probe();
+        }
+        pump(0);
+        return unfinished;
+    }
+
+    /** Whether it is being sent entries as they come, and keeping up. */
+    boolean isLive() {
+        return member.held != Progress.BEFORE_MARK && backlogEnd < 0 && unackedBytes < WINDOW_BYTES / 2;
+    }
+
+    /** For how long the copy has made no progress, through no fault of the pacer. */
+    long stalledMillis() {
+        return isAwaitingAnswer() ? shard.nowMillis() - heardMillis : 0;
+    }
+
+    private boolean isAwaitingAnswer() {
+        return member.round < sentRound;
+    }
+
+    private void heard() {
+        heardMillis = shard.nowMillis();
+        probeMillis = PROBE_MILLIS;
+    }
+}

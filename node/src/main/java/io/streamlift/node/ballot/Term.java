@@ -1,0 +1,401 @@
+package io.streamlift.node.ballot;
+
+import io.streamlift.node.log.Ballot;
+import io.streamlift.node.log.Point;
+import io.streamlift.node.log.Run;
+import io.streamlift.node.log.StreamLog;
+import io.streamlift.node.peer.Sender;
+import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.stats.Stat;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.Witness;
+import io.streamlift.protocol.stream.EventBlock;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Leading under one ballot, from its mark on: it ships the log, raises the commit point, confirms the ballot for
+ * reads, and proves members that are unproven.
+ *
+ * <p>Every message to a member has a higher round than the last, and a member's answer to round n shows that it still
+ * accepted the ballot at some time after round n began.
+ */
+public final class Term {
+    /** Told whenever the commit point, the confirmed round or a member's progress may have risen. */
+    public interface Listener {
+        void progressed();
+    }
+
+    private final ShardContext shard;
+    private final Replica replica;
+    private final Ballot ballot;
+    private final Listener listener;
+    private final Progress own;
+    private final List<Progress> members = new ArrayList<>(3);
+    private final List<Shipper> shippers = new ArrayList<>(2);
+    private Voters voters;
+    private long committed = Progress.BEFORE_MARK;
+
+    private long wantedRound;
+    private long confirmedRound;
+    private boolean pumpDeferred;
+    private boolean holdingCommits;
+    private boolean syncIsUrgent;
+    private boolean over;
+
+    private Term(ShardContext shard, Replica replica, Ballot ballot, Listener listener) {
+        this.shard = shard;
+        this.replica = replica;
+        this.ballot = ballot;
+        this.listener = listener;
+        voters = new Voters(replica.record(), ballot.joint());
+        own = new Progress(shard.self());
+        own.boot = shard.membership.boot();
+        own.round = Long.MAX_VALUE;
+        members.add(own);
+        for (int i = 0; i < voters.nodes().size(); i++) {
+            int node = voters.nodes().get(i);
+            if (node != shard.self() && voters.votes(node)) {
+                addMember(node, replica.log().last());
+            }
+        }
+    }
+
+    /** Starts the term of a ballot that has just been won, by writing its mark. */
+    public static Term begin(ShardContext shard, Replica replica, Ballot ballot, Listener listener) {
+        Term term = new Term(shard, replica, ballot, listener);
+        term.append(EventBlock.EMPTY);
+        return term;
+    }
+
+    /** Whether this node won the promised ballot in this boot, and left nothing uncommitted when it last led. */
+    public static boolean canResume(ShardContext shard, Replica replica) {
+        Ballot promised = replica.state().promised();
+        StreamLog log = replica.log();
+        return promised.node() == shard.self()
+                && promised.boot() == shard.membership.boot()
+                && !promised.joint()
+                && promised.fits(replica.record())
+                && log.last().ballot().equals(promised)
+                && log.committed().equals(log.last());
+    }
+
+    /** Takes up a term again, after the replica was evicted or lost touch, with no election. */
+    public static Term resume(ShardContext shard, Replica replica, Listener listener) {
+        shard.stats.count(Stat.BALLOTS_RESUMED);
+        Term term = new Term(shard, replica, replica.state().promised(), listener);
+        term.committed = replica.log().committed().position();
+        term.own.held = term.committed;
+        for (Shipper shipper : term.shippers) {
+            shipper.member.held = replica.state().isInSync() ? term.committed : Progress.BEFORE_MARK;
+        }
+        return term;
+    }
+
+    public Ballot ballot() {
+        return ballot;
+    }
+
+    public void end() {
+        over = true;
+    }
+
+    /** Writes the events, or with none the mark, and sends them without waiting for the flush. */
+    public void append(EventBlock events) {
+        Run run = new Run(ballot, replica.log().last().position(), events);
+        long end = run.endPosition();
+        shard.replicas.append(replica, run);
+        pumpSoon();
+        shard.replicas.afterDurable(replica, () -> {
+            own.held = end;
+            own.caughtUp |= end >= committed;
+            advance();
+        });
+    }
+
+    /** Whether the mark, and the events before this position, are committed. */
+    public boolean hasCommitted(long endPosition) {
+        return committed >= endPosition;
+    }
+
+    /** Asks for a round that begins after now, and returns it. It needs no flush, and rides with the next batch. */
+    public long requestRound() {
+        wantedRound = shard.nextRound();
+        pumpSoon();
+        return wantedRound;
+    }
+
+    public boolean hasConfirmed(long wanted) {
+        return confirmedRound >= wanted;
+    }
+
+    public void acked(Sender sender, StreamMessage.Ack ack) {
+        Shipper shipper = heard(sender, ack.ballot(), ack.round(), ack.needs());
+        if (shipper != null) {
+            Progress member = shipper.member;
+            if (ack.held().ballot().equals(ballot)) {
+                member.held = Math.max(member.held, ack.held().position());
+                member.caughtUp |= member.held >= committed;
+            }
+            shipper.acked(ack.round(), ack.held());
+            advance();
+        }
+    }
+
+    public void mismatched(Sender sender, StreamMessage.Mismatch mismatch) {
+        Shipper shipper = heard(sender, mismatch.ballot(), mismatch.round(), mismatch.needs());
+        if (shipper != null) {
+            shipper.rewind(mismatch);
+            advance();
+        }
+    }
+
+    private @Nullable Shipper heard(Sender sender, Ballot answered, long answeredRound, NodeList needs) {
+        Shipper shipper = shipperTo(sender.node());
+        if (shipper == null || !answered.equals(ballot) || sender.boot() < shipper.member.boot) {
+            return null;
+        }
+        Progress member = shipper.member;
+        if (sender.boot() > member.boot) {
+            member.rebooted(sender.boot());
+        }
+        member.round = Math.max(member.round, answeredRound);
+        member.journalPosition = Math.max(member.journalPosition, sender.journalPosition());
+        noteNeeds(member, needs);
+        if (sender.strained() && !shipper.isLive()) {
+            shard.pacer.observeStrainedPeer();
+        }
+        return shipper;
+    }
+
+    /** An unproven member can only be proven by a round that begins after its restart, so by one begun now. */
+    private void noteNeeds(Progress member, NodeList needs) {
+        voters.setNeeds(member.node, needs);
+        if (needs.isEmpty()) {
+            member.proofRound = 0;
+            member.vouched = false;
+        } else if (member.proofRound == 0) {
+            member.proofRound = requestRound();
+            member.proofEnd = replica.log().last().position();
+        }
+    }
+
+    private void advance() {
+        if (over) {
+            return;
+        }
+        noteNeeds(own, shard.membership.needs(replica.state()));
+        if (shard.peers.mayTakePart(ballot, replica.record())) {
+            advanceCommit();
+            for (Progress member : members) {
+                long candidate = Math.min(member.round, wantedRound);
+                if (candidate > confirmedRound && voters.carries(accepting(candidate))) {
+                    confirmedRound = candidate;
+                }
+                prove(member);
+            }
+        }
+        if (replica.record().factor() > 1 && isQuiet() && holding(committed) == voters.maskOf(_ -> true)) {
+            shard.replicas.markInSync(replica);
+        }
+        listener.progressed();
+    }
+
+    /**
+     * P1. The leader's own flush is always among those waited for: a node that compares its replicas after a restart
+     * relies on the leader's disk having whatever the leader committed.
+     */
+    private void advanceCommit() {
+        long before = committed;
+        for (Progress member : members) {
+            long candidate = Math.min(member.held, own.held);
+            if (candidate > committed && !holdingCommits && voters.carries(holding(candidate))) {
+                committed = candidate;
+            }
+        }
+        if (committed > before) {
+            shard.replicas.commit(replica, new Point(ballot, committed));
+        }
+    }
+
+    /** P5: proven on holding the whole log as of a round that everyone it needs accepted. */
+    private void prove(Progress member) {
+        if (member.proofRound == 0 || member.vouched || member.held < member.proofEnd) {
+            return;
+        }
+        int accepted = accepting(member.proofRound);
+        if (voters.vouchesFor(accepted, member.node) && voters.carries(accepted)) {
+            member.vouched = true;
+            Shipper shipper = shipperTo(member.node);
+            if (shipper == null) {
+                shard.replicas.prove(replica);
+                noteNeeds(own, NodeList.EMPTY);
+            } else {
+                shipper.probe();
+            }
+        }
+    }
+
+    /** Resends what has gone unanswered, and says whether any live member is still owed something. */
+    public boolean tick() {
+        boolean waiting = !isQuiet();
+        boolean proving = false;
+        for (Progress member : members) {
+            proving |= member.proofRound != 0 && voters.vouchesFor(voters.maskOf(shard.peers::isAlive), member.node);
+        }
+        boolean unfinished = waiting || proving;
+        for (Shipper shipper : shippers) {
+            unfinished |= shipper.tick(waiting || proving);
+        }
+        if (unfinished) {
+            advance();
+        }
+        return unfinished;
+    }
+
+    /** Whether everything is committed and every round that was asked for is confirmed. */
+    public boolean isQuiet() {
+        return committed == replica.log().last().position() && confirmedRound >= wantedRound;
+    }
+
+    /** A number that rises whenever the term gets anywhere. */
+    public long headway() {
+        return committed + confirmedRound;
+    }
+
+    /** Takes note of a plan. An unproven member may need its sync nodes from now on, though they do not vote. */
+    public void planned() {
+        voters = voters.including(replica.record());
+    }
+
+    /** Starts copying to the record's sync nodes, which do not vote. */
+    public void addSyncNodes(boolean urgent) {
+        syncIsUrgent = urgent;
+
+        replica.record().next().stream()
+                .filter(node -> node != shard.self() && shipperTo(node) == null)
+                .forEach(node -> addMember(node, Point.START).beginBacklog());
+        pumpSoon();
+    }
+
+    /** Whether the member is this node, or is keeping up with entries as they come. */
+    public boolean isLive(int node) {
+        Shipper shipper = shipperTo(node);
+        return node == shard.self() || (shipper != null && shipper.isLive() && shipper.member.proofRound == 0);
+    }
+
+    /** Whether the member, proven or not, is being sent entries as they come. */
+    public boolean isSynced(int node) {
+        Shipper shipper = shipperTo(node);
+        return node == shard.self() || (shipper != null && shipper.isLive());
+    }
+
+    public long stalledMillis(int node) {
+        Shipper shipper = shipperTo(node);
+        return shipper == null ? 0 : shipper.stalledMillis();
+    }
+
+    /** Whether the member has, in its present boot, held the mark and all that was committed at that moment. */
+    public boolean isCaughtUp(int node) {
+        return members.stream().anyMatch(member -> member.node == node && member.caughtUp);
+    }
+
+    /** Whether the members that hold the mark, in their present boots, carry the ballot. */
+    public boolean isMarkHeld() {
+        return hasCommitted(0) && voters.carries(holding(0));
+    }
+
+    /** The disks of the members that hold the mark. */
+    public List<Witness> witnesses() {
+        own.journalPosition = shard.journal.durablePosition();
+        return members.stream()
+                .filter(member -> member.held != Progress.BEFORE_MARK)
+                .map(member -> new Witness(member.node, member.boot, member.journalPosition))
+                .toList();
+    }
+
+    /** Keeps the commit point still, so that the slowest member of a hot stream can reach it. */
+    public void holdCommits(boolean hold) {
+        if (holdingCommits != hold) {
+            holdingCommits = hold;
+            pumpSoon();
+        }
+    }
+
+    void pumpSoon() {
+        if (!pumpDeferred) {
+            pumpDeferred = true;
+            shard.turn.defer(this::pump);
+        }
+    }
+
+    private void pump() {
+        pumpDeferred = false;
+        if (!over) {
+
+            for (Shipper shipper : shippers) {
+                shipper.pump(wantedRound);
+            }
+            if (confirmedRound < wantedRound || ballot.joint()) {
+                advance();
+            }
+        }
+    }
+
+    boolean isOver() {
+        return over;
+    }
+
+    boolean votes(int node) {
+        return voters.votes(node);
+    }
+
+    /** Whether a backlog for this member is a repair, which goes ahead of waves. */
+    boolean isUrgent(int node) {
+        return syncIsUrgent || voters.votes(node);
+    }
+
+    /** Whether appends cannot commit without this member, so that its backlog must not wait for the pacer. */
+    boolean waitsFor(int node) {
+        return voters.votes(node)
+                && (ballot.joint()
+                        || !voters.carries(voters.maskOf(
+                                other -> other != node && shard.peers.isAlive(other) && isSynced(other))));
+    }
+
+    private Shipper addMember(int node, Point from) {
+        Progress member = new Progress(node);
+        Shipper shipper = new Shipper(shard, replica, this, member, from);
+        members.add(member);
+        shippers.add(shipper);
+        return shipper;
+    }
+
+    private @Nullable Shipper shipperTo(int node) {
+        for (Shipper shipper : shippers) {
+            if (shipper.member.node == node) {
+                return shipper;
+            }
+        }
+        return null;
+    }
+
+    private int holding(long position) {
+        int set = 0;
+        for (Progress member : members) {
+            set |= member.held >= position ? voters.bit(member.node) : 0;
+        }
+        return set;
+    }
+
+    private int accepting(long wanted) {
+        int set = 0;
+        for (Progress member : members) {
+            set |= member.round >= wanted ? voters.bit(member.node) : 0;
+        }
+        return set;
+    }
+}

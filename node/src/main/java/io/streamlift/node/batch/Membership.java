@@ -1,0 +1,66 @@
+package io.streamlift.node.batch;
+
+import io.streamlift.node.log.ReplicaState;
+import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.RegistryReply;
+
+/** Who this node is, and what one shard currently knows of the cluster and of its own disk's standing. */
+public final class Membership {
+    private final int self;
+    private final int boot;
+    private final NodeList excused;
+    private ClusterView view;
+    private NodeList toCompare;
+
+    public Membership(RegistryReply.Booted booted) {
+        this.self = booted.node();
+        this.boot = booted.boot();
+        this.excused = booted.shunned();
+        this.view = booted.view();
+        this.toCompare = booted.toCompare();
+    }
+
+    public int self() {
+        return self;
+    }
+
+    public int boot() {
+        return boot;
+    }
+
+    public ClusterView view() {
+        return view;
+    }
+
+    /** Takes the view if it is newer. */
+    public void offer(ClusterView other) {
+        if (other.version() > view.version()) {
+            view = other;
+        }
+    }
+
+    /** Notes that every replica which differs from this peer's has been marked as doubted. */
+    public void compared(int peer) {
+        toCompare = toCompare.filter(node -> node != peer);
+    }
+
+    /**
+     * P5: the members that must take part in a round for this replica's answer to count, since they may know something
+     * that its disk forgot. Empty if the replica is proven.
+     */
+    public NodeList needs(ReplicaState state) {
+        if ((toCompare.isEmpty() && state.waitsFor().isEmpty()) || state.provenBoot() == boot) {
+            return NodeList.EMPTY;
+        }
+        NodeList others = state.record().nodes().filter(node -> node != self && !view.isRetired(node));
+        boolean uncompared = others.count(toCompare::contains) > 0;
+        return others.filter(node -> state.waitsFor().contains(node) || (uncompared && !excused.contains(node)));
+    }
+
+    /** The nodes that a replica waits for, once comparing has shown that it may have forgotten something. */
+    public NodeList witnessesOf(StreamRecord record) {
+        return record.nodes().filter(node -> node != self && !excused.contains(node));
+    }
+}

@@ -1,0 +1,246 @@
+package io.streamlift.node.batch;
+
+import io.streamlift.node.host.Host;
+import io.streamlift.node.log.Ballot;
+import io.streamlift.node.peer.PeerFrame;
+import io.streamlift.node.peer.PeerMessage;
+import io.streamlift.node.peer.Sender;
+import io.streamlift.node.stats.Stat;
+import io.streamlift.node.stats.Stats;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * One shard's links to other nodes: a frame in the making for each, and whether each is alive.
+ *
+ * <p>Failure is detected per node, never per stream. A peer is pinged only while the shard has dealings with it, and is
+ * down from a broken connection or unanswered pings until the next pong. A pong proves both directions of the link.
+ */
+public final class Peers {
+    private static final long PING_MILLIS = 150;
+    private static final long DOWN_AFTER_MILLIS = 600;
+    private static final long WATCH_MILLIS = 20_000;
+    private static final int FRAME_BYTES = 512 << 10;
+    private static final long CONGESTED_BYTES = 8 << 20;
+
+    private static final class Peer {
+        final int id;
+        WireWriter frame = new WireWriter();
+        int boot;
+        boolean down;
+        boolean everAnswered;
+        boolean shunned;
+        long watchedUntil;
+        long pingedAt = -PING_MILLIS;
+        long unansweredSince = -1;
+        long changedAt = -WATCH_MILLIS;
+
+        Peer(int id) {
+            this.id = id;
+        }
+    }
+
+    private final Host host;
+    private final Membership membership;
+    private final Turn turn;
+    private final Stats stats;
+    private final int shard;
+    private final Supplier<Sender> self;
+    private final Map<Integer, Peer> byId = new LinkedHashMap<>();
+    private final List<Peer> unflushed = new ArrayList<>();
+
+    /** Advances by ticks, not by the clock, so that a node which was itself paused does not blame its peers. */
+    private long awakeMillis;
+
+    private long troubledAt = -WATCH_MILLIS;
+    private long returns;
+    private boolean closed;
+
+    public Peers(Host host, Membership membership, Turn turn, Stats stats, int shard, Supplier<Sender> self) {
+        this.host = host;
+        this.membership = membership;
+        this.turn = turn;
+        this.stats = stats;
+        this.shard = shard;
+        this.self = self;
+    }
+
+    public void send(int node, PeerMessage message) {
+        Peer peer = peer(node);
+        if (peer.shunned && !isSignOfLife(message)) {
+            return;
+        }
+        if (peer.frame.size() == 0) {
+            unflushed.add(peer);
+            turn.open();
+        }
+        PeerFrame.add(message, peer.frame);
+        if (peer.frame.size() > FRAME_BYTES) {
+            flush(peer);
+            peer.frame = new WireWriter();
+        }
+    }
+
+    /** Notes a frame's sender, and says whether to heed more of the frame than its pings and pongs. */
+    public boolean admit(Sender sender) {
+        Peer peer = peer(sender.node());
+        peer.boot = Math.max(peer.boot, sender.boot());
+        return sender.boot() == peer.boot && !peer.shunned && !membership.view().isRetired(peer.id);
+    }
+
+    /** Whether the node is worth talking to. Asking keeps it watched. */
+    public boolean isAlive(int node) {
+        if (node == membership.self()) {
+            return true;
+        }
+        Peer peer = watched(node);
+        return !peer.down && !peer.shunned;
+    }
+
+    /** Whether the node has been seen to answer pings, shunned or not. */
+    public boolean hasAnswered(int node) {
+        return answers(node) && peer(node).everAnswered;
+    }
+
+    /** Whether the node answers pings, as far as is known. */
+    public boolean answers(int node) {
+        return !watched(node).down;
+    }
+
+    /**
+     * Whether this node may vote or acknowledge under the ballot. Not under a joint one that leads to a quorum with a
+     * shunned peer: once its leader had left, that peer could be the only other to know what was committed.
+     */
+    public boolean mayTakePart(Ballot ballot, StreamRecord record) {
+        return !ballot.joint() || record.next().all(node -> node == membership.self() || !peer(node).shunned);
+    }
+
+    /** Whether the node has been alive, with no break, for that long. */
+    public boolean isSteady(int node, long millis) {
+        return isAlive(node) && awakeMillis - peer(node).changedAt >= millis;
+    }
+
+    /** Whether any peer is down, or has been lately. */
+    public boolean isTroubled() {
+        return awakeMillis - troubledAt < WATCH_MILLIS;
+    }
+
+    /** How many times a peer has come back. */
+    public long returns() {
+        return returns;
+    }
+
+    public boolean isCongested(int node) {
+        return host.backlogBytes(node) > CONGESTED_BYTES;
+    }
+
+    public void watch(int node) {
+        watched(node);
+    }
+
+    public void pong(int node) {
+        Peer peer = peer(node);
+        peer.everAnswered = true;
+        peer.unansweredSince = -1;
+        if (peer.down && !membership.view().isRetired(node)) {
+            peer.down = false;
+            peer.changedAt = awakeMillis;
+            returns++;
+        }
+    }
+
+    public void linkBroke(int node) {
+        lose(peer(node));
+    }
+
+    public void setShunned(int node, boolean shunned) {
+        Peer peer = peer(node);
+        peer.shunned = shunned;
+        peer.changedAt = awakeMillis;
+        returns += shunned ? 0 : 1;
+    }
+
+    public void tick(long elapsedMillis) {
+        awakeMillis += elapsedMillis;
+        for (Peer peer : byId.values()) {
+            if (membership.view().isRetired(peer.id)) {
+                lose(peer);
+            } else if (peer.down || awakeMillis < peer.watchedUntil) {
+                probe(peer);
+            } else {
+                peer.unansweredSince = -1;
+            }
+        }
+    }
+
+    private void probe(Peer peer) {
+        if (peer.down) {
+            troubledAt = awakeMillis;
+        } else if (peer.unansweredSince >= 0 && awakeMillis - peer.unansweredSince >= DOWN_AFTER_MILLIS) {
+            lose(peer);
+        }
+        if (awakeMillis - peer.pingedAt >= PING_MILLIS) {
+            peer.pingedAt = awakeMillis;
+            if (peer.unansweredSince < 0) {
+                peer.unansweredSince = awakeMillis;
+            }
+            send(peer.id, new PeerMessage.Ping(shard));
+        }
+    }
+
+    private void lose(Peer peer) {
+        if (!peer.down) {
+            peer.down = true;
+            peer.changedAt = awakeMillis;
+            troubledAt = awakeMillis;
+            stats.count(Stat.PEERS_LOST);
+        }
+    }
+
+    public void flush() {
+        for (Peer peer : unflushed) {
+            flush(peer);
+        }
+        unflushed.clear();
+    }
+
+    /** Sends what is waiting, and nothing ever after. */
+    public void close() {
+        flush();
+        closed = true;
+    }
+
+    private void flush(Peer peer) {
+        NodeInfo address = membership.view().node(peer.id);
+        if (peer.frame.size() > 0 && address != null && address.state() != NodeInfo.State.RETIRED && !closed) {
+            host.send(address, PeerFrame.finish(self.get(), peer.frame));
+        }
+        peer.frame.clear();
+    }
+
+    private Peer watched(int node) {
+        Peer peer = peer(node);
+        peer.watchedUntil = awakeMillis + WATCH_MILLIS;
+        return peer;
+    }
+
+    private Peer peer(int node) {
+        Peer peer = byId.get(node);
+        if (peer == null) {
+            peer = new Peer(node);
+            peer.down = membership.view().isRetired(node);
+            byId.put(node, peer);
+        }
+        return peer;
+    }
+
+    private static boolean isSignOfLife(PeerMessage message) {
+        return message instanceof PeerMessage.Ping || message instanceof PeerMessage.Pong;
+    }
+}

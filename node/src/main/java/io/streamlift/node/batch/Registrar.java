@@ -1,0 +1,119 @@
+package io.streamlift.node.batch;
+
+import io.streamlift.node.host.Host;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RecordChange;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.Witness;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's lookups and record changes, sent to the registry in batches. Few batches are out at a time, so they grow
+ * when the registry is slow and its load follows the number of nodes, not of streams.
+ */
+public final class Registrar {
+    private static final int MAX_BATCH = 512;
+    private static final int MAX_BATCHES_OUT = 2;
+    private static final int MAX_WAITING = 20_000;
+
+    /** Is given the stream's record, or null if the registry did not answer and the outcome is unknown. */
+    public interface Outcome extends Consumer<@Nullable StreamRecord> {}
+
+    /** With no question, an entry only waits for a batch to be answered. */
+    private record Entry<Q>(@Nullable Q question, Outcome outcome) {}
+
+    private final Host host;
+    private final Turn turn;
+    private final Lane<StreamName> lookups;
+    private final Lane<RecordChange> changes;
+    private boolean closed;
+
+    public Registrar(Host host, Turn turn, Supplier<Witness> disk) {
+        this.host = host;
+        this.turn = turn;
+        this.lookups = new Lane<>(streams -> new NodeRequest.Lookup(streams, false));
+        this.changes = new Lane<>(batch -> new NodeRequest.Change(disk.get(), batch));
+    }
+
+    public void lookUp(StreamName stream, Outcome outcome) {
+        lookups.add(new Entry<>(stream, outcome));
+    }
+
+    public void change(RecordChange change, Outcome outcome) {
+        changes.add(new Entry<>(change, outcome));
+    }
+
+    /** Has the registry witness all that this shard knows to be durable, and says whether it did. */
+    public void witness(Consumer<Boolean> done) {
+        changes.add(new Entry<>(null, record -> done.accept(record != null)));
+    }
+
+    /** Whether work that can be refused should be. */
+    public boolean isOverloaded() {
+        return lookups.waiting.size() + changes.waiting.size() > MAX_WAITING;
+    }
+
+    public void flush() {
+        lookups.flush();
+        changes.flush();
+    }
+
+    public void close() {
+        closed = true;
+    }
+
+    private final class Lane<Q> {
+        final ArrayDeque<Entry<Q>> waiting = new ArrayDeque<>();
+        final Function<List<Q>, NodeRequest> request;
+        int batchesOut;
+
+        Lane(Function<List<Q>, NodeRequest> request) {
+            this.request = request;
+        }
+
+        void add(Entry<Q> entry) {
+            waiting.add(entry);
+            turn.open();
+        }
+
+        void flush() {
+            while (!closed && !waiting.isEmpty() && batchesOut < (waiting.size() < MAX_BATCH ? 1 : MAX_BATCHES_OUT)) {
+                List<Entry<Q>> batch = new ArrayList<>();
+                List<Q> questions = new ArrayList<>();
+                while (!waiting.isEmpty() && questions.size() < MAX_BATCH) {
+                    Entry<Q> entry = waiting.remove();
+                    batch.add(entry);
+                    if (entry.question() != null) {
+                        questions.add(entry.question());
+                    }
+                }
+                batchesOut++;
+                host.ask(request.apply(questions), reply -> answered(batch, reply));
+            }
+        }
+
+        void answered(List<Entry<Q>> batch, RegistryReply reply) {
+            batchesOut--;
+            turn.open();
+            if (reply instanceof RegistryReply.Records(var records)) {
+                Iterator<StreamRecord> each = records.iterator();
+                batch.forEach(
+                        entry -> entry.outcome().accept(entry.question() == null ? StreamRecord.NONE : each.next()));
+            } else {
+                // Those behind would only wait as long again, and their owners know better what is still wanted.
+                batch.addAll(waiting);
+                waiting.clear();
+                batch.forEach(entry -> entry.outcome().accept(null));
+            }
+        }
+    }
+}

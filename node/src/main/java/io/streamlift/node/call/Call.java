@@ -1,0 +1,85 @@
+package io.streamlift.node.call;
+
+import io.streamlift.node.stats.Stat;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+
+/** A request that is owed an answer. */
+public sealed class Call permits Subscription {
+    /** P4 allows two seconds. The rest is for the tick, the network and the client. */
+    private static final long DEADLINE_MILLIS = 1_500;
+
+    final Caller caller;
+    private final Request.Routed request;
+    private final long arrivedMillis;
+    private int heldBytes;
+    private boolean maybeStored;
+
+    Call(Caller caller, Request.Routed request, long arrivedMillis, int heldBytes) {
+        this.caller = caller;
+        this.request = request;
+        this.arrivedMillis = arrivedMillis;
+        this.heldBytes = heldBytes;
+    }
+
+    public Request.Routed request() {
+        return request;
+    }
+
+    public long id() {
+        return request.id();
+    }
+
+    public long ageMillis(long nowMillis) {
+        return nowMillis - arrivedMillis;
+    }
+
+    public boolean isOverdue(long nowMillis) {
+        return ageMillis(nowMillis) >= DEADLINE_MILLIS;
+    }
+
+    /** Notes that the append is in a log, so that no failure can be called a refusal from now on. */
+    public void markWritten() {
+        maybeStored = true;
+    }
+
+    /** Gives the final answer. */
+    public void answer(Response response) {
+        release();
+        caller.send(response);
+    }
+
+    public void redirect(StreamRecord record, int leader) {
+        caller.intake.stats.count(Stat.REDIRECTS);
+        answer(new Response.Redirect(id(), record, leader, maybeStored));
+    }
+
+    /** Gives up on the call here. Another member may do better. */
+    public void timeOut(StreamRecord record) {
+        caller.intake.stats.count(Stat.REQUESTS_TIMED_OUT);
+        redirect(record, NodeList.NOBODY);
+    }
+
+    public void fail(ErrorCode code, String message) {
+        answer(new Response.Failure(id(), maybeStored ? ErrorCode.UNKNOWN : code, message));
+    }
+
+    /** Says why committed events could not be read. */
+    public void failToRead(StreamRecord record) {
+        if (record.factor() == 1) {
+            fail(
+                    ErrorCode.LOST,
+                    "part of the history of " + request.stream() + " is damaged, and it has no other copy");
+        } else {
+            fail(ErrorCode.REFUSED, "this copy of " + request.stream() + " is being mended");
+        }
+    }
+
+    final void release() {
+        caller.intake.release(heldBytes);
+        heldBytes = 0;
+    }
+}

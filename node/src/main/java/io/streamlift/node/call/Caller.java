@@ -1,0 +1,41 @@
+package io.streamlift.node.call;
+
+import io.streamlift.node.batch.Replies;
+import io.streamlift.protocol.client.Response;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One client connection on one shard, and the subscriptions it has there. */
+public final class Caller {
+    final Replies.Client client;
+    final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
+    final Intake intake;
+
+    Caller(Replies.Client client, Intake intake) {
+        this.client = client;
+        this.intake = intake;
+    }
+
+    public void send(Response response) {
+        client.send(response);
+    }
+
+    public void credit(long id, int bytes) {
+        Subscription subscription = subscriptions.get(id);
+        if (subscription != null) {
+            subscription.credit(bytes);
+        }
+    }
+
+    public void unsubscribe(long id) {
+        Subscription subscription = subscriptions.get(id);
+        if (subscription != null) {
+            subscription.cancel();
+        }
+    }
+
+    public void close() {
+        List.copyOf(subscriptions.values()).forEach(Subscription::cancel);
+    }
+}

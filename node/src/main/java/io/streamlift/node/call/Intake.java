@@ -1,0 +1,55 @@
+package io.streamlift.node.call;
+
+import io.streamlift.node.batch.Replies;
+import io.streamlift.node.batch.Turn;
+import io.streamlift.node.host.ClientLink;
+import io.streamlift.node.stats.Stats;
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.Request;
+
+/** Bounds the memory of a shard's unanswered requests. */
+public final class Intake {
+    private static final int CALL_OVERHEAD_BYTES = 256;
+
+    /** What a read is charged for the page it has yet to fetch. */
+    private static final int READ_BYTES = 8 << 10;
+
+    final Stats stats;
+    private final Replies replies;
+    private final Turn turn;
+    private final long limitBytes;
+    private long heldBytes;
+
+    public Intake(Replies replies, Turn turn, Stats stats, long limitBytes) {
+        this.replies = replies;
+        this.turn = turn;
+        this.stats = stats;
+        this.limitBytes = limitBytes;
+    }
+
+    public Caller caller(ClientLink link) {
+        return new Caller(replies.to(link), this);
+    }
+
+    public Call accept(Caller caller, Request.Routed request) {
+        int bytes = CALL_OVERHEAD_BYTES
+                + switch (request) {
+                    case Request.Append append -> append.events().sizeBytes();
+                    case Request.Read _ -> READ_BYTES;
+                    case Request.Subscribe _ -> 0;
+                };
+        heldBytes += bytes;
+        return request instanceof Request.Subscribe subscribe
+                ? new Subscription(caller, subscribe, turn.nowMillis(), bytes)
+                : new Call(caller, request, turn.nowMillis(), bytes);
+    }
+
+    /** Whether the calls accepted so far take too much. The largest append always fits alone. */
+    public boolean isFull() {
+        return heldBytes > limitBytes + Limits.MAX_APPEND_BYTES + CALL_OVERHEAD_BYTES;
+    }
+
+    void release(int bytes) {
+        heldBytes -= bytes;
+    }
+}

@@ -1,0 +1,94 @@
+package io.streamlift.node.call;
+
+import io.streamlift.node.stats.Stat;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.stream.EventBlock;
+import org.jspecify.annotations.Nullable;
+
+/** A live tail: a call whose final answer is whatever ends it. */
+public final class Subscription extends Call {
+    /** The stream's side of a subscription that has been opened. */
+    public interface Source {
+        void credited(Subscription subscription);
+
+        void ended(Subscription subscription);
+    }
+
+    private final long from;
+    private @Nullable Source source;
+    private long next;
+    private long creditBytes;
+    private boolean ended;
+    private boolean reading;
+
+    Subscription(Caller caller, Request.Subscribe request, long arrivedMillis, int heldBytes) {
+        super(caller, request, arrivedMillis, heldBytes);
+        this.from = request.from();
+        this.creditBytes = request.creditBytes();
+        caller.unsubscribe(request.id());
+        caller.subscriptions.put(request.id(), this);
+        caller.intake.stats.add(Stat.SUBSCRIPTIONS, 1);
+    }
+
+    public void open(Source by, long committedEnd) {
+        release();
+        source = by;
+        next = from == Request.END ? committedEnd : from;
+        caller.send(new Response.Subscribed(id(), next));
+    }
+
+    /** The position of the next event to deliver. */
+    public long next() {
+        return next;
+    }
+
+    public boolean isEnded() {
+        return ended;
+    }
+
+    /** How much may be delivered now: nothing while it is ended, out of credit, or waiting for a read. */
+    public long roomBytes() {
+        return ended || reading ? 0 : Math.max(0, creditBytes);
+    }
+
+    public boolean isWritable() {
+        return caller.client.isWritable();
+    }
+
+    public void setReading(boolean reading) {
+        this.reading = reading;
+    }
+
+    public void deliver(EventBlock events) {
+        caller.intake.stats.add(Stat.DELIVERIES, events.count());
+        caller.send(new Response.Delivery(id(), next, events));
+        next += events.count();
+        creditBytes -= events.sizeBytes();
+    }
+
+    @Override
+    public void answer(Response response) {
+        if (!ended) {
+            cancel();
+            super.answer(response);
+        }
+    }
+
+    void credit(int bytes) {
+        creditBytes += bytes;
+        if (source != null) {
+            source.credited(this);
+        }
+    }
+
+    void cancel() {
+        ended = true;
+        release();
+        caller.subscriptions.remove(id());
+        caller.intake.stats.add(Stat.SUBSCRIPTIONS, -1);
+        if (source != null) {
+            source.ended(this);
+        }
+    }
+}

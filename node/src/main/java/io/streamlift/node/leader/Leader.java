@@ -1,0 +1,390 @@
+package io.streamlift.node.leader;
+
+import io.streamlift.node.ballot.Canvass;
+import io.streamlift.node.ballot.Election;
+import io.streamlift.node.ballot.Term;
+import io.streamlift.node.call.Call;
+import io.streamlift.node.call.Subscription;
+import io.streamlift.node.log.Ballot;
+import io.streamlift.node.peer.Sender;
+import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replica.Role;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.stats.Stat;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica that leads its stream, or is trying to. It exists only while there is reason to, and outlives ballots:
+ * requests wait through an election, and subscriptions do not notice one.
+ *
+ * <pre>
+ *   canvassing -> (waiting for the registry, in mid-move) -> electing -> leading -> electing ...
+ *        any of them -> resigned: every request is redirected, and this object is done
+ * </pre>
+ */
+public final class Leader implements Role, Canvass.Listener, Election.Listener, Term.Listener {
+    private static final int OVERHEAD_BYTES = 900;
+
+    /** With no headway for this long, the leader has lost touch with its majority, whatever the pings say. */
+    private static final long STUCK_MILLIS = 1_200;
+
+    /** The same when no client waits, so that a slow moment does not undo background work. */
+    private static final long UNHURRIED_STUCK_MILLIS = 8_000;
+
+    /** A preferred leader gets its streams back once it has been alive for this long. */
+    private static final long STEADY_MILLIS = 2_000;
+
+    private final ShardContext shard;
+    private final Leaders leaders;
+    private final Replica replica;
+    private final Reads reads;
+    private final Appends appends;
+    private @Nullable Tails tails;
+    private @Nullable Canvass canvass;
+    private @Nullable Election election;
+    private @Nullable Term term;
+    private @Nullable Move move;
+
+    /** The highest ballot of another node that is known to exist. */
+    private Ballot seen = Ballot.NONE;
+
+    private long headway;
+    private long headwayMillis;
+    private boolean resigned;
+
+    // Owned by Leaders.
+    boolean ticking;
+    boolean patrolled;
+    long confirmedMillis;
+
+    Leader(ShardContext shard, Leaders leaders, Replica replica) {
+        this.shard = shard;
+        this.leaders = leaders;
+        this.replica = replica;
+        reads = new Reads(shard, replica, this::openTail);
+        appends = new Appends(shard, replica, reads, this::progressed);
+        replica.setRole(this);
+    }
+
+    void resume() {
+        term = Term.resume(shard, replica, this);
+        attend();
+    }
+
+    void canvass() {
+        endBallot();
+        canvass = new Canvass(shard, replica, this);
+        canvass.ask();
+    }
+
+    /** Seeks a ballot above the given one without asking anyone first. */
+    void takeOver(Ballot above) {
+        endBallot();
+        seen = seen.max(above);
+        seekBallot(false);
+    }
+
+    public void serve(Call call) {
+        enqueue(call);
+        leaders.keepTicking(this);
+        progressed();
+    }
+
+    /** Sees to whatever the stream is owed without being asked: members that are behind, or a move. */
+    public void attend() {
+        leaders.keepTicking(this);
+        progressed();
+    }
+
+    /** Makes sure of the ballot, and of every member, with a round. */
+    public void confirm() {
+        confirmedMillis = shard.nowMillis();
+        if (term != null) {
+            term.requestRound();
+        }
+        attend();
+    }
+
+    /** Whether it leads, or has at least been encouraged to. */
+    public boolean isSitting() {
+        return canvass == null;
+    }
+
+    public boolean isElected() {
+        return term != null;
+    }
+
+    public void answered(Sender sender, StreamMessage.Answer answer) {
+        switch (answer) {
+            case StreamMessage.Ack ack when term != null -> term.acked(sender, ack);
+            case StreamMessage.Mismatch mismatch when term != null -> term.mismatched(sender, mismatch);
+            case StreamMessage.Vote vote when election != null -> election.voted(sender.node(), vote);
+            case StreamMessage.Fetched fetched when election != null -> election.fetched(sender.node(), fetched);
+            case StreamMessage.Opinion opinion when canvass != null -> canvass.heard(sender.node(), opinion);
+            default -> {} // An answer to a phase that has passed.
+        }
+    }
+
+    @Override
+    public void encouraged(Ballot highest) {
+        takeOver(highest);
+    }
+
+    @Override
+    public void discouraged(int leader) {
+        shard.stats.count(Stat.CANVASSES_DENIED);
+        resign(leader);
+    }
+
+    /** Starts an election, unless a move must first be witnessed or aborted; then the registry's answer leads back here. */
+    private void seekBallot(boolean wantsJoint) {
+        Ballot highest = seen.max(replica.state().promised());
+        boolean joint = wantsJoint
+                || (highest.joint() && highest.epoch() == replica.record().epoch());
+        Move current = move();
+        if (current == null || current.permits(joint)) {
+            election = new Election(shard, replica, joint, seen, this);
+            election.start();
+        }
+    }
+
+    @Override
+    public void won(Ballot ballot, boolean adopted) {
+        election = null;
+        if (adopted) {
+            appends.forgetIds();
+        }
+        term = Term.begin(shard, replica, ballot, this);
+        noteHeadway();
+        reads.takeAll().forEach(this::enqueue);
+        progressed();
+    }
+
+    @Override
+    public void yieldTo(int betterVoter) {
+        shard.stats.count(Stat.ELECTIONS_YIELDED);
+        handOver(betterVoter);
+    }
+
+    @Override
+    public void progressed() {
+        if (resigned) {
+            return;
+        }
+        Term current = term;
+        if (current != null) {
+            appends.advance(current);
+            reads.advance(current);
+            if (tails != null) {
+                tails.advance();
+            }
+            Move moving = move();
+            if (moving != null && moving.advance(current)) {
+                endBallot();
+                seekBallot(true);
+            }
+        } else if (election == null && canvass == null) {
+            seekBallot(false);
+        }
+    }
+
+    @Override
+    public void recordChanged(StreamRecord record) {
+        move = null;
+        int preferred = record.quorum().get(0);
+        boolean wasJoint = replica.state().promised().joint();
+        if (!record.quorum().contains(shard.self())) {
+            int heir = record.quorum().first(shard.peers::isAlive);
+            handOver(heir == NodeList.NOBODY ? preferred : heir);
+        } else if (canvass != null) {
+            canvass();
+        } else if (term != null && term.ballot().fits(record)) {
+            term.planned();
+            attend();
+        } else if (wasJoint
+                && preferred != shard.self()
+                && term != null
+                && term.isLive(preferred)
+                && shard.peers.isAlive(preferred)) {
+            handOver(preferred);
+        } else {
+            takeOver(Ballot.NONE);
+        }
+    }
+
+    @Override
+    public void deposed(Ballot ballot) {
+        shard.stats.count(Stat.LEADERS_DEPOSED);
+        resign(ballot.node());
+    }
+
+    /** Does what depends on time, and says whether to be called again. */
+    boolean tick() {
+        long now = shard.nowMillis();
+        appends.timeOut(now);
+        reads.timeOut(now);
+        long waitMillis = Math.max(appends.oldestMillis(now), reads.oldestMillis(now));
+        if (move != null) {
+            move.tick(term, term == null || term.ballot().joint() ? waitMillis : 0);
+        }
+        if (canvass != null) {
+            canvass.tick();
+        } else if (election != null) {
+            election.tick();
+        }
+        boolean busy = !resigned && (term == null || term.tick());
+        if (resigned || giveUpIfStuck(now) || handBack()) {
+            return !resigned;
+        }
+        return (tails != null && tails.tick()) || busy || move != null || !appends.isEmpty() || !reads.isEmpty();
+    }
+
+    /** The rule for tails, among others: a leader that cannot reach its majority sends everyone elsewhere. */
+    private boolean giveUpIfStuck(long now) {
+        StreamRecord record = replica.record();
+        if (term != null && (term.isQuiet() || term.headway() != headway)) {
+            noteHeadway();
+        }
+        boolean inDemand = !appends.isEmpty() || !reads.isEmpty() || hasTails();
+        long idleMillis = Math.min(now - headwayMillis, election == null ? Long.MAX_VALUE : election.idleMillis());
+        boolean cutOff = !record.quorum().majority(shard.peers::isAlive);
+        boolean stuck = idleMillis > (inDemand ? STUCK_MILLIS : UNHURRIED_STUCK_MILLIS) || shard.journal.isStalled();
+        // A sole owner has nowhere to send anyone. Its requests time out one by one.
+        if (!cutOff && !(stuck && (record.factor() > 1 || term == null))) {
+            return false;
+        }
+        shard.stats.count(term == null ? Stat.ELECTIONS_FAILED : Stat.LEADERS_ISOLATED);
+        if (move != null && canvass == null && replica.state().promised().joint()) {
+            move.abort();
+        }
+        // The others may be silent because the stream has moved.
+        shard.refresh(replica.stream());
+        resign(NodeList.NOBODY);
+        return true;
+    }
+
+    /** Returns the stream to its preferred leader, where clients look first. Says whether that is done or imminent. */
+    private boolean handBack() {
+        int preferred = replica.record().quorum().get(0);
+        if (preferred == shard.self()
+                || term == null
+                || move != null
+                || !term.isLive(preferred)
+                || !shard.peers.isAlive(preferred)) {
+            return false;
+        }
+        if (shard.peers.isSteady(preferred, STEADY_MILLIS)) {
+            handOver(preferred);
+        }
+        return true;
+    }
+
+    /** Gives the stream up before the node stops. */
+    public void leave() {
+        Term current = term;
+        int heir = current == null || !(ticking || hasTails())
+                ? NodeList.NOBODY
+                : replica.record()
+                        .quorum()
+                        .first(node -> node != shard.self() && shard.peers.isAlive(node) && current.isLive(node));
+        if (heir == NodeList.NOBODY) {
+            resign(NodeList.NOBODY);
+        } else {
+            handOver(heir);
+        }
+    }
+
+    private void handOver(int heir) {
+        if (canvass == null) {
+            shard.stats.count(Stat.HANDOVERS);
+            shard.send(heir, replica, new StreamMessage.Handover(replica.state().promised()));
+        }
+        resign(heir);
+    }
+
+    private void resign(int leader) {
+        endBallot();
+        resigned = true;
+        move = null;
+        replica.setRole(null);
+        appends.redirectAll(leader);
+        reads.takeAll().forEach(call -> call.redirect(replica.record(), leader));
+        if (tails != null) {
+            tails.redirectAll(leader);
+        }
+    }
+
+    private void endBallot() {
+        if (election != null) {
+            election.cancel();
+            // It may have adopted part of another log.
+            appends.forgetIds();
+        }
+        if (term != null) {
+            term.end();
+        }
+        canvass = null;
+        election = null;
+        term = null;
+        reads.takeAll().forEach(this::enqueue);
+        appends.requeue();
+        noteHeadway();
+        leaders.keepTicking(this);
+    }
+
+    void enqueue(Call call) {
+        if (call.request() instanceof Request.Append) {
+            appends.add(call);
+        } else {
+            reads.add(call, term);
+        }
+    }
+
+    private void openTail(Subscription subscription) {
+        if (tails == null) {
+            tails = new Tails(shard, replica, () -> leaders.keepTicking(this));
+        }
+        confirmedMillis = shard.nowMillis();
+        tails.add(subscription);
+        leaders.patrol(this);
+    }
+
+    private @Nullable Move move() {
+        if (move == null && replica.record().isMoving()) {
+            move = new Move(shard, replica, this::progressed);
+        }
+        return move;
+    }
+
+    private void noteHeadway() {
+        headway = term == null ? 0 : term.headway();
+        headwayMillis = shard.nowMillis();
+    }
+
+    boolean hasTails() {
+        return tails != null && !tails.isEmpty();
+    }
+
+    boolean isResigned() {
+        return resigned;
+    }
+
+    StreamRecord record() {
+        return replica.record();
+    }
+
+    @Override
+    public boolean tidy() {
+        appends.forgetOldIds();
+        return !ticking && !hasTails();
+    }
+
+    @Override
+    public long sizeBytes() {
+        return OVERHEAD_BYTES + appends.sizeBytes() + (tails == null ? 0 : tails.sizeBytes());
+    }
+}

@@ -1,0 +1,190 @@
+package io.streamlift.node.leader;
+
+import io.streamlift.node.ballot.Term;
+import io.streamlift.node.call.Call;
+import io.streamlift.node.log.Ballot;
+import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides, on demand, who leads each of a shard's streams, and gives time to those leaders that need it. */
+public final class Leaders {
+    private static final long CONFIRM_MILLIS = 60_000;
+    private static final long TROUBLED_CONFIRM_MILLIS = 3_000;
+    private static final int PATROL_TICKS = 300;
+    private static final int TROUBLED_PATROL_TICKS = 10;
+
+    private final ShardContext shard;
+    private List<Leader> ticking = new ArrayList<>();
+    private final ArrayDeque<Leader> withTails = new ArrayDeque<>();
+
+    public Leaders(ShardContext shard) {
+        this.shard = shard;
+    }
+
+    /** The replica's leader role, if it has one in memory. */
+    public static @Nullable Leader of(Replica replica) {
+        return replica.role() instanceof Leader leader ? leader : null;
+    }
+
+    /** As {@link #of}, but also takes up again a ballot that this node still holds. */
+    public @Nullable Leader current(Replica replica) {
+        Leader leader = of(replica);
+        if (leader == null && Term.canResume(shard, replica) && canReachMajority(replica)) {
+            leader = new Leader(shard, this, replica);
+            leader.resume();
+        }
+        return leader;
+    }
+
+    /** For a member of the quorum that does not lead: the last leader it heard of if alive, or else the first live member. */
+    public int likelyLeader(Replica replica) {
+        NodeList quorum = replica.record().quorum();
+        int last = replica.state().promised().node();
+        return quorum.contains(last) && shard.peers.isAlive(last) ? last : quorum.first(shard.peers::isAlive);
+    }
+
+    /** Sets out to lead, asking the quorum first, and serves the call if there is one. */
+    public void volunteer(Replica replica, @Nullable Call call) {
+        if (canReachMajority(replica)) {
+            Leader leader = new Leader(shard, this, replica);
+            if (call != null) {
+                leader.enqueue(call);
+            }
+            leader.canvass();
+            return;
+        }
+        shard.refresh(replica.stream());
+        if (call != null) {
+            call.redirect(replica.record(), NodeList.NOBODY);
+        }
+    }
+
+    public void handedOver(Replica replica, Ballot ballot) {
+        if (replica.record().quorum().contains(shard.self())
+                && !replica.state()
+                        .promised()
+                        .isAbove(ballot.max(Ballot.floorOf(replica.record().epoch())))) {
+            Leader leader = of(replica);
+            (leader == null ? new Leader(shard, this, replica) : leader).takeOver(ballot);
+        }
+    }
+
+    /** A member has promised a higher ballot. Promising it too ends this node's, and shows where to send clients. */
+    public void refused(Replica replica, Ballot promised) {
+        if (promised.node() == shard.self()) {
+            // One of our own, which the disk has forgotten.
+            Leader leader = of(replica);
+            if (leader != null && promised.isAbove(replica.state().promised())) {
+                leader.takeOver(promised);
+            }
+        } else if (replica.record().lists(shard.self())) {
+            shard.replicas.promise(replica, promised);
+        }
+    }
+
+    public void canvassed(Replica replica, int candidate) {
+        Leader leader = of(replica);
+        int last = replica.state().promised().node();
+        int live = NodeList.NOBODY;
+        if (leader != null && leader.isSitting()) {
+            live = shard.self();
+            // The candidate has evidently missed something.
+            leader.confirm();
+        } else if (last != shard.self()
+                && last != candidate
+                && replica.record().quorum().contains(last)
+                && shard.peers.isAlive(last)) {
+            live = last;
+        }
+        shard.send(
+                candidate,
+                replica,
+                new StreamMessage.Opinion(live, replica.state().promised()));
+    }
+
+    /**
+     * Gets done what an unsettled replica is owed, by leading if nobody else is likely to.
+     *
+     * @param asked whether another member has asked for this, and so must not be asked in turn
+     */
+    public void attend(Replica replica, boolean asked) {
+        if (!replica.record().quorum().contains(shard.self())) {
+            return;
+        }
+        Leader leader = current(replica);
+        if (leader != null) {
+            if (asked) {
+                leader.confirm();
+            } else {
+                leader.attend();
+            }
+        } else if (asked || likelyLeader(replica) == shard.self()) {
+            volunteer(replica, null);
+        } else {
+            shard.send(likelyLeader(replica), replica, new StreamMessage.Nudge());
+        }
+    }
+
+    public void tick() {
+        List<Leader> due = ticking;
+        ticking = new ArrayList<>();
+        for (Leader leader : due) {
+            if (!leader.isResigned() && leader.tick()) {
+                ticking.add(leader);
+            } else {
+                leader.ticking = false;
+            }
+        }
+        int ticksPerRound = shard.peers.isTroubled() ? TROUBLED_PATROL_TICKS : PATROL_TICKS;
+        for (int visits = Math.ceilDiv(withTails.size(), ticksPerRound); visits > 0; visits--) {
+            patrolNext();
+        }
+    }
+
+    /**
+     * P7: a leader that was deposed without hearing of it would leave its tails silent. A new leader tells every member
+     * it can reach, so this is a risk only around a bad link, and only then is the ballot confirmed often.
+     */
+    private void patrolNext() {
+        Leader leader = withTails.remove();
+        leader.patrolled = leader.hasTails();
+        if (!leader.patrolled) {
+            return;
+        }
+        withTails.add(leader);
+        StreamRecord record = leader.record();
+        long sinceMillis = shard.nowMillis() - leader.confirmedMillis;
+        boolean steady = record.quorum()
+                .all(node -> node == shard.self() || shard.peers.isSteady(node, Math.min(sinceMillis, CONFIRM_MILLIS)));
+        if (!record.quorum().majority(shard.peers::isAlive)
+                || (record.factor() > 1 && sinceMillis > (steady ? CONFIRM_MILLIS : TROUBLED_CONFIRM_MILLIS))) {
+            leader.confirm();
+        }
+    }
+
+    void keepTicking(Leader leader) {
+        if (!leader.ticking) {
+            leader.ticking = true;
+            ticking.add(leader);
+        }
+    }
+
+    void patrol(Leader leader) {
+        if (!leader.patrolled) {
+            leader.patrolled = true;
+            withTails.add(leader);
+        }
+    }
+
+    private boolean canReachMajority(Replica replica) {
+        return replica.record().quorum().majority(shard.peers::isAlive)
+                && (replica.record().factor() == 1 || !shard.journal.isStalled());
+    }
+}

@@ -1,0 +1,50 @@
+package io.streamlift.node.leader;
+
+import io.streamlift.node.call.Call;
+import io.streamlift.node.log.StreamLog;
+import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.stats.Stat;
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.stream.EventBlock;
+
+/** Answers reads from what a replica knows to be committed. */
+public final class Pages {
+    private Pages() {}
+
+    /** Whether the read lies wholly within that. Such a page can never change, so it needs no leader and no round. */
+    public static boolean isSettled(Replica replica, Request.Read read) {
+        long committed = replica.log().committed().position();
+        return read.from() != Request.END && read.from() <= committed - (read.backward() ? 1 : read.limit());
+    }
+
+    public static void serve(ShardContext shard, Replica replica, Call call, Request.Read read) {
+        shard.stats.count(Stat.READS);
+        StreamLog log = replica.log();
+        long committed = log.committed().position();
+        if (committed == 0) {
+            call.fail(ErrorCode.NO_SUCH_STREAM, "the stream " + read.stream() + " has no events");
+            return;
+        }
+        long start = read.from() == Request.END ? committed : Math.min(read.from(), committed);
+        long high = Math.min(committed, start + (read.backward() ? 1 : read.limit()));
+        long low = read.backward() ? Math.max(0, high - read.limit()) : start;
+        if (low == high) {
+            call.answer(new Response.Page(call.id(), committed, EventBlock.EMPTY));
+            return;
+        }
+        shard.history.events(replica, low, high, read.backward(), Limits.PAGE_BYTES, events -> {
+            if (!log.equals(replica.log())) {
+                call.redirect(replica.record(), NodeList.NOBODY);
+            } else if (events.count() == 0) {
+                call.failToRead(replica.record());
+            } else {
+                call.answer(new Response.Page(call.id(), read.backward() ? high - events.count() : low, events));
+            }
+        });
+    }
+}

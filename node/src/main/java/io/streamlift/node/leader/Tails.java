@@ -1,0 +1,119 @@
+package io.streamlift.node.leader;
+
+import io.streamlift.node.call.Subscription;
+import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replica.ShardContext;
+import java.util.ArrayList;
+import java.util.List;
+
+/** P7: a stream's subscriptions. Each is sent committed events in order, from history or memory, as its credit allows. */
+final class Tails implements Subscription.Source {
+    private static final int DELIVERY_BYTES = 128 << 10;
+
+    private final ShardContext shard;
+    private final Replica replica;
+    private final Runnable needsTicks;
+    private final List<Subscription> subscriptions = new ArrayList<>(1);
+    private int ended;
+    private long announcedEnd;
+    private boolean blocked;
+
+    Tails(ShardContext shard, Replica replica, Runnable needsTicks) {
+        this.shard = shard;
+        this.replica = replica;
+        this.needsTicks = needsTicks;
+    }
+
+    void add(Subscription subscription) {
+        if (!subscription.isEnded()) {
+            subscriptions.add(subscription);
+            subscription.open(this, replica.log().committed().position());
+            pump(subscription);
+        }
+    }
+
+    /** Delivers what has been committed since the last call. */
+    void advance() {
+        long committed = replica.log().committed().position();
+        if (committed > announcedEnd) {
+            announcedEnd = committed;
+            pumpAll();
+        }
+    }
+
+    /** Tries again for clients that were not taking what they were sent, and says whether any still is not. */
+    boolean tick() {
+        if (blocked) {
+            blocked = false;
+            pumpAll();
+        }
+        return blocked;
+    }
+
+    void redirectAll(int leader) {
+        for (Subscription subscription : List.copyOf(subscriptions)) {
+            if (!subscription.isEnded()) {
+                subscription.redirect(replica.record(), leader);
+            }
+        }
+    }
+
+    boolean isEmpty() {
+        return subscriptions.size() == ended;
+    }
+
+    long sizeBytes() {
+        return 256L * subscriptions.size();
+    }
+
+    @Override
+    public void credited(Subscription subscription) {
+        pump(subscription);
+    }
+
+    @Override
+    public void ended(Subscription subscription) {
+        // Removed in bulk and outside any loop over them, so that a mass disconnect is not quadratic.
+        if (++ended == subscriptions.size() / 2 + 1) {
+            shard.turn.defer(() -> {
+                subscriptions.removeIf(Subscription::isEnded);
+                ended = 0;
+            });
+        }
+    }
+
+    private void pumpAll() {
+        for (Subscription subscription : subscriptions) {
+            pump(subscription);
+        }
+    }
+
+    private void pump(Subscription subscription) {
+        long committed = replica.log().committed().position();
+        if (subscription.next() >= committed || subscription.roomBytes() == 0) {
+            return;
+        }
+        if (!subscription.isWritable()) {
+            blocked = true;
+            needsTicks.run();
+            return;
+        }
+        int maxBytes = (int) Math.min(DELIVERY_BYTES, subscription.roomBytes());
+        subscription.setReading(true);
+        shard.history.events(replica, subscription.next(), committed, false, maxBytes, events -> {
+            subscription.setReading(false);
+            if (subscription.isEnded()) {
+                return;
+            }
+            if (events.count() == 0) {
+                subscription.failToRead(replica.record());
+                return;
+            }
+            subscription.deliver(events);
+            if (subscription.next() < replica.log().committed().position()) {
+                // In a later turn, by when the connection has had its say about what it was just given.
+                shard.host.execute(() -> pump(subscription));
+            }
+        });
+    }
+}

@@ -1,0 +1,80 @@
+package io.streamlift.node.log;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+
+/**
+ * One attempt to lead a stream. Ballots are ordered by their fields, in the order given.
+ *
+ * @param joint whether it needs a majority of the record's next quorum as well as of its present one
+ * @param boot keeps a restarted node from ever using a ballot twice
+ */
+public record Ballot(int epoch, boolean joint, int term, int node, int boot) implements Comparable<Ballot> {
+    public static final Ballot NONE = floorOf(0);
+
+    private static final int SAME = 0;
+    private static final int PLAIN = 1;
+    private static final int JOINT = 2;
+
+    /** Above every ballot of earlier epochs, and below every one of this epoch: the promise of a tombstone. */
+    public static Ballot floorOf(int epoch) {
+        return new Ballot(epoch, false, 0, NodeList.NOBODY, 0);
+    }
+
+    /** Reads what {@link #write} wrote with the same {@code previous}. */
+    public static Ballot read(WireReader in, Ballot previous) {
+        int form = in.u8();
+        if (form > JOINT) {
+            throw new MalformedException("unknown form of ballot " + form);
+        }
+        return form == SAME ? previous : new Ballot(in.varint(), form == JOINT, in.varint(), in.varint(), in.varint());
+    }
+
+    /** Takes one byte if this equals {@code previous}, as nearly all ballots in a message do. */
+    public void write(WireWriter out, Ballot previous) {
+        if (equals(previous)) {
+            out.u8(SAME);
+            return;
+        }
+        out.u8(joint ? JOINT : PLAIN);
+        out.varint(epoch);
+        out.varint(term);
+        out.varint(node);
+        out.varint(boot);
+    }
+
+    /** Whether a leader may go on with this ballot under the record. A plan leaves the quorum as it was, so it may. */
+    public boolean fits(StreamRecord record) {
+        return epoch == record.epoch() || (!joint && record.isMoving() && epoch + 1 == record.epoch());
+    }
+
+    public boolean isAbove(Ballot other) {
+        return compareTo(other) > 0;
+    }
+
+    public Ballot max(Ballot other) {
+        return other.isAbove(this) ? other : this;
+    }
+
+    @Override
+    public int compareTo(Ballot other) {
+        if (epoch != other.epoch) {
+            return Integer.compare(epoch, other.epoch);
+        }
+        if (joint != other.joint) {
+            return Boolean.compare(joint, other.joint);
+        }
+        if (term != other.term) {
+            return Integer.compare(term, other.term);
+        }
+        return node != other.node ? Integer.compare(node, other.node) : Integer.compare(boot, other.boot);
+    }
+
+    @Override
+    public String toString() {
+        return "e" + epoch + (joint ? "j" : "t") + term + "n" + node + "b" + boot;
+    }
+}

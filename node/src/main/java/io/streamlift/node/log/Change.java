@@ -1,0 +1,72 @@
+package io.streamlift.node.log;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+
+/** One step of a replica's durable state, as the journal holds it. */
+public sealed interface Change {
+    /** Takes a newer record that lists this node. */
+    record Learn(StreamRecord record) implements Change {}
+
+    /** Raises the promise. {@code own} says that the ballot is this node's. */
+    record Promise(Ballot ballot, boolean own) implements Change {}
+
+    /** Replaces whatever follows the piece's starting point. */
+    record Write(Piece piece) implements Change {}
+
+    /** Drops the copy, because the record of {@code leftOutEpoch} did not list this node, and takes a record. */
+    record Drop(int leftOutEpoch, StreamRecord record) implements Change {}
+
+    /** Notes that the disk may have forgotten something that these nodes know. */
+    record Doubt(NodeList waitsFor) implements Change {}
+
+    /** Ends all doubt, as of this boot. */
+    record Prove(int boot) implements Change {}
+
+    static Change read(WireReader in) {
+        int tag = in.u8();
+        return switch (tag) {
+            case 0 -> new Learn(StreamRecord.read(in));
+            case 1 -> new Promise(Ballot.read(in, Ballot.NONE), in.bool());
+            case 2 -> new Write(Piece.read(in, Ballot.NONE));
+            case 3 -> new Drop(in.varint(), StreamRecord.read(in));
+            case 4 -> new Doubt(NodeList.read(in));
+            case 5 -> new Prove(in.varint());
+            default -> throw new MalformedException("unknown change " + tag);
+        };
+    }
+
+    default void write(WireWriter out) {
+        switch (this) {
+            case Learn(var record) -> {
+                out.u8(0);
+                record.write(out);
+            }
+            case Promise(var ballot, var own) -> {
+                out.u8(1);
+                ballot.write(out, Ballot.NONE);
+                out.bool(own);
+            }
+            case Write(var piece) -> {
+                out.u8(2);
+                piece.write(out, Ballot.NONE);
+            }
+            case Drop(var leftOutEpoch, var record) -> {
+                out.u8(3);
+                out.varint(leftOutEpoch);
+                record.write(out);
+            }
+            case Doubt(var waitsFor) -> {
+                out.u8(4);
+                waitsFor.write(out);
+            }
+            case Prove(var boot) -> {
+                out.u8(5);
+                out.varint(boot);
+            }
+        }
+    }
+}

@@ -1,0 +1,176 @@
+package io.streamlift.node.log;
+
+import static io.streamlift.protocol.Invariants.check;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.storage.Chunk;
+import io.streamlift.storage.Seal;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a node keeps of one stream. It changes only through {@link #apply}, with two exceptions that may safely be
+ * lost in a crash: the commit point rising, and {@link #markInSync}.
+ */
+public final class ReplicaState {
+    private final StreamName stream;
+    private long version;
+    private StreamRecord record = StreamRecord.NONE;
+    private Ballot promised = Ballot.NONE;
+    private StreamLog log = new StreamLog();
+    private NodeList waitsFor = NodeList.EMPTY;
+    private int provenBoot;
+    private boolean promiseIsOwn;
+    private boolean inSync;
+    private boolean sealedUnsettled;
+    private boolean historyDropped;
+
+    private ReplicaState(StreamName stream) {
+        this.stream = stream;
+    }
+
+    /** Restores a sealed state, or makes a blank one if there is none. */
+    public static ReplicaState of(StreamName stream, byte @Nullable [] sealed) {
+        ReplicaState state = new ReplicaState(stream);
+        if (sealed != null) {
+            WireReader in = new WireReader(sealed);
+            Summary summary = Summary.read(stream, in);
+            state.record = summary.record();
+            state.promised = summary.promised();
+            state.version = in.varlong();
+            state.waitsFor = NodeList.read(in);
+            state.provenBoot = in.varint();
+            state.promiseIsOwn = in.bool();
+            state.inSync = in.bool();
+            state.log = StreamLog.read(in, state.promised);
+            state.sealedUnsettled = state.isUnsettled();
+        }
+        return state;
+    }
+
+    /** Takes a snapshot for storage. The caller releases the log up to {@link StreamLog#sealed} once it is applied. */
+    public Seal seal(WireWriter scratch) {
+        List<Chunk> chunks = log.takeChunks();
+        scratch.clear();
+        summary().write(scratch);
+        scratch.varint(version);
+        waitsFor.write(scratch);
+        scratch.varint(provenBoot);
+        scratch.bool(promiseIsOwn);
+        scratch.bool(inSync);
+        log.write(scratch, promised);
+        Seal seal = new Seal(stream, scratch.toByteArray(), historyDropped, chunks, isUnsettled(), sealedUnsettled);
+        historyDropped = false;
+        sealedUnsettled = seal.unsettled();
+        return seal;
+    }
+
+    /** Applies a change, and writes it as the journal holds it: with a version, so that replay can tell if it is new. */
+    public void applyAndRecord(Change change, WireWriter journal) {
+        apply(change);
+        stream.write(journal);
+        journal.varint(version);
+        change.write(journal);
+    }
+
+    void apply(Change change) {
+        version++;
+        switch (change) {
+            case Change.Learn(var newer) -> take(newer);
+            case Change.Promise(var ballot, var own) -> {
+                check(ballot.isAbove(promised), "promises only rise", ballot, promised);
+                promised = ballot;
+                promiseIsOwn = own;
+                inSync = false;
+            }
+            case Change.Write(var piece) -> {
+                log.write(piece);
+                inSync = false;
+            }
+            case Change.Drop(var leftOutEpoch, var newer) -> {
+                check(leftOutEpoch > promised.epoch(), "only a later epoch drops a copy", leftOutEpoch, promised);
+                take(newer);
+                promised = Ballot.floorOf(leftOutEpoch);
+                promiseIsOwn = false;
+                historyDropped |= log.sealed().position() > 0;
+                log = new StreamLog();
+                waitsFor = NodeList.EMPTY;
+            }
+            case Change.Doubt(var nodes) -> waitsFor = waitsFor.union(nodes);
+            case Change.Prove(var boot) -> {
+                waitsFor = NodeList.EMPTY;
+                provenBoot = boot;
+            }
+        }
+    }
+
+    private void take(StreamRecord newer) {
+        check(newer.epoch() >= record.epoch(), "epochs only rise", newer, record);
+        record = newer;
+    }
+
+    /** Remembers, in memory only, where a stream lives that this node has never held. */
+    public void noteElsewhere(StreamRecord newer) {
+        check(isBlank(), "a stored replica must journal its record");
+        take(newer);
+    }
+
+    /** Notes that this node leads, and every member holds its whole log. */
+    public void markInSync() {
+        inSync = true;
+    }
+
+    public boolean isInSync() {
+        return inSync;
+    }
+
+    /** Whether something is left to do for the stream even if no client ever asks for it again. */
+    public boolean isUnsettled() {
+        return record.isMoving()
+                || promised.epoch() < record.epoch()
+                || !waitsFor.isEmpty()
+                || (promiseIsOwn && !inSync && record.factor() > 1);
+    }
+
+    /** Whether nothing was ever stored. */
+    public boolean isBlank() {
+        return version == 0;
+    }
+
+    public Summary summary() {
+        return new Summary(stream, record, promised, log.last());
+    }
+
+    public StreamName stream() {
+        return stream;
+    }
+
+    long version() {
+        return version;
+    }
+
+    public StreamRecord record() {
+        return record;
+    }
+
+    public Ballot promised() {
+        return promised;
+    }
+
+    /** The log. Dropping the copy replaces this object, which is how work begun before can tell. */
+    public StreamLog log() {
+        return log;
+    }
+
+    public NodeList waitsFor() {
+        return waitsFor;
+    }
+
+    public int provenBoot() {
+        return provenBoot;
+    }
+}

@@ -1,0 +1,79 @@
+package io.streamlift.node.log;
+
+import io.streamlift.protocol.stream.EventBlock;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Reshapes consecutive runs. */
+public final class Runs {
+    private Runs() {}
+
+    /**
+     * Joins events of consecutive runs that lie in a range, up to about {@code maxBytes}.
+     *
+     * @param backward whether size cuts off the start of the range rather than its end
+     */
+    public static EventBlock events(List<Run> runs, long from, long toExclusive, boolean backward, int maxBytes) {
+        List<EventBlock> blocks = new ArrayList<>(runs.size());
+        int size = 0;
+        for (Run run : backward ? runs.reversed() : runs) {
+            if (size >= maxBytes) {
+                break;
+            }
+            EventBlock block = run.between(from, toExclusive);
+            blocks.add(block);
+            size += block.sizeBytes();
+        }
+        return EventBlock.concat(backward ? blocks.reversed() : blocks);
+    }
+
+    /** Regroups committed runs into ones of at most {@link Run#MERGED_BYTES}, or of a single event. */
+    static List<Run> merge(List<Run> runs) {
+        List<Run> merged = new ArrayList<>(1);
+        int start = 0;
+        while (start < runs.size()) {
+            int size = runs.get(start).events().sizeBytes();
+            int end = start + 1;
+            if (size > Run.MERGED_BYTES) {
+                split(runs.get(start), merged);
+            } else {
+                while (end < runs.size() && size + runs.get(end).events().sizeBytes() <= Run.MERGED_BYTES) {
+                    size += runs.get(end++).events().sizeBytes();
+                }
+                merged.add(join(runs.subList(start, end)));
+            }
+            start = end;
+        }
+        return merged;
+    }
+
+    private static Run join(List<Run> runs) {
+        if (runs.size() == 1) {
+            return runs.get(0);
+        }
+        List<EventBlock> blocks = new ArrayList<>(runs.size());
+        for (Run run : runs) {
+            if (run.events().count() > 0) {
+                blocks.add(run.events());
+            }
+        }
+        return new Run(runs.getLast().ballot(), runs.get(0).firstPosition(), EventBlock.concat(blocks));
+    }
+
+    private static void split(Run run, List<Run> parts) {
+        EventBlock events = run.events();
+        long position = run.firstPosition();
+        for (int start = 0; start < events.sizeBytes(); ) {
+            int end = events.after(start);
+            while (end < events.sizeBytes() && events.after(end) - start <= Run.MERGED_BYTES) {
+                end = events.after(end);
+            }
+            Run part =
+                    new Run(run.ballot(), position, EventBlock.decode(Arrays.copyOfRange(events.bytes(), start, end)));
+            parts.add(part);
+            position = part.endPosition();
+            start = end;
+        }
+    }
+}

@@ -1,0 +1,209 @@
+package io.streamlift.node.peer;
+
+import io.streamlift.node.log.Ballot;
+import io.streamlift.node.log.Piece;
+import io.streamlift.node.log.Point;
+import io.streamlift.node.log.Summary;
+import io.streamlift.node.peer.StreamMessage.Ack;
+import io.streamlift.node.peer.StreamMessage.Canvass;
+import io.streamlift.node.peer.StreamMessage.Fetch;
+import io.streamlift.node.peer.StreamMessage.Fetched;
+import io.streamlift.node.peer.StreamMessage.Handover;
+import io.streamlift.node.peer.StreamMessage.Mend;
+import io.streamlift.node.peer.StreamMessage.Mended;
+import io.streamlift.node.peer.StreamMessage.Mismatch;
+import io.streamlift.node.peer.StreamMessage.Notice;
+import io.streamlift.node.peer.StreamMessage.Nudge;
+import io.streamlift.node.peer.StreamMessage.Opinion;
+import io.streamlift.node.peer.StreamMessage.Prepare;
+import io.streamlift.node.peer.StreamMessage.Refusal;
+import io.streamlift.node.peer.StreamMessage.Replicate;
+import io.streamlift.node.peer.StreamMessage.Vote;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** All that one shard had to say to one peer in a turn. On the wire: the messages, a zero, and the sender. */
+public record PeerFrame(List<PeerMessage> messages, Sender sender) {
+    private static final int END = 0;
+    private static final int STREAM = 1;
+    private static final int PING = 2;
+    private static final int PONG = 3;
+    private static final int COMPARE = 4;
+    private static final int COMPARED = 5;
+
+    public static PeerFrame decode(byte[] bytes) {
+        WireReader in = new WireReader(bytes);
+        List<PeerMessage> messages = new ArrayList<>();
+        for (int tag = in.u8(); tag != END; tag = in.u8()) {
+            messages.add(
+                    switch (tag) {
+                        case STREAM -> new StreamMessage(StreamName.read(in), StreamRecord.read(in), readBody(in));
+                        case PING -> new PeerMessage.Ping(in.varint());
+                        case PONG -> new PeerMessage.Pong(in.varint());
+                        case COMPARE -> readCompare(in);
+                        case COMPARED ->
+                            new PeerMessage.Compared(
+                                    readCompare(in),
+                                    in.list(each -> Summary.read(StreamName.read(each), each)),
+                                    readName(in));
+                        default -> throw new MalformedException("unknown peer message " + tag);
+                    });
+        }
+        return new PeerFrame(messages, new Sender(in.varint(), in.varint(), in.varlong(), in.bool()));
+    }
+
+    /** Adds a message to a frame in the making. */
+    public static void add(PeerMessage message, WireWriter out) {
+        switch (message) {
+            case StreamMessage(var stream, var record, var body) -> {
+                out.u8(STREAM);
+                stream.write(out);
+                record.write(out);
+                writeBody(body, out);
+            }
+            case PeerMessage.Ping(var shard) -> {
+                out.u8(PING);
+                out.varint(shard);
+            }
+            case PeerMessage.Pong(var shard) -> {
+                out.u8(PONG);
+                out.varint(shard);
+            }
+            case PeerMessage.Compare compare -> {
+                out.u8(COMPARE);
+                writeCompare(compare, out);
+            }
+            case PeerMessage.Compared(var question, var summaries, var resumeAfter) -> {
+                out.u8(COMPARED);
+                writeCompare(question, out);
+                out.list(summaries, (summary, each) -> {
+                    summary.stream().write(each);
+                    summary.write(each);
+                });
+                writeName(resumeAfter, out);
+            }
+        }
+    }
+
+    public static byte[] finish(Sender sender, WireWriter out) {
+        out.u8(END);
+        out.varint(sender.node());
+        out.varint(sender.boot());
+        out.varint(sender.journalPosition());
+        out.bool(sender.strained());
+        return out.toByteArray();
+    }
+
+    /** Every body starts with its tag and a ballot, which the ballots in the rest of it are written against. */
+    private static StreamMessage.Body readBody(WireReader in) {
+        int tag = in.u8();
+        Ballot ballot = Ballot.read(in, Ballot.NONE);
+        return switch (tag) {
+            case 0 -> new Replicate(ballot, in.varlong(), Piece.read(in, ballot), in.varint());
+            case 1 -> new Ack(ballot, in.varlong(), Point.read(in, ballot), NodeList.read(in));
+            case 2 ->
+                new Mismatch(ballot, in.varlong(), Point.read(in, ballot), Point.read(in, ballot), NodeList.read(in));
+            case 3 -> new Prepare(ballot);
+            case 4 -> new Vote(ballot, Point.read(in, ballot), NodeList.read(in));
+            case 5 -> new Refusal(ballot);
+            case 6 -> new Canvass();
+            case 7 -> new Opinion(in.varint(), ballot);
+            case 8 -> new Fetch(ballot, Point.read(in, ballot), Point.read(in, ballot));
+            case 9 -> new Fetched(ballot, Piece.read(in, ballot));
+            case 10 -> new Handover(ballot);
+            case 11 -> new Notice();
+            case 12 -> new Nudge();
+            case 13 -> new Mend(in.varlong());
+            case 14 -> new Mended(Piece.read(in, ballot));
+            default -> throw new MalformedException("unknown stream message " + tag);
+        };
+    }
+
+    private static void writeBody(StreamMessage.Body body, WireWriter out) {
+        switch (body) {
+            case Replicate(var ballot, var round, var piece, var provenBoot) -> {
+                begin(0, ballot, out);
+                out.varint(round);
+                piece.write(out, ballot);
+                out.varint(provenBoot);
+            }
+            case Ack(var ballot, var round, var held, var needs) -> {
+                begin(1, ballot, out);
+                out.varint(round);
+                held.write(out, ballot);
+                needs.write(out);
+            }
+            case Mismatch(var ballot, var round, var last, var committed, var needs) -> {
+                begin(2, ballot, out);
+                out.varint(round);
+                last.write(out, ballot);
+                committed.write(out, ballot);
+                needs.write(out);
+            }
+            case Prepare(var ballot) -> begin(3, ballot, out);
+            case Vote(var ballot, var last, var needs) -> {
+                begin(4, ballot, out);
+                last.write(out, ballot);
+                needs.write(out);
+            }
+            case Refusal(var promised) -> begin(5, promised, out);
+            case Canvass() -> begin(6, Ballot.NONE, out);
+            case Opinion(var leader, var promised) -> {
+                begin(7, promised, out);
+                out.varint(leader);
+            }
+            case Fetch(var ballot, var voted, var after) -> {
+                begin(8, ballot, out);
+                voted.write(out, ballot);
+                after.write(out, ballot);
+            }
+            case Fetched(var ballot, var piece) -> {
+                begin(9, ballot, out);
+                piece.write(out, ballot);
+            }
+            case Handover(var ballot) -> begin(10, ballot, out);
+            case Notice() -> begin(11, Ballot.NONE, out);
+            case Nudge() -> begin(12, Ballot.NONE, out);
+            case Mend(var position) -> {
+                begin(13, Ballot.NONE, out);
+                out.varint(position);
+            }
+            case Mended(var piece) -> {
+                begin(14, Ballot.NONE, out);
+                piece.write(out, Ballot.NONE);
+            }
+        }
+    }
+
+    private static void begin(int tag, Ballot ballot, WireWriter out) {
+        out.u8(tag);
+        ballot.write(out, Ballot.NONE);
+    }
+
+    private static PeerMessage.Compare readCompare(WireReader in) {
+        return new PeerMessage.Compare(in.varint(), readName(in));
+    }
+
+    private static void writeCompare(PeerMessage.Compare compare, WireWriter out) {
+        out.varint(compare.boot());
+        writeName(compare.after(), out);
+    }
+
+    private static @Nullable StreamName readName(WireReader in) {
+        return in.bool() ? StreamName.read(in) : null;
+    }
+
+    private static void writeName(@Nullable StreamName name, WireWriter out) {
+        out.bool(name != null);
+        if (name != null) {
+            name.write(out);
+        }
+    }
+}

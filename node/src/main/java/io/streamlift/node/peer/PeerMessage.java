@@ -1,0 +1,25 @@
+package io.streamlift.node.peer;
+
+import io.streamlift.node.log.Summary;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A message from one node to another. */
+public sealed interface PeerMessage
+        permits StreamMessage, PeerMessage.Ping, PeerMessage.Pong, PeerMessage.Compare, PeerMessage.Compared {
+    /** Asks for a sign of life, to be sent to the given shard of the asking node. */
+    record Ping(int shard) implements PeerMessage {}
+
+    /** Answers a ping, unless the disk has stalled. */
+    record Pong(int shard) implements PeerMessage {}
+
+    /** Asks for the next summaries of the streams that the two nodes share, in name order. */
+    record Compare(int boot, @Nullable StreamName after) implements PeerMessage {}
+
+    /** Answers a {@link Compare}. {@code resumeAfter} is null at the end. */
+    record Compared(
+            Compare question,
+            List<Summary> summaries,
+            @Nullable StreamName resumeAfter) implements PeerMessage {}
+}

@@ -1,0 +1,9 @@
+package io.streamlift.node.peer;
+
+/**
+ * Who sent a frame, and how it was then.
+ *
+ * @param journalPosition flushed before the frame left, so it covers everything that the frame acknowledges
+ * @param strained whether the sender would like less copy work
+ */
+public record Sender(int node, int boot, long journalPosition, boolean strained) {}

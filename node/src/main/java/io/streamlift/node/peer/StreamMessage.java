@@ -1,0 +1,69 @@
+package io.streamlift.node.peer;
+
+import io.streamlift.node.log.Ballot;
+import io.streamlift.node.log.Piece;
+import io.streamlift.node.log.Point;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.StreamName;
+
+/** A message about one stream. Each carries its sender's record, so whoever is behind learns it from any of them. */
+public record StreamMessage(StreamName stream, StreamRecord record, Body body) implements PeerMessage {
+    /** What the message says beyond the record. */
+    public sealed interface Body {}
+
+    /** An answer, meant for the stream's leader or candidate. */
+    public sealed interface Answer extends Body {}
+
+    /** Says nothing more. */
+    public record Notice() implements Body {}
+
+    /** Asks the receiver, as the likely leader, to see that every member is up to date. */
+    public record Nudge() implements Body {}
+
+    /** The leader of this ballot has stopped, and asks the receiver to take over at once. */
+    public record Handover(Ballot ballot) implements Body {}
+
+    /** Asks whether the sender should try to take over. Binds nobody, so a node with a bad link deposes nobody. */
+    public record Canvass() implements Body {}
+
+    /** Answers a canvass with the leader that the sender believes to be alive, or with nobody. */
+    public record Opinion(int leader, Ballot promised) implements Answer {}
+
+    /** Asks for a durable promise. */
+    public record Prepare(Ballot ballot) implements Body {}
+
+    /**
+     * Gives one.
+     *
+     * @param needs the nodes that must take part in the same round for this one to count; empty if it is proven
+     */
+    public record Vote(Ballot ballot, Point last, NodeList needs) implements Answer {}
+
+    /** Answers any message whose ballot is below the sender's promise. */
+    public record Refusal(Ballot promised) implements Body {}
+
+    /** An elected candidate asks the voter with the best log for what follows a point. */
+    public record Fetch(Ballot ballot, Point voted, Point after) implements Body {}
+
+    public record Fetched(Ballot ballot, Piece piece) implements Answer {}
+
+    /**
+     * The leader's log. With no runs, it still confirms the ballot and carries the commit point.
+     *
+     * @param round rises with each message, and comes back in the answer
+     * @param provenBoot the boot of the receiver in which the leader has found it proven, or 0
+     */
+    public record Replicate(Ballot ballot, long round, Piece piece, int provenBoot) implements Body {}
+
+    /** The sender durably holds the leader's log up to the point. */
+    public record Ack(Ballot ballot, long round, Point held, NodeList needs) implements Answer {}
+
+    /** The sender accepts the ballot, but lacks the point that the piece follows. */
+    public record Mismatch(Ballot ballot, long round, Point last, Point committed, NodeList needs) implements Answer {}
+
+    /** Asks for committed events from a position on, because the sender's copy of them is damaged. */
+    public record Mend(long position) implements Body {}
+
+    public record Mended(Piece piece) implements Body {}
+}

@@ -1,0 +1,172 @@
+package io.streamlift.node.replica;
+
+import io.streamlift.node.batch.Membership;
+import io.streamlift.node.batch.Peers;
+import io.streamlift.node.log.Ballot;
+import io.streamlift.node.log.Piece;
+import io.streamlift.node.log.Point;
+import io.streamlift.node.log.Run;
+import io.streamlift.node.log.Runs;
+import io.streamlift.node.log.StreamLog;
+import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.node.stats.Stat;
+import io.streamlift.node.stats.Stats;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.storage.Chunk;
+import io.streamlift.storage.ShardStorage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a replica's log wherever it lies, in memory or sealed, and has damaged history fetched again from a peer. */
+public final class History {
+    /** Small enough that a piece never holds up the appends that share its connection and its flush. */
+    public static final int PIECE_BYTES = 128 << 10;
+
+    private final ShardStorage storage;
+    private final Membership membership;
+    private final Peers peers;
+    private final Sealer sealer;
+    private final Stats stats;
+
+    public History(ShardStorage storage, Membership membership, Peers peers, Sealer sealer, Stats stats) {
+        this.storage = storage;
+        this.membership = membership;
+        this.peers = peers;
+        this.sealer = sealer;
+        this.stats = stats;
+    }
+
+    /**
+     * Reads events of a committed range that is not empty. Size may cut the result short, at the high end or, if
+     * {@code backward}, at the low. It is empty only if the history is damaged or the copy has been dropped.
+     */
+    public void events(
+            Replica replica, long from, long toExclusive, boolean backward, int maxBytes, Consumer<EventBlock> done) {
+        StreamLog log = replica.log();
+        long split = Math.clamp(log.memoryStart(), from, toExclusive);
+        EventBlock recent = split == toExclusive
+                ? EventBlock.EMPTY
+                : Runs.events(log.runsBetween(split, toExclusive), split, toExclusive, backward, maxBytes);
+        if (split == from || (backward && recent.sizeBytes() >= maxBytes)) {
+            done.accept(recent);
+            return;
+        }
+        sealedRuns(replica, from, split, backward, maxBytes, false, runs -> {
+            EventBlock old = Runs.events(runs, from, split, backward, Integer.MAX_VALUE);
+            boolean adjacent = backward || from + old.count() == split;
+            done.accept(adjacent && recent.count() > 0 ? EventBlock.concat(List.of(old, recent)) : old);
+        });
+    }
+
+    /** Reads the next piece of the log after one of its points. Gives null if that failed as for {@link #events}. */
+    public void piece(Replica replica, Point after, boolean background, Consumer<@Nullable Piece> done) {
+        StreamLog log = replica.log();
+        if (after.position() >= log.memoryStart()) {
+            done.accept(log.pieceAfter(after, PIECE_BYTES));
+            return;
+        }
+        stats.count(Stat.PIECES_FROM_HISTORY);
+        sealedRuns(
+                replica,
+                after.position(),
+                log.memoryStart(),
+                false,
+                PIECE_BYTES,
+                background,
+                runs -> done.accept(runs.isEmpty() ? null : new Piece(after, runs, log.committed())));
+    }
+
+    /** Answers a peer whose history is damaged at a position. */
+    public void offerMend(Replica replica, int peer, long position) {
+        StreamLog log = replica.log();
+        Consumer<List<Run>> send = runs -> {
+            if (!runs.isEmpty()) {
+                Piece piece = new Piece(new Point(Ballot.NONE, runs.get(0).firstPosition()), runs, log.committed());
+                peers.send(
+                        peer, new StreamMessage(replica.stream(), replica.record(), new StreamMessage.Mended(piece)));
+            }
+        };
+        if (position >= log.memoryStart()) {
+            send.accept(log.runsBetween(position, position + 1));
+        } else {
+            replica.pins++;
+            storage.readHistory(replica.stream(), position, position + 1, false, 1, true, chunks -> {
+                replica.pins--;
+                send.accept(
+                        log == replica.log()
+                                ? chunks.stream().limit(1).map(Run::of).toList()
+                                : List.of());
+            });
+        }
+    }
+
+    /** Walks back through the history since that time until it meets damage, which is then fetched again. */
+    public void mendRecent(Replica replica, long sinceMillis) {
+        walkBack(replica, replica.log().memoryStart(), sinceMillis);
+    }
+
+    private void walkBack(Replica replica, long end, long sinceMillis) {
+        if (end > 0) {
+            sealedRuns(replica, 0, end, true, PIECE_BYTES, true, runs -> {
+                if (!runs.isEmpty() && runs.get(0).events().timeMillis(0) >= sinceMillis) {
+                    walkBack(replica, runs.get(0).firstPosition(), sinceMillis);
+                }
+            });
+        }
+    }
+
+    /** Stores what a peer sent in place of damaged history. Committed events are the same on every replica. */
+    public void mend(Replica replica, Piece piece) {
+        StreamLog log = replica.log();
+        Point certain = piece.committed().min(log.committed());
+        List<Chunk> chunks = piece.runs().stream()
+                .filter(run -> run.events().count() > 0 && run.firstPosition() < log.memoryStart())
+                .filter(run -> !run.end().isAfter(certain))
+                .map(Run::toChunk)
+                .toList();
+        if (!chunks.isEmpty()) {
+            stats.count(Stat.HISTORY_MENDED);
+            sealer.mend(replica, chunks);
+        }
+    }
+
+    /** Gives consecutive runs that touch the range, the first starting no earlier than it does. */
+    private void sealedRuns(
+            Replica replica,
+            long from,
+            long toExclusive,
+            boolean backward,
+            int maxBytes,
+            boolean background,
+            Consumer<List<Run>> done) {
+        StreamLog log = replica.log();
+        replica.pins++;
+        storage.readHistory(replica.stream(), from, toExclusive, backward, maxBytes, background, chunks -> {
+            replica.pins--;
+            List<Run> runs = new ArrayList<>(chunks.size());
+            if (log == replica.log()) {
+                long next = from;
+                for (Chunk chunk : chunks) {
+                    if (chunk.endPosition() > next) {
+                        runs.add(Run.of(chunk).from(next));
+                        next = chunk.endPosition();
+                    }
+                }
+                if (runs.isEmpty()) {
+                    askToMend(replica, backward ? toExclusive - 1 : from);
+                }
+            }
+            done.accept(runs);
+        });
+    }
+
+    private void askToMend(Replica replica, long position) {
+        stats.count(Stat.HISTORY_DAMAGED);
+        StreamMessage mend = new StreamMessage(replica.stream(), replica.record(), new StreamMessage.Mend(position));
+        replica.record().quorum().stream()
+                .filter(node -> node != membership.self())
+                .forEach(node -> peers.send(node, mend));
+    }
+}

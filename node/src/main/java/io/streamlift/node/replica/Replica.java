@@ -1,0 +1,62 @@
+package io.streamlift.node.replica;
+
+import io.streamlift.node.log.ReplicaState;
+import io.streamlift.node.log.StreamLog;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.StreamName;
+import org.jspecify.annotations.Nullable;
+
+/** A replica that is in memory. */
+public final class Replica {
+    private final ReplicaState state;
+    private @Nullable Role role;
+
+    /** The journal batch with its latest change, or -1. */
+    long lastBatch = -1;
+
+    /** Asynchronous work that will come back to this very object, and so keeps it from being evicted. */
+    int pins;
+
+    boolean recordIsFresh;
+    long usedAtMillis;
+    long accountedBytes;
+
+    // Owned by the sealer.
+    boolean dirty;
+    long dirtySinceBatch;
+    long dirtySinceMillis;
+    int unsealedBytes;
+
+    Replica(ReplicaState state) {
+        this.state = state;
+    }
+
+    public ReplicaState state() {
+        return state;
+    }
+
+    public StreamName stream() {
+        return state.stream();
+    }
+
+    public StreamRecord record() {
+        return state.record();
+    }
+
+    /** Whether the record was learnt since the replica was loaded, and so certainly in this boot. */
+    public boolean isRecordFresh() {
+        return recordIsFresh;
+    }
+
+    public StreamLog log() {
+        return state.log();
+    }
+
+    public @Nullable Role role() {
+        return role;
+    }
+
+    public void setRole(@Nullable Role role) {
+        this.role = role;
+    }
+}

@@ -1,0 +1,156 @@
+package io.streamlift.node.replica;
+
+import io.streamlift.node.batch.Journal;
+import io.streamlift.node.batch.Membership;
+import io.streamlift.node.log.Ballot;
+import io.streamlift.node.log.Change;
+import io.streamlift.node.log.Piece;
+import io.streamlift.node.log.Point;
+import io.streamlift.node.log.ReplicaState;
+import io.streamlift.node.log.Run;
+import io.streamlift.node.log.StreamLog;
+import io.streamlift.node.stats.Stat;
+import io.streamlift.node.stats.Stats;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The only way a replica in memory changes: each method applies one of the protocol's rules, through the journal. */
+public final class Replicas {
+    private final Membership membership;
+    private final Journal journal;
+    private final ReplicaCache cache;
+    private final Sealer sealer;
+    private final Stats stats;
+    private Consumer<Replica> recordListener = _ -> {};
+
+    public Replicas(Membership membership, Journal journal, ReplicaCache cache, Sealer sealer, Stats stats) {
+        this.membership = membership;
+        this.journal = journal;
+        this.cache = cache;
+        this.sealer = sealer;
+        this.stats = stats;
+    }
+
+    /** Names who is told of every new record. */
+    public void onRecord(Consumer<Replica> listener) {
+        recordListener = listener;
+    }
+
+    /** Takes a record from the registry, if it answered, loading the replica if need be. */
+    public void learn(StreamName stream, @Nullable StreamRecord record) {
+        if (record != null) {
+            cache.with(stream, replica -> learn(replica, record));
+        }
+    }
+
+    /** Takes the record if it is newer, and drops the copy if the record shows an epoch that left this node out. */
+    public void learn(Replica replica, StreamRecord record) {
+        ReplicaState state = replica.state();
+        if (record.epoch() <= state.record().epoch()) {
+            return;
+        }
+        replica.recordIsFresh = true;
+        int self = membership.self();
+        boolean inQuorum = record.quorum().contains(self);
+        // A plan follows a settled epoch with the same quorum, so a sync node was left out of that one. What it kept
+        // from before is dropped too: after a forced recovery, it need not be a prefix of the stream any more.
+        int leftOutEpoch = record.lists(self) ? record.epoch() - 1 : record.epoch();
+        if (state.isBlank() && !record.lists(self)) {
+            state.noteElsewhere(record);
+        } else if (inQuorum
+                || state.isBlank()
+                || leftOutEpoch <= state.promised().epoch()) {
+            change(replica, new Change.Learn(record));
+        } else {
+            stats.add(Stat.COPIES_DROPPED, state.log().last().equals(Point.START) ? 0 : 1);
+            change(replica, new Change.Drop(leftOutEpoch, record));
+        }
+        Role role = replica.role();
+        if (role != null) {
+            role.recordChanged(record);
+        }
+        recordListener.accept(replica);
+    }
+
+    /** Raises the promise to the ballot, if that is higher. Another node's ballot ends this one's lead. */
+    public void promise(Replica replica, Ballot ballot) {
+        if (ballot.isAbove(replica.state().promised())) {
+            boolean own = ballot.node() == membership.self();
+            change(replica, new Change.Promise(ballot, own));
+            Role role = replica.role();
+            if (role != null && !own) {
+                role.deposed(ballot);
+            }
+        }
+    }
+
+    /** Adds the leader's own entry to its log. */
+    public void append(Replica replica, Run run) {
+        StreamLog log = replica.log();
+        change(replica, new Change.Write(new Piece(log.last(), List.of(run), log.committed())));
+    }
+
+    /**
+     * Takes a piece of a better log, whose starting point this log holds. The source's commit point is believed only
+     * as far as the two logs are now known to match.
+     */
+    public void accept(Replica replica, Piece piece) {
+        StreamLog log = replica.log();
+        Piece lacking = log.lacking(piece);
+        if (lacking == null) {
+            commit(replica, piece.committed().min(piece.end()));
+            return;
+        }
+        if (log.last().isAfter(lacking.after())) {
+            stats.count(Stat.LOGS_CUT);
+        }
+        change(replica, new Change.Write(lacking));
+    }
+
+    /** Raises the commit point. That is not journalled: it can always be learnt again. */
+    public void commit(Replica replica, Point point) {
+        if (replica.log().commit(point)) {
+            sealer.changed(replica, 0);
+        }
+    }
+
+    public void markInSync(Replica replica) {
+        if (!replica.state().isInSync()) {
+            replica.state().markInSync();
+            sealer.changed(replica, 0);
+        }
+    }
+
+    /** Notes that a peer has something which this replica may once have had, unless it is proven, and says if so. */
+    public boolean doubt(Replica replica) {
+        boolean doubted = replica.state().provenBoot() != membership.boot()
+                && replica.record().lists(membership.self());
+        if (doubted) {
+            stats.count(Stat.REPLICAS_DOUBTED);
+            change(replica, new Change.Doubt(membership.witnessesOf(replica.record())));
+        }
+        return doubted;
+    }
+
+    public void prove(Replica replica) {
+        if (replica.state().provenBoot() != membership.boot()) {
+            stats.count(Stat.REPLICAS_PROVEN);
+            change(replica, new Change.Prove(membership.boot()));
+        }
+    }
+
+    /** Runs the task once every change to the replica so far is durable. */
+    public void afterDurable(Replica replica, Runnable task) {
+        journal.afterDurable(replica.lastBatch, task);
+    }
+
+    private void change(Replica replica, Change change) {
+        int bytes = journal.record(replica.state(), change);
+        replica.lastBatch = journal.openBatch();
+        sealer.changed(replica, bytes);
+        cache.account(replica);
+    }
+}

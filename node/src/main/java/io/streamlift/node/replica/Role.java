@@ -1,0 +1,18 @@
+package io.streamlift.node.replica;
+
+import io.streamlift.node.log.Ballot;
+import io.streamlift.protocol.cluster.StreamRecord;
+
+/** What a replica does beyond following: in practice, leading or trying to. */
+public interface Role {
+    /** The replica has just taken a newer record, or is about to drop its copy for one. */
+    void recordChanged(StreamRecord record);
+
+    /** The replica has just promised another node's ballot. */
+    void deposed(Ballot ballot);
+
+    /** Lets go of what has expired, and says whether the role can be forgotten without anyone noticing. */
+    boolean tidy();
+
+    long sizeBytes();
+}

@@ -1,0 +1,181 @@
+package io.streamlift.node.replica;
+
+import io.streamlift.node.batch.Journal;
+import io.streamlift.node.batch.Turn;
+import io.streamlift.node.log.Point;
+import io.streamlift.node.log.StreamLog;
+import io.streamlift.node.stats.Stat;
+import io.streamlift.node.stats.Stats;
+import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.storage.Chunk;
+import io.streamlift.storage.Seal;
+import io.streamlift.storage.ShardStorage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Writes changed replicas to storage, oldest change first, so that the journal can be recycled and their events can
+ * leave memory. Waiting pays: a replica that changes many times is sealed once, in larger chunks.
+ */
+public final class Sealer {
+    private static final long MAX_AGE_MILLIS = 10_000;
+
+    /** A busy stream is sealed at this size, or merging its runs would hold up the loop. */
+    private static final int LARGE_BYTES = 128 << 10;
+
+    private static final int DIRTY_OVERHEAD_BYTES = 600;
+    private static final int REPLICAS_PER_CALL = 64;
+    private static final int BYTES_PER_CALL = 256 << 10;
+    private static final int MAX_CALLS_OUT = 4;
+
+    private record Sealing(Replica replica, StreamLog log, Point sealed) {}
+
+    private record Barrier(long afterSeals, Runnable done) {}
+
+    private final ShardStorage storage;
+    private final Journal journal;
+    private final ReplicaCache cache;
+    private final Turn turn;
+    private final Stats stats;
+    private final long limitBytes;
+    private final WireWriter scratch = new WireWriter();
+    private final ArrayDeque<Replica> dirty = new ArrayDeque<>();
+    private final ArrayDeque<Replica> large = new ArrayDeque<>();
+    private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
+    private long unsealedBytes;
+    private long taken;
+    private long applied;
+    private long ripeBeforeMillis = Long.MIN_VALUE;
+    private int callsOut;
+
+    public Sealer(ShardStorage storage, Journal journal, ReplicaCache cache, Turn turn, Stats stats, long limitBytes) {
+        this.storage = storage;
+        this.journal = journal;
+        this.cache = cache;
+        this.turn = turn;
+        this.stats = stats;
+        this.limitBytes = limitBytes;
+    }
+
+    /** Notes that the replica differs from its sealed state, by that many bytes of the open journal batch. */
+    void changed(Replica replica, int journalBytes) {
+        if (!replica.dirty) {
+            replica.dirty = true;
+            replica.dirtySinceBatch = journal.openBatch();
+            replica.dirtySinceMillis = turn.nowMillis();
+            dirty.add(replica);
+            unsealedBytes += DIRTY_OVERHEAD_BYTES;
+        }
+        if (replica.unsealedBytes < LARGE_BYTES && replica.unsealedBytes + journalBytes >= LARGE_BYTES) {
+            replica.pins++;
+            large.add(replica);
+        }
+        replica.unsealedBytes += journalBytes;
+        unsealedBytes += journalBytes;
+    }
+
+    /** Seals everything that has changed so far, and then runs the task. */
+    public void sealAll(Runnable done) {
+        barriers.add(new Barrier(taken + dirty.size(), done));
+        turn.open();
+    }
+
+    /** Stores intact copies of damaged history. */
+    void mend(Replica replica, List<Chunk> chunks) {
+        journal.submit();
+        List<Sealing> sealing = new ArrayList<>();
+        Seal seal = snapshot(replica, sealing);
+        List<Chunk> all = new ArrayList<>(chunks);
+        all.addAll(seal.chunks());
+        submit(
+                List.of(new Seal(
+                        seal.stream(), seal.state(), seal.dropHistory(), all, seal.unsettled(), seal.wasUnsettled())),
+                sealing);
+    }
+
+    /** Whether storage has fallen so far behind that writes should be refused. */
+    public boolean isOverloaded() {
+        return unsealedBytes > 2 * limitBytes;
+    }
+
+    public void tick() {
+        ripeBeforeMillis = turn.nowMillis() - MAX_AGE_MILLIS;
+        if (hasWork()) {
+            turn.open();
+        }
+    }
+
+    /** Makes at most one call a turn, to keep turns short. The journal's open batch must have been submitted. */
+    public void flush() {
+        if (callsOut < MAX_CALLS_OUT && hasWork()) {
+            List<Seal> seals = new ArrayList<>();
+            List<Sealing> sealing = new ArrayList<>();
+            for (int bytes = 0; bytes < BYTES_PER_CALL && seals.size() < REPLICAS_PER_CALL && hasMoreWork(); ) {
+                Replica replica = takeNext();
+                bytes += replica.unsealedBytes;
+                seals.add(snapshot(replica, sealing));
+            }
+            submit(seals, sealing);
+        }
+        while (!barriers.isEmpty() && barriers.element().afterSeals() <= applied) {
+            barriers.remove().done().run();
+        }
+    }
+
+    private boolean hasWork() {
+        return unsealedBytes > limitBytes || isAnyDue();
+    }
+
+    /** Once a call is being made anyway, it also takes what is nearly due, so that calls are not tiny. */
+    private boolean hasMoreWork() {
+        return (unsealedBytes > limitBytes - limitBytes / 64 && !dirty.isEmpty()) || isAnyDue();
+    }
+
+    private boolean isAnyDue() {
+        return !large.isEmpty()
+                || (!barriers.isEmpty() && barriers.getLast().afterSeals() > taken)
+                || (!dirty.isEmpty() && dirty.element().dirtySinceMillis < ripeBeforeMillis);
+    }
+
+    private Replica takeNext() {
+        if (!large.isEmpty()) {
+            Replica replica = large.remove();
+            replica.pins--;
+            return replica;
+        }
+        Replica replica = dirty.remove();
+        replica.dirty = false;
+        unsealedBytes -= DIRTY_OVERHEAD_BYTES;
+        taken++;
+        return replica;
+    }
+
+    private Seal snapshot(Replica replica, List<Sealing> sealing) {
+        unsealedBytes -= replica.unsealedBytes;
+        replica.unsealedBytes = 0;
+        replica.pins++;
+        Seal seal = replica.state().seal(scratch);
+        sealing.add(new Sealing(replica, replica.log(), replica.log().sealed()));
+        return seal;
+    }
+
+    private void submit(List<Seal> seals, List<Sealing> sealing) {
+        long takenSoFar = taken;
+        callsOut++;
+        stats.add(Stat.REPLICAS_SEALED, seals.size());
+        storage.seal(seals, dirty.isEmpty() ? journal.openBatch() : dirty.element().dirtySinceBatch, () -> {
+            callsOut--;
+            applied = takenSoFar;
+            for (Sealing each : sealing) {
+                each.log().release(each.sealed());
+                each.replica().pins--;
+                cache.account(each.replica());
+            }
+            turn.open();
+        });
+        if (hasWork()) {
+            turn.open();
+        }
+    }
+}

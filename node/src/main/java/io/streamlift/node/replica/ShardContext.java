@@ -1,0 +1,110 @@
+package io.streamlift.node.replica;
+
+import io.streamlift.node.batch.Journal;
+import io.streamlift.node.batch.Membership;
+import io.streamlift.node.batch.Pacer;
+import io.streamlift.node.batch.Peers;
+import io.streamlift.node.batch.Registrar;
+import io.streamlift.node.batch.Replies;
+import io.streamlift.node.batch.Turn;
+import io.streamlift.node.host.Host;
+import io.streamlift.node.peer.Sender;
+import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.node.stats.Stats;
+import io.streamlift.protocol.registry.Witness;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.storage.ShardStorage;
+
+/** The parts of one shard that its streams share, wired together. */
+public final class ShardContext {
+    private static final long MAX_JOURNAL_BACKLOG_BYTES = 32 << 20;
+
+    public final int index;
+    public final Host host;
+    public final ShardStorage storage;
+    public final Stats stats;
+    public final Membership membership;
+    public final Turn turn;
+    public final Pacer pacer;
+    public final Journal journal;
+    public final Peers peers;
+    public final Registrar registrar;
+    public final Replies replies;
+    public final ReplicaCache cache;
+    public final Sealer sealer;
+    public final Replicas replicas;
+    public final History history;
+
+    private long round;
+
+    public ShardContext(
+            Host host,
+            ShardStorage storage,
+            Stats stats,
+            Membership membership,
+            int index,
+            long journalPosition,
+            long memoryBytes) {
+        this.index = index;
+        this.host = host;
+        this.storage = storage;
+        this.stats = stats;
+        this.membership = membership;
+        turn = new Turn(host);
+        pacer = new Pacer(host, turn, stats);
+        journal = new Journal(host, storage, turn, stats, journalPosition, pacer::observeFlush);
+        peers = new Peers(
+                host,
+                membership,
+                turn,
+                stats,
+                index,
+                () -> new Sender(membership.self(), membership.boot(), journal.durablePosition(), pacer.isStrained()));
+        registrar = new Registrar(
+                host, turn, () -> new Witness(membership.self(), membership.boot(), journal.durablePosition()));
+        replies = new Replies(turn);
+        cache = new ReplicaCache(storage, turn, stats, memoryBytes / 2);
+        sealer = new Sealer(storage, journal, cache, turn, stats, memoryBytes / 5);
+        replicas = new Replicas(membership, journal, cache, sealer, stats);
+        history = new History(storage, membership, peers, sealer, stats);
+
+        turn.atEveryEnd(journal::submit);
+        turn.atEveryEnd(peers::flush);
+        turn.atEveryEnd(replies::flush);
+        turn.atEveryEnd(registrar::flush);
+        turn.atEveryEnd(sealer::flush);
+        turn.atEveryEnd(cache::flush);
+    }
+
+    public int self() {
+        return membership.self();
+    }
+
+    public long nowMillis() {
+        return turn.nowMillis();
+    }
+
+    /**
+     * A number for a leader's next round. The shard counts, not the ballot, so that an answer from before a replica
+     * was evicted can never pass for one to a later round.
+     */
+    public long nextRound() {
+        return ++round;
+    }
+
+    public void send(int node, Replica replica, StreamMessage.Body body) {
+        peers.send(node, new StreamMessage(replica.stream(), replica.record(), body));
+    }
+
+    /** Asks the registry for the stream's record, and takes it if it is newer. */
+    public void refresh(StreamName stream) {
+        if (!registrar.isOverloaded()) {
+            registrar.lookUp(stream, record -> replicas.learn(stream, record));
+        }
+    }
+
+    /** Whether the disk has fallen so far behind that new events should be turned away. */
+    public boolean isBehind() {
+        return journal.backlogBytes() > MAX_JOURNAL_BACKLOG_BYTES || sealer.isOverloaded();
+    }
+}

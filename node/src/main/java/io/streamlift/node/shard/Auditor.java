@@ -1,0 +1,85 @@
+package io.streamlift.node.shard;
+
+import io.streamlift.node.leader.Leaders;
+import io.streamlift.node.log.ReplicaState;
+import io.streamlift.node.log.Summary;
+import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.storage.SealedState;
+import java.util.List;
+
+/** Finds, among replicas that nobody is asking for, those that are behind, in doubt or half moved, and sees to them. */
+public final class Auditor {
+    private final ShardContext shard;
+    private final Leaders leaders;
+
+    Auditor(ShardContext shard, Leaders leaders) {
+        this.shard = shard;
+        this.leaders = leaders;
+    }
+
+    /**
+     * P5 in bulk: holds a peer's summaries against this node's replicas, and doubts each that may have forgotten
+     * something. {@code done} runs once the doubts are durable. Replicas that agree are never brought into memory.
+     */
+    public void compare(List<Summary> theirs, Runnable done) {
+        shard.storage.load(theirs.stream().map(Summary::stream).toList(), states -> {
+            Runnable one = Countdown.of(theirs.size(), () -> shard.journal.afterAllDurable(done));
+            for (int i = 0; i < theirs.size(); i++) {
+                Summary other = theirs.get(i);
+                Summary sealed = Summary.of(other.stream(), states.get(i));
+                if (other.castsDoubtOn(sealed)
+                        || other.record().epoch() > sealed.record().epoch()) {
+                    shard.cache.with(other.stream(), replica -> {
+                        compare(other, replica);
+                        one.run();
+                    });
+                } else {
+                    one.run();
+                }
+            }
+        });
+    }
+
+    private void compare(Summary other, Replica replica) {
+        shard.replicas.learn(replica, other.record());
+        if (other.castsDoubtOn(replica.state().summary()) && shard.replicas.doubt(replica)) {
+            leaders.attend(replica, false);
+        }
+    }
+
+    /**
+     * Sees to replicas that were unsettled when they were sealed.
+     *
+     * @param evenIfDegraded whether to try for streams that cannot be settled now because a member is down
+     */
+    public void settle(List<SealedState> states, boolean evenIfDegraded, Runnable done) {
+        Runnable one = Countdown.of(states.size(), done);
+        for (SealedState sealed : states) {
+            StreamRecord record = Summary.of(sealed.stream(), sealed.state()).record();
+            if (evenIfDegraded || record.isMoving() || record.quorum().all(shard.peers::isAlive)) {
+                shard.cache.with(sealed.stream(), replica -> {
+                    settle(replica);
+                    one.run();
+                });
+            } else {
+                one.run();
+            }
+        }
+    }
+
+    private void settle(Replica replica) {
+        ReplicaState state = replica.state();
+        if (!state.waitsFor().isEmpty() && shard.membership.needs(state).isEmpty()) {
+            // Everyone it waited for has left the record, or been retired.
+            shard.replicas.prove(replica);
+        }
+        if (state.record().isMoving()) {
+            shard.refresh(replica.stream());
+        }
+        if (state.isUnsettled()) {
+            leaders.attend(replica, false);
+        }
+    }
+}

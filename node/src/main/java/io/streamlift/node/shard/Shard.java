@@ -1,0 +1,175 @@
+package io.streamlift.node.shard;
+
+import io.streamlift.node.ballot.Acceptor;
+import io.streamlift.node.ballot.Term;
+import io.streamlift.node.batch.Peers;
+import io.streamlift.node.call.Caller;
+import io.streamlift.node.call.Intake;
+import io.streamlift.node.host.ClientLink;
+import io.streamlift.node.leader.Leader;
+import io.streamlift.node.leader.Leaders;
+import io.streamlift.node.log.StreamLog;
+import io.streamlift.node.peer.PeerMessage;
+import io.streamlift.node.peer.Sender;
+import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import java.util.List;
+
+/** The streams of one event loop. Every method must be called on that loop. */
+public final class Shard {
+    static final long TICK_MILLIS = 50;
+
+    private final ShardContext context;
+    private final Leaders leaders;
+    private final Acceptor acceptor;
+    private final Intake intake;
+    private final Router router;
+    private final Mover mover;
+    private final Auditor auditor;
+    private boolean stopped;
+
+    public Shard(ShardContext context, long requestBytes) {
+        this.context = context;
+        leaders = new Leaders(context);
+        acceptor = new Acceptor(context);
+        intake = new Intake(context.replies, context.turn, context.stats, requestBytes);
+        router = new Router(context, leaders, intake);
+        mover = new Mover(context, leaders);
+        auditor = new Auditor(context, leaders);
+        context.replicas.onRecord(mover::recordChanged);
+    }
+
+    public void start() {
+        context.host.schedule(TICK_MILLIS, this::tick);
+    }
+
+    public ShardContext context() {
+        return context;
+    }
+
+    public Mover mover() {
+        return mover;
+    }
+
+    public Auditor auditor() {
+        return auditor;
+    }
+
+    public Caller caller(ClientLink link) {
+        return intake.caller(link);
+    }
+
+    public void serve(Caller caller, Request.ForStream request) {
+        if (stopped) {
+            return;
+        }
+        switch (request) {
+            case Request.Routed routed -> router.accept(caller, routed);
+            case Request.Credit credit -> caller.credit(credit.id(), credit.bytes());
+            case Request.Unsubscribe unsubscribe -> caller.unsubscribe(unsubscribe.id());
+            case Request.Inspect inspect ->
+                context.cache.with(inspect.stream(), replica -> caller.send(inspect(inspect.id(), replica)));
+        }
+    }
+
+    public void receive(Sender sender, List<PeerMessage> messages) {
+        Peers peers = context.peers;
+        boolean admitted = peers.admit(sender) && !stopped;
+        for (PeerMessage message : messages) {
+            if (message instanceof StreamMessage about && admitted) {
+                Replica replica = context.cache.get(about.stream());
+                if (replica == null) {
+                    // The peer may have been shunned, or have restarted, by the time the replica is loaded.
+                    context.cache.with(about.stream(), loaded -> {
+                        if (peers.admit(sender)) {
+                            receive(sender, about, loaded);
+                        }
+                    });
+                } else {
+                    receive(sender, about, replica);
+                }
+            } else if (message instanceof PeerMessage.Ping(var shard) && !context.journal.isStalled()) {
+                peers.send(sender.node(), new PeerMessage.Pong(shard));
+            } else if (message instanceof PeerMessage.Pong) {
+                peers.pong(sender.node());
+            }
+        }
+        if (messages.getFirst() instanceof StreamMessage) {
+            peers.watch(sender.node());
+        }
+    }
+
+    private void receive(Sender sender, StreamMessage message, Replica replica) {
+        int from = sender.node();
+        context.replicas.learn(replica, message.record());
+        switch (message.body()) {
+            case StreamMessage.Replicate replicate -> acceptor.replicate(replica, from, replicate);
+            case StreamMessage.Answer answer -> {
+                Leader leader = Leaders.of(replica);
+                if (leader != null) {
+                    leader.answered(sender, answer);
+                }
+            }
+            case StreamMessage.Prepare(var ballot) -> acceptor.prepare(replica, from, ballot);
+            case StreamMessage.Fetch fetch -> acceptor.fetch(replica, from, fetch);
+            case StreamMessage.Refusal(var promised) -> leaders.refused(replica, promised);
+            case StreamMessage.Canvass() -> leaders.canvassed(replica, from);
+            case StreamMessage.Handover(var ballot) -> leaders.handedOver(replica, ballot);
+            case StreamMessage.Nudge() -> {
+                leaders.attend(replica, true);
+                if (replica.record().epoch() > message.record().epoch()) {
+                    context.send(from, replica, new StreamMessage.Notice());
+                }
+            }
+            case StreamMessage.Mend(var position) -> context.history.offerMend(replica, from, position);
+            case StreamMessage.Mended(var piece) -> context.history.mend(replica, piece);
+            case StreamMessage.Notice() -> {}
+        }
+    }
+
+    /** Hands over what it leads, and then neither says nor answers anything more. */
+    public void stop(Runnable flushed) {
+        stopped = true;
+        for (Replica replica : context.cache.all()) {
+            Leader leader = Leaders.of(replica);
+            if (leader != null) {
+                leader.leave();
+            }
+        }
+        context.peers.close();
+        context.replies.close();
+        context.registrar.close();
+        context.journal.afterAllDurable(flushed);
+    }
+
+    private void tick() {
+        if (stopped) {
+            return;
+        }
+        context.host.schedule(TICK_MILLIS, this::tick);
+        context.peers.tick(TICK_MILLIS);
+        context.pacer.tick();
+        router.tick();
+        leaders.tick();
+        mover.tick();
+        context.sealer.tick();
+        context.cache.tick();
+    }
+
+    private Response inspect(long id, Replica replica) {
+        StreamLog log = replica.log();
+        Leader leader = Leaders.of(replica);
+        boolean leading = leader == null ? Term.canResume(context, replica) : leader.isElected();
+        return new Response.Inspected(
+                id,
+                replica.record(),
+                leading,
+                log.committed().position(),
+                log.last().position(),
+                log.last().rank(),
+                context.membership.needs(replica.state()));
+    }
+}

@@ -1,0 +1,63 @@
+package io.streamlift.node.shard;
+
+import io.streamlift.node.call.Call;
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.stream.EventBlock;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.UUID;
+
+/** What a request must be, whichever client sent it. */
+final class Validation {
+    private Validation() {}
+
+    /** Fails the call if its request breaks a rule, and says whether it did. */
+    static boolean rejects(Call call) {
+        if (call.request() instanceof Request.Append append && isTooLarge(append.events())) {
+            call.fail(
+                    ErrorCode.TOO_LARGE,
+                    "an event may have " + Limits.MAX_EVENT_BYTES + " bytes, and an append " + Limits.MAX_APPEND_BYTES);
+            return true;
+        }
+        String problem = switch (call.request()) {
+            case Request.Append append when append.events().count() == 0 -> "an append needs at least one event";
+            case Request.Append append when append.expected() < Request.ANY_POSITION -> "positions count from 0";
+            case Request.Append append
+            when repeatsAnId(append.events()) -> "the events of an append need different ids";
+            case Request.Read read
+            when read.limit() < 1 || read.limit() > Limits.MAX_READ_EVENTS ->
+                "the limit must be from 1 to " + Limits.MAX_READ_EVENTS;
+            case Request.Read read when read.from() < Request.END -> "positions count from 0";
+            case Request.Subscribe subscribe when subscribe.from() < Request.END -> "positions count from 0";
+            default -> null;
+        };
+        if (problem != null) {
+            call.fail(ErrorCode.INVALID, problem);
+        }
+        return problem != null;
+    }
+
+    private static boolean isTooLarge(EventBlock events) {
+        for (int offset = 0; events.sizeBytes() - offset > Limits.MAX_EVENT_BYTES; offset = events.after(offset)) {
+            if (events.after(offset) - offset - EventBlock.HEADER_BYTES > Limits.MAX_EVENT_BYTES) {
+                return true;
+            }
+        }
+        return events.sizeBytes() > Limits.MAX_APPEND_BYTES;
+    }
+
+    private static boolean repeatsAnId(EventBlock events) {
+        if (events.count() == 1) {
+            return false;
+        }
+        Set<UUID> ids = HashSet.newHashSet(events.count());
+        for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset)) {
+            if (!ids.add(new UUID(events.idHigh(offset), events.idLow(offset)))) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

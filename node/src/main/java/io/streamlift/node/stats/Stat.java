@@ -1,0 +1,74 @@
+package io.streamlift.node.stats;
+
+import java.util.Locale;
+
+/** A figure that nodes report. The rare ones also tell the simulator which branches it has reached. */
+public enum Stat {
+    APPENDS,
+    APPENDS_REPEATED,
+    APPENDS_CONFLICTED,
+    READS,
+    READS_WITHOUT_ROUND,
+    DELIVERIES,
+    REDIRECTS,
+    REQUESTS_OVERLOADED,
+    REQUESTS_TIMED_OUT,
+    STREAM_CREATIONS,
+    ELECTIONS_WON,
+    ELECTIONS_FAILED,
+    ELECTIONS_YIELDED,
+    CANVASSES_DENIED,
+    BALLOTS_RESUMED,
+    LOGS_ADOPTED,
+    LOGS_CUT,
+    HANDOVERS,
+    LEADERS_DEPOSED,
+    LEADERS_ISOLATED,
+    FOLLOWER_MISMATCHES,
+    PIECES_SHED,
+    PIECES_FROM_HISTORY,
+    COPIED_BYTES,
+    MOVES_PLANNED,
+    MOVES_JOINT,
+    MOVES_HELD_COMMITS,
+    MOVES_PROMOTED,
+    MOVES_ABORTED,
+    COPIES_DROPPED,
+    REPLICAS_LOADED,
+    REPLICAS_EVICTED,
+    REPLICAS_SEALED,
+    REPLICAS_DOUBTED,
+    REPLICAS_PROVEN,
+    IDS_LOADED,
+    HISTORY_DAMAGED,
+    HISTORY_MENDED,
+    PEERS_LOST,
+    PEERS_COMPARED,
+    PEERS_SHUNNED,
+    PEERS_READMITTED,
+    DISKS_SET_ASIDE,
+    JOURNAL_BATCHES,
+    JOURNAL_BYTES,
+    PACER_CUTS,
+    CACHED_REPLICAS(true),
+    CACHED_BYTES(true),
+    SUBSCRIPTIONS(true),
+    MOVES_OPEN(true),
+    COPY_BUDGET_BYTES_PER_SECOND(true),
+    PEERS_TO_COMPARE(true);
+
+    private final boolean gauge;
+
+    Stat() {
+        this(false);
+    }
+
+    Stat(boolean gauge) {
+        this.gauge = gauge;
+    }
+
+    /** The name in reports. Those of counters end in {@code _total}. */
+    String label() {
+        return name().toLowerCase(Locale.ROOT) + (gauge ? "" : "_total");
+    }
+}
