@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
         },
         subcommands = {
             ClusterCommand.class,
+            SimCommand.class,
         })
 public final class Main {
     @Option(

@@ -2,6 +2,7 @@ package io.streamlift.registry.state;
 
 import static io.streamlift.protocol.Invariants.check;
 
+import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.AddMember;
@@ -103,6 +104,11 @@ public final class Registry {
     /** Not null once a node has shown that the registry lost committed commands. It then refuses every request. */
     public @Nullable String failure() {
         return failure;
+    }
+
+    /** The nodes and the slot table, as of the last command. */
+    public ClusterView view() {
+        return tables.nodes.view();
     }
 
     public boolean isInvited(String member) {

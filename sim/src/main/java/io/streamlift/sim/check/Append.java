@@ -1,0 +1,45 @@
+package io.streamlift.sim.check;
+
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.stream.Event;
+import java.util.List;
+
+/** One batch that a writer wants stored, over all the calls that it makes with the same event ids. */
+public final class Append {
+    static final long UNPLACED = -1;
+
+    final List<Event> events;
+    final long expected;
+    /** What the stream was known to hold before the first call. */
+    final long endBefore;
+
+    final long begunNanos;
+    /** Calls that are open, were acknowledged or ended unknown. With none, the batch must never be seen. */
+    int callsThatMayStore;
+
+    long firstPosition = UNPLACED;
+    /** Whether a call was told that the expected position had gone to someone else. */
+    boolean lostItsRace;
+
+    Append(List<Event> events, long expected, long endBefore, long begunNanos) {
+        this.events = events;
+        this.expected = expected;
+        this.endBefore = endBefore;
+        this.begunNanos = begunNanos;
+    }
+
+    public List<Event> events() {
+        return events;
+    }
+
+    public long expected() {
+        return expected;
+    }
+
+    @Override
+    public String toString() {
+        String condition = expected == Request.ANY_POSITION ? "" : " expecting " + expected;
+        return "append %08x of %d events%s"
+                .formatted(events.getFirst().id().getMostSignificantBits() >>> 32, events.size(), condition);
+    }
+}

@@ -1,0 +1,279 @@
+package io.streamlift.sim.check;
+
+import com.google.errorprone.annotations.FormatMethod;
+import com.google.errorprone.annotations.FormatString;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.StoredEvent;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.sim.world.Violation;
+import io.streamlift.sim.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds everything that clients learn about one stream against a single sequence.
+ *
+ * <p>Checking linearizability needs no search here, because answers name their positions. It is enough to keep one
+ * table from position to event, and the highest end that any finished operation has shown: whatever begins later must
+ * see at least that end, and must append at or after it.
+ */
+public final class StreamHistory {
+    /** An event, by the batch that it belongs to. */
+    private record Origin(Append append, int index) {
+        Event event() {
+            return append.events.get(index);
+        }
+    }
+
+    private record Duplicate(Append append, long firstPosition) {}
+
+    private static final Duration RETRY_WINDOW = Duration.ofMinutes(2);
+    /** P6 is promised while no two clocks are further apart than this. */
+    public static final Duration CLOCK_AGREEMENT = Duration.ofSeconds(20);
+
+    private final World world;
+    private final StreamName name;
+    private final Map<UUID, Origin> written = new HashMap<>();
+    private final Map<Long, Origin> sequence = new HashMap<>();
+    private final Map<Long, Long> times = new HashMap<>();
+    private final List<Duplicate> lateDuplicates = new ArrayList<>();
+    private long knownEnd;
+    private long checkedBelow = Long.MAX_VALUE;
+
+    private boolean clocksDisagreed;
+
+    public StreamHistory(World world, StreamName name) {
+        this.world = world;
+        this.name = name;
+    }
+
+    /** The stream certainly holds this many committed events. Pass it back as {@code endBefore} with the answer. */
+    public long knownEnd() {
+        return Math.min(knownEnd, checkedBelow);
+    }
+
+    public Append prepare(List<Event> events, long expected) {
+        Append append = new Append(events, expected, knownEnd(), world.nowNanos());
+        for (int index = 0; index < events.size(); index++) {
+            written.put(events.get(index).id(), new Origin(append, index));
+        }
+        return append;
+    }
+
+    /** A call begins. If it ends unknown, there is nothing more to report. */
+    public void called(Append append) {
+        append.callsThatMayStore++;
+    }
+
+    public void acknowledged(Append append, long first, long next) {
+        require(next - first == append.events.size(), "P2", "%s was given positions %d to %d", append, first, next);
+        place(append, first);
+        saw(next);
+    }
+
+    public void refused(Append append) {
+        append.callsThatMayStore--;
+        require(
+                append.callsThatMayStore > 0 || append.firstPosition == Append.UNPLACED || isForgiven(),
+                "P4",
+                "%s is stored at %d, but its writer was told that it was not",
+                append,
+                append.firstPosition);
+    }
+
+    public void conflicted(Append append, long endBefore, long end) {
+        require(append.expected != Request.ANY_POSITION, "P3", "%s had no condition, yet met a conflict", append);
+        require(end != append.expected, "P3", "%s met a conflict at the very position that it expected", append);
+        requireFresh("P3", "a conflict", endBefore, end);
+        saw(end);
+        append.lostItsRace |= end > append.expected && isRemembered(append);
+        requireFirstAnswer(append);
+        refused(append);
+    }
+
+    /** A read was answered with these events, in rising order: fewer than the limit only if there were no more. */
+    public void read(long endBefore, long from, int limit, boolean backward, List<StoredEvent> page) {
+        require(page.size() <= limit, "P2", "a read of %d events got %d", limit, page.size());
+        if (page.isEmpty()) {
+            requireFresh("P2", "an empty page", endBefore, backward ? 0 : from);
+            return;
+        }
+        long first = page.getFirst().position();
+        long last = page.getLast().position();
+        if (!backward) {
+            require(first == from, "P2", "a read from %d began at %d", from, first);
+        } else if (last != from) {
+            require(from == Request.END || last < from, "P2", "a read back from %d began at %d", from, last);
+            requireFresh("P2", "a backward read", endBefore, last + 1);
+        }
+        if (page.size() < limit) {
+            require(!backward || first == 0, "P2", "a backward read stopped short, at %d", first);
+            requireFresh("P2", "a read that stopped short", backward ? 0 : endBefore, last + 1);
+        }
+        shown("P2", first, page);
+    }
+
+    /** A read was told that the stream has no events. */
+    public void notFound(long endBefore) {
+        requireFresh("P2", "\"no such stream\"", endBefore, 0);
+    }
+
+    /** A tail that asked to start at {@code asked} was opened at {@code from}. */
+    public void subscribed(long endBefore, long asked, long from) {
+        if (asked == Request.END) {
+            requireFresh("P7", "a tail from the end", endBefore, from);
+            saw(from);
+        } else {
+            require(from == asked, "P7", "a tail from %d was opened at %d", asked, from);
+        }
+    }
+
+    /** A tail that had got as far as {@code next} was given these events. */
+    public void delivered(long next, List<StoredEvent> events) {
+        shown("P7", next, events);
+    }
+
+    /** The stream was read to its end, after every call had finished. */
+    public void endsAt(long end) {
+        requireFresh("P1", "the final read", knownEnd(), end);
+        for (Duplicate duplicate : lateDuplicates) {
+            Long first = times.get(duplicate.append.firstPosition);
+            Long second = times.get(duplicate.firstPosition);
+            if (first != null && second != null && !isForgiven()) {
+                boolean late = Math.abs(second - first)
+                        > RETRY_WINDOW.plus(CLOCK_AGREEMENT).toMillis();
+                require(late, "P6", "%s was stored again %d ms later", duplicate.append, Math.abs(second - first));
+            }
+        }
+    }
+
+    /** The id of the event at that position, or null if no client has learnt it or it may have been lost. */
+    public @Nullable UUID idAt(long position) {
+        Origin origin = position < checkedBelow ? sequence.get(position) : null;
+        return origin == null ? null : origin.event().id();
+    }
+
+    /** Waives P6 from now on, because clocks are further apart than it allows. */
+    public void excuseDuplicates() {
+        clocksDisagreed = true;
+    }
+
+    /** Applies the design's known limit: the only copy was rolled back unnoticed, to when it ended at {@code end}. */
+    public void forgiveLossFrom(long end) {
+        checkedBelow = Math.min(checkedBelow, end);
+    }
+
+    public boolean isForgiven() {
+        return checkedBelow != Long.MAX_VALUE;
+    }
+
+    private void shown(String promise, long first, List<StoredEvent> events) {
+        long position = first;
+        for (StoredEvent stored : events) {
+            require(
+                    stored.position() == position,
+                    promise,
+                    "position %d came instead of %d",
+                    stored.position(),
+                    position);
+            Origin origin = written.get(stored.event().id());
+            if (origin == null || !isSame(origin.event(), stored.event())) {
+                throw violation(promise, "nobody wrote the event shown at %d", position);
+            }
+            place(origin.append, position - origin.index);
+            if (position < checkedBelow) {
+                long time = times.computeIfAbsent(position, _ -> stored.timeMillis());
+                require(time == stored.timeMillis(), promise, "the time of event %d changed", position);
+            }
+            saw(++position);
+        }
+    }
+
+    private void place(Append append, long first) {
+        if (first == append.firstPosition || first >= checkedBelow) {
+            return;
+        }
+        require(append.callsThatMayStore > 0, "P4", "%s is stored at %d, but was refused", append, first);
+        require(
+                append.expected == Request.ANY_POSITION || append.expected == first,
+                "P3",
+                "%s is stored at %d",
+                append,
+                first);
+        require(
+                first >= append.endBefore,
+                "P1",
+                "%s is stored at %d, though the stream already ended at %d before it was sent",
+                append,
+                first,
+                append.endBefore);
+        boolean fresh = false;
+        for (int index = 0; index < append.events.size(); index++) {
+            Origin origin = new Origin(append, index);
+            Origin earlier = sequence.put(first + index, origin);
+            if (earlier != null && !earlier.equals(origin)) {
+                throw violation("P1", "position %d went to both %s and %s", first + index, earlier.append, append);
+            }
+            fresh |= earlier == null;
+        }
+        if (append.firstPosition == Append.UNPLACED) {
+            append.firstPosition = first;
+            requireFirstAnswer(append);
+        } else if (fresh && !clocksDisagreed && !isForgiven()) {
+            require(!isRemembered(append), "P6", "%s is stored at both %d and %d", append, append.firstPosition, first);
+            lateDuplicates.add(new Duplicate(append, first));
+        }
+    }
+
+    private void requireFirstAnswer(Append append) {
+        require(
+                !append.lostItsRace || append.firstPosition == Append.UNPLACED || isForgiven(),
+                "P6",
+                "%s is stored, but a retry of it met a conflict",
+                append);
+    }
+
+    private void requireFresh(String promise, String what, long endBefore, long end) {
+        require(
+                end >= Math.min(endBefore, checkedBelow),
+                promise,
+                "%s put the end at %d or less, though it was known to be %d beforehand",
+                what,
+                end,
+                endBefore);
+    }
+
+    private boolean isRemembered(Append append) {
+        return !clocksDisagreed && world.nowNanos() - append.begunNanos <= RETRY_WINDOW.toNanos();
+    }
+
+    private void saw(long end) {
+        knownEnd = Math.max(knownEnd, end);
+    }
+
+    private static boolean isSame(Event one, Event other) {
+        return one.type().equals(other.type())
+                && one.json() == other.json()
+                && Arrays.equals(one.metadata(), other.metadata())
+                && Arrays.equals(one.data(), other.data());
+    }
+
+    @FormatMethod
+    private void require(boolean holds, String promise, @FormatString String evidence, Object... values) {
+        if (!holds) {
+            throw violation(promise, evidence, values);
+        }
+    }
+
+    @FormatMethod
+    private Violation violation(String promise, @FormatString String evidence, Object... values) {
+        return new Violation(promise, name + ": " + evidence.formatted(values));
+    }
+}

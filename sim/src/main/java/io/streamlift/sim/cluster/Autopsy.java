@@ -1,0 +1,81 @@
+package io.streamlift.sim.cluster;
+
+import io.streamlift.node.log.Recovery;
+import io.streamlift.node.log.ReplicaState;
+import io.streamlift.node.log.Run;
+import io.streamlift.node.log.StreamLog;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.storage.Chunk;
+import io.streamlift.storage.NodeStorage;
+import io.streamlift.storage.engine.Workers;
+import io.streamlift.storage.memory.MemoryDisk;
+import io.streamlift.storage.sealed.History;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+
+/** What a node would find on its disk if the power failed now and nothing unflushed survived, by the real recovery. */
+final class Autopsy {
+    /** Makes every choice of a crash the worst one. */
+    private static final RandomGenerator WORST = () -> 0;
+
+    private static final long MEMORY_BYTES = 64 << 20;
+
+    private final MemoryDisk disk;
+    private final NodeStorage storage;
+    private final boolean blank;
+
+    /** Takes over the disk, which must be a copy. Throws {@link DamagedException} if a node could not start on it. */
+    Autopsy(MemoryDisk disk, Hardware hardware) {
+        this.disk = disk;
+        disk.crash(WORST);
+        Workers idle = Workers.sharing(_ -> {}, (_, _) -> {});
+        this.storage = disk.open(hardware.engine(), idle, InstantSource.fixed(Instant.EPOCH), WORST, _ -> {});
+        this.blank = storage.identity() == null;
+        if (!blank) {
+            Recovery.run(storage, MEMORY_BYTES);
+        }
+    }
+
+    /** Where the log ends, uncommitted events included. */
+    long end(StreamName stream) {
+        return log(stream).last().position();
+    }
+
+    long committedEnd(StreamName stream) {
+        return log(stream).committed().position();
+    }
+
+    /** The ids of the events from one position up to another. It stops early where the log ends or is damaged. */
+    List<UUID> ids(StreamName stream, long from, long toExclusive) {
+        StreamLog log = log(stream);
+        long end = Math.min(toExclusive, log.last().position());
+        long sealedEnd = Math.min(end, log.memoryStart());
+        List<UUID> ids = new ArrayList<>();
+        while (from + ids.size() < sealedEnd) {
+            List<Chunk> chunks = new History(disk.openStore()).read(stream, from + ids.size(), sealedEnd, false, 1);
+            if (chunks.isEmpty()) {
+                return ids;
+            }
+            addIds(Run.of(chunks.getFirst()).between(from + ids.size(), sealedEnd), ids);
+        }
+        if (from + ids.size() < end) {
+            log.runsBetween(from + ids.size(), end).forEach(run -> addIds(run.between(from + ids.size(), end), ids));
+        }
+        return ids;
+    }
+
+    static void addIds(EventBlock events, List<UUID> ids) {
+        for (int i = 0, offset = 0; i < events.count(); i++, offset = events.after(offset)) {
+            ids.add(new UUID(events.idHigh(offset), events.idLow(offset)));
+        }
+    }
+
+    private StreamLog log(StreamName stream) {
+        return ReplicaState.of(stream, blank ? null : storage.loadNow(stream)).log();
+    }
+}

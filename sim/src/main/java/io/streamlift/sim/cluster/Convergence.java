@@ -1,0 +1,190 @@
+package io.streamlift.sim.cluster;
+
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.sim.world.Violation;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * What a healed cluster owes, in order. Replicas are compared before anything is read or appended, since a request would
+ * wake a stream that was meant to mend by itself.
+ */
+final class Convergence {
+    private static final Duration LIMIT = Duration.ofSeconds(90);
+    private static final Duration FIRST_LOOK = Duration.ofMillis(50);
+    private static final Duration SLOWEST_LOOK = Duration.ofSeconds(2);
+
+    private final SimulatedCluster cluster;
+    private final Excuses excuses;
+
+    Convergence(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.excuses = cluster.excuses();
+    }
+
+    void require() {
+        eventually(
+                "progress",
+                () -> unrest().or(this::unfinishedWork)
+                        .or(this::differingCopies)
+                        .or(this::unrest));
+        cluster.world().note("checker", "the cluster is at rest");
+        List<SimStream> streams = cluster.streams().stream()
+                .filter(stream -> stream.record().exists())
+                .toList();
+        requireAppends(streams);
+        requireReads(streams);
+        eventually("P7", this::laggingTail);
+        cluster.durability().requireAll();
+    }
+
+    private void eventually(String promise, Supplier<Optional<String>> complaint) {
+        long deadline = cluster.world().nowNanos() + LIMIT.toNanos();
+        long pauseMillis = FIRST_LOOK.toMillis();
+        for (Optional<String> now = complaint.get(); now.isPresent(); now = complaint.get()) {
+            if (cluster.world().nowNanos() > deadline) {
+                throw new Violation(promise, now.get() + ", " + LIMIT.toSeconds() + " s after all faults ended");
+            }
+            cluster.runFor(Duration.ofMillis(pauseMillis));
+            pauseMillis = Math.min(pauseMillis * 3 / 2, SLOWEST_LOOK.toMillis());
+        }
+    }
+
+    private Optional<String> unrest() {
+        for (SimNode node : cluster.nodes()) {
+            if (!node.isServing() || cluster.registry().view().isRetired(node.id())) {
+                return Optional.of(node + " does not serve");
+            }
+        }
+        return cluster.clients().stream()
+                .filter(client -> !client.isIdle())
+                .findFirst()
+                .map(client -> client + " still waits for an answer");
+    }
+
+    private Optional<String> unfinishedWork() {
+        ClusterView view = cluster.registry().view();
+        boolean someAreStuck = false;
+        for (SimStream stream : cluster.streams()) {
+            StreamRecord record = stream.record();
+            someAreStuck |= excuses.mayBeUnreadable(stream);
+            if (isOwed(stream) && (record.isMoving() || !record.quorum().all(id -> !view.isRetired(id)))) {
+                return Optional.of(stream + ": still at " + Narrator.describe(record));
+            }
+        }
+        for (ClusterStatus.NodeStatus node : cluster.registry().status().nodes()) {
+            NodeInfo.State state = node.info().state();
+            if (state != NodeInfo.State.RETIRED
+                    && (state != NodeInfo.State.UP || !node.proven() || node.toDrop() > 0)) {
+                return Optional.of("the registry still has " + node);
+            }
+        }
+        return someAreStuck
+                ? Optional.empty()
+                : cluster.registry().waves().stream()
+                        .filter(wave -> !wave.hasEnded())
+                        .findFirst()
+                        .map(wave -> "a wave has not ended: " + wave);
+    }
+
+    private Optional<String> differingCopies() {
+        Map<SimStream, Map<SimNode, CompletableFuture<Response.Inspected>>> copies = new LinkedHashMap<>();
+        for (SimStream stream : cluster.streams()) {
+            // Lost streams are asked about too, so that a node finds any damage to their states now.
+            Map<SimNode, CompletableFuture<Response.Inspected>> asked = new LinkedHashMap<>();
+            cluster.nodes().forEach(node -> asked.put(node, Inspector.ask(node, stream.name())));
+            if (isOwed(stream)) {
+                copies.put(stream, asked);
+            }
+        }
+        cluster.runFor(FIRST_LOOK);
+        return copies.entrySet().stream()
+                .flatMap(entry -> difference(entry.getKey(), entry.getValue()).stream())
+                .findFirst();
+    }
+
+    private static Optional<String> difference(
+            SimStream stream, Map<SimNode, CompletableFuture<Response.Inspected>> copies) {
+        Set<Long> ends = new TreeSet<>();
+        for (Map.Entry<SimNode, CompletableFuture<Response.Inspected>> entry : copies.entrySet()) {
+            String where = stream + ": " + entry.getKey();
+            if (!entry.getValue().isDone()) {
+                return Optional.of(where + " does not answer an inspection");
+            }
+            Response.Inspected copy = entry.getValue().join();
+            if (!stream.record().lists(entry.getKey().id())) {
+                if (copy.end() > 0 || copy.leading()) {
+                    return Optional.of(where + " is left out, but has kept its copy");
+                }
+            } else if (copy.end() < stream.history().knownEnd()) {
+                return Optional.of(
+                        where + " has " + copy.end() + " of " + stream.history().knownEnd() + " events");
+            } else if (!copy.waitsFor().isEmpty()) {
+                return Optional.of(where + " is unproven, and waits for " + copy.waitsFor());
+            } else {
+                ends.add(copy.end());
+            }
+        }
+        return ends.size() > 1 ? Optional.of(stream + ": the replicas end at " + ends) : Optional.empty();
+    }
+
+    private void requireAppends(List<SimStream> streams) {
+        List<CompletableFuture<SimClient.Outcome>> outcomes =
+                streams.stream().map(stream -> stream.append("healed")).toList();
+        for (int i = 0; i < streams.size(); i++) {
+            SimStream stream = streams.get(i);
+            SimClient.Outcome outcome = cluster.await(outcomes.get(i));
+            // An attempt on a connection that turns out to be dead leaves a doubt, which outranks "lost".
+            for (int left = cluster.nodes().size();
+                    left > 0 && stream.isLost() && outcome == SimClient.Outcome.UNKNOWN;
+                    left--) {
+                outcome = cluster.await(stream.append("healed"));
+            }
+            SimClient.Outcome due = stream.isLost() ? SimClient.Outcome.LOST : SimClient.Outcome.STORED;
+            if (outcome != due && !excuses.mayBeUnreadable(stream)) {
+                throw new Violation(
+                        "progress", stream + ": an append to the healed cluster ended " + outcome + ", not " + due);
+            }
+        }
+    }
+
+    private void requireReads(List<SimStream> streams) {
+        for (SimStream stream : streams) {
+            Optional<List<String>> events = stream.tryReadAll();
+            if (stream.isLost()) {
+                cluster.count("lost_streams");
+                if (events.isPresent()) {
+                    throw new Violation("P5", stream + ": a lost stream was read");
+                }
+            } else if (events.isPresent()) {
+                stream.history().endsAt(events.get().size());
+            } else if (!excuses.mayBeUnreadable(stream)) {
+                throw new Violation("progress", stream + ": cannot be read in the healed cluster");
+            }
+        }
+    }
+
+    private Optional<String> laggingTail() {
+        return cluster.clients().stream()
+                .flatMap(client -> client.tails().stream())
+                .filter(tail -> isOwed(tail.stream())
+                        && tail.nextPosition() < tail.stream().history().knownEnd())
+                .findFirst()
+                .map(tail -> tail.stream() + ": a tail is still at " + tail.nextPosition());
+    }
+
+    private boolean isOwed(SimStream stream) {
+        return !stream.isLost() && !excuses.mayBeUnreadable(stream);
+    }
+}

@@ -1,0 +1,116 @@
+package io.streamlift.sim.cluster;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.sim.world.Dice;
+import io.streamlift.sim.world.Violation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/**
+ * P1 from the inside. Whatever a node shows a client must, at that very step, be flushed on a majority of the registry's
+ * present quorum; so must all that was shown before, at the step of a promotion. That catches an early acknowledgement
+ * or an early promotion even if no crash follows.
+ *
+ * <p>Each look runs a recovery on a copy of each disk, so random runs look only now and then, and less as disks fill.
+ */
+final class Durability {
+    private static final double ANSWER_SAMPLE = 0.03;
+    private static final double PROMOTION_SAMPLE = 0.5;
+    private static final long BUDGET_BYTES = 16 << 20;
+
+    private final SimulatedCluster cluster;
+    private final Dice dice;
+    private boolean thorough;
+    private long examinedBytes;
+
+    Durability(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.dice = cluster.world().forkDice();
+    }
+
+    /** Looks at every chance, until the budget is spent. */
+    void beThorough() {
+        thorough = true;
+    }
+
+    /** A node is sending a client word that these events, from that position on, are in the stream. */
+    void shown(SimStream stream, long firstPosition, EventBlock events) {
+        if (events.count() > 0 && shouldLook(ANSWER_SAMPLE)) {
+            List<UUID> ids = new ArrayList<>();
+            Autopsy.addIds(events, ids);
+            requireOnMajority(stream, firstPosition + ids.size() - 1, ids.getLast(), new HashMap<>());
+        }
+    }
+
+    void promoted(SimStream stream) {
+        if (shouldLook(PROMOTION_SAMPLE)) {
+            requireKnownEnd(stream, new HashMap<>());
+        }
+    }
+
+    /** Examines every disk whole: each committed event must be the one that clients were shown at its position. */
+    void requireAll() {
+        Map<Integer, Autopsy> autopsies = new HashMap<>();
+        for (SimStream stream : cluster.streams()) {
+            requireKnownEnd(stream, autopsies);
+            stream.record().quorum().stream()
+                    .filter(node -> !cluster.excuses().isHarmed(node))
+                    .forEach(node -> requireAgreement(stream, node, autopsy(node, autopsies)));
+        }
+    }
+
+    private boolean shouldLook(double sample) {
+        double budgetLeft = 1 - (double) examinedBytes / BUDGET_BYTES;
+        return thorough ? examinedBytes < 16 * BUDGET_BYTES : dice.chance(sample * budgetLeft);
+    }
+
+    private void requireKnownEnd(SimStream stream, Map<Integer, Autopsy> autopsies) {
+        long last = stream.history().knownEnd() - 1;
+        UUID id = stream.history().idAt(last);
+        if (id != null) {
+            requireOnMajority(stream, last, id, autopsies);
+        }
+    }
+
+    private void requireOnMajority(SimStream stream, long position, UUID id, Map<Integer, Autopsy> autopsies) {
+        NodeList quorum = stream.record().quorum();
+        NodeList holders = quorum.filter(node -> cluster.excuses().isHarmed(node)
+                || autopsy(node, autopsies)
+                        .ids(stream.name(), position, position + 1)
+                        .contains(id));
+        cluster.count("durability_checks");
+        if (!quorum.majority(holders::contains) && !stream.history().isForgiven()) {
+            throw new Violation(
+                    "P1",
+                    "%s: event %d was shown to a client, but of the quorum %s it is durable only on %s"
+                            .formatted(stream, position, quorum, holders));
+        }
+    }
+
+    private static void requireAgreement(SimStream stream, int node, Autopsy disk) {
+        long end = disk.committedEnd(stream.name());
+        List<UUID> ids = disk.ids(stream.name(), 0, end);
+        if (ids.size() < end) {
+            throw new Violation("P1", "%s: node %d lacks its committed event %d".formatted(stream, node, ids.size()));
+        }
+        for (int position = 0; position < ids.size(); position++) {
+            UUID id = stream.history().idAt(position);
+            if (id != null && !id.equals(ids.get(position))) {
+                throw new Violation(
+                        "P2", "%s: node %d committed another event at %d".formatted(stream, node, position));
+            }
+        }
+    }
+
+    private Autopsy autopsy(int node, Map<Integer, Autopsy> autopsies) {
+        return autopsies.computeIfAbsent(node, _ -> {
+            SimDisk disk = cluster.machineOf(node).disk();
+            examinedBytes += disk.usedBytes();
+            return disk.autopsy();
+        });
+    }
+}

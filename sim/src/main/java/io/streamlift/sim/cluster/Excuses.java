@@ -1,0 +1,107 @@
+package io.streamlift.sim.cluster;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.storage.DamagedException;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Every exception that the checks make, in one place. Each is earned by a fault that was really injected, and reaches
+ * only as far as docs/guarantees.md says that fault may.
+ */
+final class Excuses {
+    private record Replica(int node, StreamName stream) {}
+
+    private final SimulatedCluster cluster;
+    /** Ids whose disk may lack what it confirmed. Only these may be retired. */
+    private final Set<Integer> harmed = new HashSet<>();
+
+    private final Set<Integer> damaged = new HashSet<>();
+    private final Set<Replica> unreadable = new HashSet<>();
+    /** Replicas that a harmed disk holds less of than it did, and where they now end, until that disk boots. */
+    private final Map<Replica, Long> shortened = new LinkedHashMap<>();
+
+    Excuses(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** The id's disk is wiped, or the operator has given it up. */
+    void diskLost(int node) {
+        harmed.add(node);
+    }
+
+    /** Carries out a harm that the node may survive under its id, and notes what it took away. */
+    void harm(SimNode machine, boolean isDamage, Runnable harm) {
+        int node = machine.id();
+        harmed.add(node);
+        if (isDamage) {
+            damaged.add(node);
+        }
+        Autopsy before = machine.disk().autopsy();
+        harm.run();
+        try {
+            Autopsy after = machine.disk().autopsy();
+            cluster.streams().forEach(stream -> compare(new Replica(node, stream.name()), before, after));
+        } catch (DamagedException fatal) {
+            cluster.count("damage_that_retires");
+        }
+    }
+
+    /** The known limit: at factor 1, a disk that lacks only what came after it was last witnessed passes for good. */
+    void booted(int node) {
+        shortened.forEach((replica, end) -> {
+            if (replica.node == node && isOnlyCopy(replica)) {
+                cluster.world()
+                        .note("checker", replica.stream, "the only copy lost its events from " + end + " unnoticed");
+                cluster.count("rollbacks_of_the_only_copy_unnoticed");
+                cluster.stream(replica.stream).history().forgiveLossFrom(end);
+            }
+        });
+        shortened.keySet().removeIf(replica -> replica.node == node);
+    }
+
+    void clocksDisagreed() {
+        cluster.streams().forEach(stream -> stream.history().excuseDuplicates());
+    }
+
+    /** Every replica has been shown whole, so a disk that was rolled back and admitted counts in full again. */
+    void clusterIsWhole() {
+        harmed.removeIf(
+                node -> !damaged.contains(node) && !cluster.registry().view().isRetired(node));
+    }
+
+    boolean isHarmed(int node) {
+        return harmed.contains(node);
+    }
+
+    boolean mayFindDamage(SimNode machine) {
+        return damaged.contains(machine.id());
+    }
+
+    /** Whether the stream's only copy has damaged history. It must then fail, rather than show a gap. */
+    boolean mayBeUnreadable(SimStream stream) {
+        NodeList quorum = stream.record().quorum();
+        return quorum.size() == 1 && unreadable.contains(new Replica(quorum.get(0), stream.name()));
+    }
+
+    boolean mayBeCalledLost(SimStream stream) {
+        return stream.isLost() || mayBeUnreadable(stream);
+    }
+
+    private void compare(Replica replica, Autopsy before, Autopsy after) {
+        long end = after.end(replica.stream);
+        if (end < before.end(replica.stream)) {
+            shortened.put(replica, end);
+        }
+        if (after.ids(replica.stream, 0, end).size() < end) {
+            unreadable.add(replica);
+        }
+    }
+
+    private boolean isOnlyCopy(Replica replica) {
+        return cluster.stream(replica.stream).record().quorum().equals(NodeList.of(replica.node));
+    }
+}

@@ -1,0 +1,223 @@
+package io.streamlift.sim.cluster;
+
+import io.streamlift.client.core.ClientCore;
+import io.streamlift.client.core.Tail;
+import io.streamlift.client.core.Transport;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StoredEvent;
+import io.streamlift.protocol.wire.Hello;
+import io.streamlift.sim.check.Append;
+import io.streamlift.sim.check.StreamHistory;
+import io.streamlift.sim.world.Clock;
+import io.streamlift.sim.world.Dice;
+import io.streamlift.sim.world.Network;
+import io.streamlift.sim.world.SimProcess;
+import io.streamlift.sim.world.Violation;
+import io.streamlift.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** An application with the real client core inside. All that it is told goes into the streams' histories. */
+public final class SimClient {
+    /** How one call to append ended. */
+    public enum Outcome {
+        STORED,
+        CONFLICT,
+        REFUSED,
+        UNKNOWN,
+        LOST
+    }
+
+    private static final List<Integer> TIMEOUTS_MILLIS = List.of(300, 3_000, 10_000, 20_000);
+
+    private final SimulatedCluster cluster;
+    private final World world;
+    private final Dice dice;
+    private final String name;
+    private final Network.Endpoint endpoint;
+    private final Clock clock;
+    private final SimProcess.Loop loop;
+    private final ClientCore core;
+    private final int timeoutMillis;
+    private final List<SimTail> tails = new ArrayList<>();
+    private long pollDueMillis = Long.MAX_VALUE;
+    private int openCalls;
+
+    SimClient(SimulatedCluster cluster, String name, boolean patient) {
+        this.cluster = cluster;
+        this.world = cluster.world();
+        this.dice = world.forkDice();
+        this.name = name;
+        this.endpoint = cluster.network().add(name);
+        this.clock = new Clock(world, dice);
+        this.loop = new SimProcess(world, dice.fork(), failure -> {
+                    throw failure;
+                })
+                .newLoop();
+        this.timeoutMillis = patient ? TIMEOUTS_MILLIS.getLast() : dice.pick(TIMEOUTS_MILLIS);
+        List<String> seeds = cluster.nodes().stream().map(SimNode::name).toList();
+        this.core = new ClientCore(new Sockets(), seeds, patient || dice.chance(0.7) ? 1_000 : 2, dice.anyLong());
+    }
+
+    public Network.Endpoint endpoint() {
+        return endpoint;
+    }
+
+    public void append(SimStream stream, Append append, Consumer<Outcome> done) {
+        StreamHistory history = stream.history();
+        long endBefore = history.knownEnd();
+        EventBlock events = EventBlock.of(append.events());
+        history.called(append);
+        call(
+                stream,
+                append,
+                to -> core.append(stream.name(), append.expected(), events, timeoutMillis, to),
+                response -> {
+                    switch (response) {
+                        case Response.Appended stored -> {
+                            history.acknowledged(append, stored.firstPosition(), stored.nextPosition());
+                            done.accept(Outcome.STORED);
+                        }
+                        case Response.WrongPosition conflict -> {
+                            history.conflicted(append, endBefore, conflict.nextPosition());
+                            done.accept(Outcome.CONFLICT);
+                        }
+                        default -> {
+                            ErrorCode code = requireExcusable(stream, response);
+                            if (code != ErrorCode.UNKNOWN) {
+                                history.refused(append);
+                            }
+                            done.accept(Outcome.valueOf(code.name()));
+                        }
+                    }
+                });
+    }
+
+    /** Hands over the events in rising order, or nothing if the read failed. */
+    public void read(
+            SimStream stream, long from, int limit, boolean backward, Consumer<Optional<List<StoredEvent>>> done) {
+        StreamHistory history = stream.history();
+        long endBefore = history.knownEnd();
+
+        String what = "read %d %s from %d".formatted(limit, backward ? "backward" : "forward", from);
+        call(
+                stream,
+                what,
+                to -> core.read(stream.name(), from, limit, backward, Integer.MAX_VALUE, timeoutMillis, to),
+                response -> {
+                    if (response instanceof Response.Page page) {
+                        List<StoredEvent> events = page.events().toEvents(page.firstPosition());
+                        history.read(endBefore, from, limit, backward, events);
+                        done.accept(Optional.of(events));
+                    } else if (response instanceof Response.Failure failure
+                            && failure.code() == ErrorCode.NO_SUCH_STREAM) {
+                        history.notFound(endBefore);
+                        done.accept(Optional.of(List.of()));
+                    } else {
+                        requireExcusable(stream, response);
+                        done.accept(Optional.empty());
+                    }
+                });
+    }
+
+    public SimTail subscribe(SimStream stream, long from) {
+        SimTail tail = new SimTail(this, stream, from, dice.fork());
+        tails.add(tail);
+        return tail;
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+
+    List<SimTail> tails() {
+        return tails;
+    }
+
+    boolean isIdle() {
+        return openCalls == 0;
+    }
+
+    World world() {
+        return world;
+    }
+
+    Map<String, Long> counters() {
+        Map<String, Long> counters = new TreeMap<>();
+        core.counters().forEach((counter, value) -> counters.put("client_" + counter, value));
+        return counters;
+    }
+
+    Tail openTail(SimStream stream, long from, int windowBytes, Consumer<Response> to) {
+        return core.subscribe(stream.name(), from, windowBytes, timeoutMillis, to);
+    }
+
+    /** Runs something on the client's thread, and then lets the core send. */
+    void execute(Runnable task) {
+        loop.execute(task);
+        loop.execute(this::poll);
+    }
+
+    /** Any failure but a retryable one needs a reason. */
+    ErrorCode requireExcusable(SimStream stream, Response response) {
+        if (response instanceof Response.Failure failure
+                && (failure.code() == ErrorCode.REFUSED
+                        || failure.code() == ErrorCode.UNKNOWN
+                        || (failure.code() == ErrorCode.LOST
+                                && cluster.excuses().mayBeCalledLost(stream)))) {
+            return failure.code();
+        }
+        throw new Violation("answers", stream + ": a valid request was answered " + response);
+    }
+
+    private void call(SimStream stream, Object what, Consumer<Consumer<Response>> begin, Consumer<Response> end) {
+        openCalls++;
+        if (world.isTracing()) {
+            world.note(this, stream, "begins " + what);
+        }
+        execute(() -> begin.accept(response -> {
+            openCalls--;
+            if (world.isTracing()) {
+                world.note(this, stream, "ends " + what + ": " + Narrator.describe(response));
+            }
+            end.accept(response);
+        }));
+    }
+
+    private void poll() {
+        long due = core.poll();
+        if (due < pollDueMillis) {
+            pollDueMillis = due;
+            loop.schedule(Math.max(1, due - nowMillis()), () -> {
+                if (pollDueMillis == due) {
+                    pollDueMillis = Long.MAX_VALUE;
+                    poll();
+                }
+            });
+        }
+    }
+
+    private long nowMillis() {
+        return Math.floorDiv(clock.nanoTime(), 1_000_000);
+    }
+
+    /** The core's way out. A node's address is its name. */
+    private final class Sockets implements Transport {
+        @Override
+        public long nowMillis() {
+            return SimClient.this.nowMillis();
+        }
+
+        @Override
+        public Channel open(String address, Hello hello, Inbound inbound) {
+            return new Connection(SimClient.this, cluster.node(address), hello, inbound);
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package io.streamlift.sim.cluster;
+
+import io.streamlift.sim.world.Clock;
+import io.streamlift.sim.world.Dice;
+import io.streamlift.sim.world.SimProcess;
+import io.streamlift.sim.world.World;
+import io.streamlift.storage.NodeStorage;
+import io.streamlift.storage.engine.Workers;
+import io.streamlift.storage.memory.MemoryDisk;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** A machine's disk, and the pace of the storage engine's workers on it. A write and its flush are separate steps. */
+public final class SimDisk {
+    /** What a flipped bit can hit. */
+    public enum Part {
+        /** A chunk or its ids, which a peer can supply again. */
+        HISTORY,
+        /** A replica's sealed state, and so its promise. */
+        STATE,
+        /** The journal or the identity. */
+        FILE
+    }
+
+    private static final long SOUND_MIN_NANOS = 30_000;
+    private static final long SOUND_MAX_NANOS = 1_500_000;
+
+    private final World world;
+    private final Dice dice;
+    private final Hardware hardware;
+    private final ArrayDeque<Runnable> stalledWork = new ArrayDeque<>();
+    private MemoryDisk contents = new MemoryDisk();
+    private long slowNanos;
+    private boolean stalled;
+    private long soundSinceNanos;
+    private long slowWorkEndsNanos;
+
+    SimDisk(World world, Hardware hardware) {
+        this.world = world;
+        this.dice = world.forkDice();
+        this.hardware = hardware;
+    }
+
+    /** Makes every piece of work take up to this long. */
+    public void slowTo(Duration latency) {
+        slowNanos = latency.toNanos();
+        soundSinceNanos = Long.MAX_VALUE;
+    }
+
+    /** Finishes no work until {@link #recover}. */
+    public void stall() {
+        stalled = true;
+        soundSinceNanos = Long.MAX_VALUE;
+    }
+
+    /** Fails every change after that many more. This is how a node is stopped in the middle of its own recovery. */
+    public void failAfter(int changes) {
+        contents.folder().failAfter(changes);
+    }
+
+    public void recover() {
+        contents.folder().stopFailing();
+        stalled = false;
+        slowNanos = 0;
+        soundSinceNanos = Math.min(soundSinceNanos, Math.max(world.nowNanos(), slowWorkEndsNanos));
+        while (!stalledWork.isEmpty()) {
+            stalledWork.remove().run();
+        }
+    }
+
+    /** The bytes that it holds now. */
+    public long usedBytes() {
+        return contents.usedBytes();
+    }
+
+    long soundSinceNanos() {
+        return soundSinceNanos;
+    }
+
+    boolean isFailing() {
+        return contents.folder().isFailing();
+    }
+
+    NodeStorage open(SimProcess process, Clock clock, Consumer<Throwable> fatal) {
+        SimProcess.Loop loop = process.newLoop();
+        Workers workers = Workers.sharing(task -> submit(loop, task), loop::schedule);
+        InstantSource time = () -> Instant.ofEpochMilli(clock.wallMillis());
+        return contents.open(hardware.engine(), workers, time, dice::anyLong, fatal);
+    }
+
+    void processEnded() {
+        contents.kill(dice::anyLong);
+    }
+
+    void losePower() {
+        contents.crash(dice::anyLong);
+    }
+
+    Backup backUp() {
+        MemoryDisk image = contents.copy();
+        image.crash(dice::anyLong);
+        return new Backup(image);
+    }
+
+    void replaceWith(MemoryDisk other) {
+        contents = other;
+    }
+
+    /** Says whether there was anything of that kind to damage. */
+    boolean flipBit(Part part) {
+        return switch (part) {
+            case HISTORY -> contents.damageHistory(dice::anyLong);
+            case STATE -> contents.damageState(dice::anyLong);
+            case FILE -> contents.damageFile(dice::anyLong);
+        };
+    }
+
+    Autopsy autopsy() {
+        return new Autopsy(contents.copy(), hardware);
+    }
+
+    private void submit(Executor loop, Runnable task) {
+        long nanos = dice.spread(SOUND_MIN_NANOS, SOUND_MAX_NANOS);
+        if (slowNanos > 0) {
+            nanos += dice.spread(slowNanos / 4, slowNanos);
+            slowWorkEndsNanos = Math.max(slowWorkEndsNanos, world.nowNanos() + nanos);
+        }
+        world.afterNanos(nanos, () -> {
+            if (stalled) {
+                stalledWork.add(() -> submit(loop, task));
+            } else {
+                loop.execute(task);
+            }
+        });
+    }
+}

@@ -1,0 +1,106 @@
+package io.streamlift.sim.cluster;
+
+import static io.streamlift.protocol.Invariants.check;
+
+import io.streamlift.node.host.Host;
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.sim.world.SimProcess;
+import io.streamlift.sim.world.Wire;
+import io.streamlift.sim.world.World;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/** One shard's world. Frames outlive their sender, and may reach a later life of the same id, as queued bytes can. */
+final class SimHost implements Host {
+    private static final long REGISTRY_PATIENCE_MILLIS = 3_000;
+
+    private final Life life;
+    private final SimNode machine;
+    private final SimulatedCluster cluster;
+    private final World world;
+    private final SimProcess.Loop loop;
+
+    SimHost(Life life, SimProcess.Loop loop) {
+        this.life = life;
+        this.machine = life.machine;
+        this.cluster = machine.cluster;
+        this.world = cluster.world();
+        this.loop = loop;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        loop.execute(task);
+    }
+
+    @Override
+    public void schedule(long delayMillis, Runnable task) {
+        loop.schedule(delayMillis, task);
+    }
+
+    @Override
+    public long nanoTime() {
+        return machine.clock.nanoTime();
+    }
+
+    @Override
+    public long wallMillis() {
+        return machine.clock.wallMillis();
+    }
+
+    @Override
+    public void send(NodeInfo peer, byte[] frame) {
+        check(frame.length <= Limits.MAX_FRAME_BYTES, "a frame must fit the limit", frame.length, peer);
+        SimNode target = cluster.node(peer.address());
+        world.mix(Arrays.hashCode(frame));
+        cluster.sentTo(target, frame);
+        Narrator.peerFrame(world, machine, "-> ", target, frame);
+        machine.endpoint().to(target.endpoint()).carry(frame.length, () -> {
+            Life receiver = target.life();
+            if (receiver != null && receiver.isServing() && receiver.id() == peer.id()) {
+                receiver.receive(machine, frame);
+            } else if (target.isPowered()) {
+                life.refusedBy(target, peer.id());
+            }
+        });
+    }
+
+    @Override
+    public long backlogBytes(int peer) {
+        return machine.endpoint().to(cluster.machineOf(peer).endpoint()).heldBytes();
+    }
+
+    @Override
+    public void ask(RegistryRequest request, Consumer<RegistryReply> reply) {
+        Narrator.registry(world, machine, request, null);
+        Question question = new Question(request, reply);
+        loop.schedule(REGISTRY_PATIENCE_MILLIS, () -> question.answer(new RegistryReply.Unavailable("timed out")));
+        SimRegistry registry = cluster.registry();
+        Wire back = registry.endpoint().to(machine.endpoint());
+        Consumer<RegistryReply> respond = answer -> back.carry(0, () -> loop.execute(() -> question.answer(answer)));
+        machine.endpoint().to(registry.endpoint()).carry(0, () -> registry.receive(request, respond));
+    }
+
+    /** The first answer counts, and it may be the timeout while the request is still on its way. */
+    private final class Question {
+        private final RegistryRequest request;
+        private final Consumer<RegistryReply> reply;
+        private boolean answered;
+
+        Question(RegistryRequest request, Consumer<RegistryReply> reply) {
+            this.request = request;
+            this.reply = reply;
+        }
+
+        void answer(RegistryReply answer) {
+            if (!answered) {
+                answered = true;
+                Narrator.registry(world, machine, request, answer);
+                reply.accept(answer);
+            }
+        }
+    }
+}

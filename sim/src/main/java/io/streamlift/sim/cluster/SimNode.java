@@ -1,0 +1,220 @@
+package io.streamlift.sim.cluster;
+
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.sim.check.StreamHistory;
+import io.streamlift.sim.world.Clock;
+import io.streamlift.sim.world.Dice;
+import io.streamlift.sim.world.Network;
+import io.streamlift.sim.world.World;
+import io.streamlift.storage.memory.MemoryDisk;
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A machine that runs a node, through all its lives and under whatever ids its disks give it. Every fault may be asked
+ * for in any state, and does nothing where it makes no sense. As a service manager would, the machine restarts a node
+ * that exits by itself.
+ */
+public final class SimNode {
+    private static final Duration RESTART_DELAY = Duration.ofMillis(200);
+    private static final Duration STOP_PATIENCE = Duration.ofSeconds(10);
+
+    final SimulatedCluster cluster;
+    final Hardware hardware;
+    final Clock clock;
+    final Dice dice;
+    private final World world;
+    private final String name;
+    private final Network.Endpoint endpoint;
+    private final SimDisk disk;
+    private @Nullable Life life;
+    private boolean powered = true;
+    private boolean wanted;
+    private int id;
+
+    SimNode(SimulatedCluster cluster, String name, Hardware hardware) {
+        this.cluster = cluster;
+        this.world = cluster.world();
+        this.name = name;
+        this.hardware = hardware;
+        this.dice = world.forkDice();
+        this.clock = new Clock(world, dice);
+        this.endpoint = cluster.network().add(name);
+        this.disk = new SimDisk(world, hardware);
+    }
+
+    public String name() {
+        return name;
+    }
+
+    /** The id that the registry last gave this machine, or 0. */
+    public int id() {
+        return id;
+    }
+
+    public Network.Endpoint endpoint() {
+        return endpoint;
+    }
+
+    public SimDisk disk() {
+        return disk;
+    }
+
+    public boolean isServing() {
+        return life != null && life.isServing() && !life.isStopping();
+    }
+
+    public boolean isRunning() {
+        return life != null;
+    }
+
+    public void start() {
+        wanted = true;
+        powered = true;
+        if (life == null) {
+            world.note(this, "starts");
+            life = new Life(this);
+        }
+    }
+
+    /** Cuts the power: unflushed writes are lost or torn, and nobody is told. */
+    public void crash() {
+        world.note(this, "loses power");
+        wanted = false;
+        powered = false;
+        endLife();
+        disk.losePower();
+    }
+
+    /** As {@code kill -9}: what was written stays in the page cache, unflushed, and connections are reset. */
+    public void kill() {
+        world.note(this, "is killed");
+        wanted = false;
+        endLife();
+    }
+
+    /** Asks the node to stop cleanly, and kills it if that takes too long. */
+    public void stop() {
+        wanted = false;
+        Life stopping = life;
+        if (stopping != null && !stopping.isStopping()) {
+            world.note(this, "is asked to stop");
+            stopping.stop(() -> exited(stopping, "stopped cleanly"));
+            world.after(STOP_PATIENCE, () -> exited(stopping, "took too long to stop"));
+        }
+    }
+
+    public void pause() {
+        if (life != null) {
+            world.note(this, "is paused");
+            life.pause();
+        }
+    }
+
+    public void resume() {
+        if (life != null && life.process.isPaused()) {
+            world.note(this, "resumes");
+            life.resume();
+        }
+    }
+
+    /** Resets every connection that it has, to clients and to peers. */
+    public void resetConnections() {
+        if (life != null) {
+            world.note(this, "has its connections reset");
+            life.resetConnections();
+        }
+    }
+
+    public void skewClock(Duration skew) {
+        world.note(this, "has a clock that is off by " + skew);
+        clock.skewBy(skew);
+        if (skew.abs().compareTo(StreamHistory.CLOCK_AGREEMENT.dividedBy(2)) > 0) {
+            cluster.excuses().clocksDisagreed();
+        }
+    }
+
+    /** Copies the disk as a power cut would leave it at this moment. */
+    public Backup backUp() {
+        world.note(this, "has its disk copied");
+        return disk.backUp();
+    }
+
+    /** Cuts the power, and puts that old disk in. */
+    public void restore(Backup backup) {
+        crash();
+        world.note(this, "gets its old disk back");
+        cluster.excuses().harm(this, false, () -> disk.replaceWith(backup.image.copy()));
+    }
+
+    /** Cuts the power, and puts an empty disk in. */
+    public void wipeDisk() {
+        crash();
+        world.note(this, "gets an empty disk");
+        cluster.excuses().diskLost(id);
+        disk.replaceWith(new MemoryDisk());
+    }
+
+    /** Cuts the power, and flips a bit somewhere in that part of the disk, or in a file if that part is empty. */
+    public void flipBit(SimDisk.Part part) {
+        crash();
+        world.note(this, "has a bit flipped in its " + part);
+        cluster.excuses().harm(this, true, () -> {
+            if (!disk.flipBit(part)) {
+                disk.flipBit(SimDisk.Part.FILE);
+            }
+        });
+    }
+
+    /** The operator declares this node's id gone for good, whether or not it still runs. */
+    public void retire() {
+        cluster.excuses().diskLost(id);
+        cluster.registry().administer(new AdminRequest.Retire(name, true));
+    }
+
+    /** The node's counters and gauges in its present life. */
+    public Map<String, Long> stats() {
+        return life == null ? Map.of() : life.node.stats().snapshot();
+    }
+
+    @Override
+    public String toString() {
+        return name.equals("n" + id) || id == 0 ? name : name + "=" + id;
+    }
+
+    @Nullable
+    Life life() {
+        return life;
+    }
+
+    /** A machine with power refuses connections that nothing accepts; one without is silent. */
+    boolean isPowered() {
+        return powered;
+    }
+
+    void wasGivenId(int given) {
+        id = Math.max(id, given);
+    }
+
+    void exited(Life exiting, String how) {
+        if (exiting.equals(life)) {
+            world.note(this, "exits: " + how);
+            endLife();
+            world.after(RESTART_DELAY, () -> {
+                if (wanted) {
+                    start();
+                }
+            });
+        }
+    }
+
+    private void endLife() {
+        if (life != null) {
+            cluster.count(stats());
+            life.end();
+            disk.processEnded();
+            life = null;
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package io.streamlift.sim.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.streamlift.client.core.Tail;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.sim.world.Dice;
+import io.streamlift.sim.world.World;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A subscriber. It is sometimes slow to consume, and when its tail ends with an error it opens another where it was. */
+public final class SimTail {
+    private static final Duration REOPEN_DELAY = Duration.ofMillis(300);
+
+    private final SimClient client;
+    private final World world;
+    private final SimStream stream;
+    private final Dice dice;
+    private final int windowBytes;
+    private @Nullable Tail tail;
+    private long next;
+    private int openings;
+    private boolean closed;
+
+    SimTail(SimClient client, SimStream stream, long from, Dice dice) {
+        this.client = client;
+        this.world = client.world();
+        this.stream = stream;
+        this.dice = dice;
+        this.windowBytes = dice.pick(List.of(100, 10_000, 1 << 20));
+        this.next = from;
+        open();
+    }
+
+    /** The position of the next event that it should get, or {@link Request#END} while that is not yet known. */
+    public long nextPosition() {
+        return next;
+    }
+
+    /** How often the application was told that its tail had ended. The client core hides failovers and moves. */
+    public int errors() {
+        return openings - 1;
+    }
+
+    public void close() {
+        closed = true;
+        client.tails().remove(this);
+        client.execute(() -> {
+            if (tail != null) {
+                tail.cancel();
+            }
+        });
+    }
+
+    SimStream stream() {
+        return stream;
+    }
+
+    private void open() {
+        long endBefore = stream.history().knownEnd();
+        openings++;
+        client.execute(() -> {
+            if (!closed) {
+                world.note(client, stream, "subscribes from " + next);
+                tail = client.openTail(stream, next, windowBytes, response -> take(response, endBefore));
+            }
+        });
+    }
+
+    private void take(Response response, long endBefore) {
+        if (world.isTracing()) {
+            world.note(client, stream, "tail gets " + Narrator.describe(response));
+        }
+        switch (response) {
+            case Response.Subscribed subscribed -> {
+                stream.history().subscribed(endBefore, next, subscribed.from());
+                next = subscribed.from();
+            }
+            case Response.Delivery delivery -> {
+                stream.history().delivered(next, delivery.events().toEvents(delivery.firstPosition()));
+                next += delivery.events().count();
+                consume(requireNonNull(tail), delivery.events().sizeBytes());
+            }
+            default -> {
+                if (client.requireExcusable(stream, response) != ErrorCode.LOST) {
+                    world.after(REOPEN_DELAY, this::open);
+                }
+            }
+        }
+    }
+
+    private void consume(Tail from, int bytes) {
+        Duration delay = dice.chance(0.05) ? dice.spread(Duration.ofMillis(1), Duration.ofMillis(500)) : Duration.ZERO;
+        world.after(delay, () -> client.execute(() -> from.consumed(bytes)));
+    }
+}

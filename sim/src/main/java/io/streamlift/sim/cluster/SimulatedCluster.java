@@ -1,0 +1,294 @@
+package io.streamlift.sim.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.streamlift.node.peer.PeerFrame;
+import io.streamlift.node.peer.PeerMessage;
+import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.protocol.registry.WaveStatus;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.sim.world.Dice;
+import io.streamlift.sim.world.Network;
+import io.streamlift.sim.world.Trace;
+import io.streamlift.sim.world.Violation;
+import io.streamlift.sim.world.Wire;
+import io.streamlift.sim.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A whole cluster in one thread: nodes, the registry and clients. Nothing happens unless it is run, and while it runs
+ * the promises are checked, so a scenario need only assert what is special to it.
+ */
+public final class SimulatedCluster {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final Duration PATROL_PERIOD = Duration.ofMillis(250);
+
+    private final World world;
+    private final Network network;
+    private final SimRegistry registry;
+    private final Excuses excuses = new Excuses(this);
+    private final Durability durability;
+    private final Dice dice;
+    private final Map<String, SimNode> nodes = new LinkedHashMap<>();
+    private final Map<StreamName, SimStream> streams = new LinkedHashMap<>();
+    private final List<SimClient> clients = new ArrayList<>();
+    private final Map<String, Long> counters = new TreeMap<>();
+    private final List<BiConsumer<SimNode, StreamMessage>> eavesdroppers = new ArrayList<>();
+    private @Nullable SimClient patientClient;
+    private int heals;
+
+    public SimulatedCluster(World world) {
+        this.world = world;
+        this.dice = world.forkDice();
+        this.network = new Network(world);
+        this.registry = new SimRegistry(this);
+        this.durability = new Durability(this);
+        world.every(PATROL_PERIOD, this::patrol);
+    }
+
+    /** Running nodes of these names, with ids in this order. Set the property {@code sim.trace} to watch them. */
+    public static SimulatedCluster of(long seed, String... names) {
+        Trace trace = Boolean.getBoolean("sim.trace") ? new Trace(System.out::println, null) : Trace.OFF;
+        SimulatedCluster cluster = new SimulatedCluster(new World(seed, trace));
+        cluster.durability.beThorough();
+        for (String name : names) {
+            cluster.addNode(name, Hardware.ordinary("zone", cluster.dice.between(1, 2)));
+        }
+        cluster.startAll();
+        return cluster;
+    }
+
+    public World world() {
+        return world;
+    }
+
+    public Network network() {
+        return network;
+    }
+
+    public SimRegistry registry() {
+        return registry;
+    }
+
+    /** Adds a machine with an empty disk, not yet started. */
+    public SimNode addNode(String name, Hardware hardware) {
+        SimNode node = new SimNode(this, name, hardware);
+        nodes.put(name, node);
+        return node;
+    }
+
+    /** Starts the machines one by one, so that their ids follow their order. */
+    public void startAll() {
+        for (SimNode node : nodes()) {
+            node.start();
+            runUntil(node::isServing);
+        }
+    }
+
+    public List<SimNode> nodes() {
+        return List.copyOf(nodes.values());
+    }
+
+    public SimNode node(String name) {
+        return requireNonNull(nodes.get(name), name);
+    }
+
+    /** The machine that has, or once had, this id. */
+    public SimNode machineOf(int id) {
+        return node(requireNonNull(registry.view().node(id)).name());
+    }
+
+    /** Adds a client with a temper of its own: some give up early, and some remember few routes. */
+    public SimClient addClient() {
+        clients.add(new SimClient(this, "client" + (clients.size() + 1), false));
+        return clients.getLast();
+    }
+
+    public List<SimClient> clients() {
+        return Collections.unmodifiableList(clients);
+    }
+
+    /** The client that scenarios and the final checks use. */
+    public SimClient client() {
+        if (patientClient == null) {
+            patientClient = new SimClient(this, "client", true);
+            clients.add(patientClient);
+        }
+        return patientClient;
+    }
+
+    public SimStream stream(String name) {
+        return stream(StreamName.of(name));
+    }
+
+    public SimStream stream(StreamName name) {
+        return streams.computeIfAbsent(name, _ -> new SimStream(this, name));
+    }
+
+    public List<SimStream> streams() {
+        return List.copyOf(streams.values());
+    }
+
+    /** Creates an empty stream, under a name that makes that node its home. */
+    public SimStream createStreamOn(String node) {
+        // Nodes learn of each other from heartbeats, and until then may disagree about homes.
+        runFor(Duration.ofSeconds(streams.isEmpty() ? 2 : 0));
+        StreamName name = IntStream.range(0, StreamName.SLOTS)
+                .mapToObj(number -> StreamName.of("s/" + number))
+                .filter(candidate -> !streams.containsKey(candidate))
+                .filter(candidate ->
+                        registry.view().slotOf(candidate).get(0) == node(node).id())
+                .findFirst()
+                .orElseThrow();
+        SimStream stream = stream(name);
+        SimTail tail = stream.subscribe(Request.END);
+        runUntil(() -> tail.nextPosition() == 0);
+        tail.close();
+        return stream;
+    }
+
+    public long startWave(WaveSpec spec) {
+        return statusIn(registry.administer(new AdminRequest.StartWave(dice.uuid(), spec)))
+                .id();
+    }
+
+    public WaveStatus wave(long id) {
+        return statusIn(registry.ask(new AdminRequest.GetWave(id)));
+    }
+
+    /** Cuts these machines off from all other nodes, both ways. Clients and the registry still reach them. */
+    public void isolate(String... names) {
+        List<String> side = List.of(names);
+        for (String name : side) {
+            nodes.keySet().stream()
+                    .filter(other -> !side.contains(other))
+                    .forEach(other -> cut(node(name).endpoint(), node(other).endpoint()));
+        }
+    }
+
+    public void cut(Network.Endpoint one, Network.Endpoint other) {
+        world.note("network", "cut " + one + " <-/-> " + other);
+        one.to(other).cut(Wire.Cut.DROPS);
+        other.to(one).cut(Wire.Cut.DROPS);
+    }
+
+    /** Tells the listener of each message about a stream as it leaves for a node, whether or not it will arrive. */
+    public void onSentTo(BiConsumer<SimNode, StreamMessage> listener) {
+        eavesdroppers.add(listener);
+    }
+
+    public void runFor(Duration duration) {
+        world.runFor(duration);
+    }
+
+    /** Stops right after the step that makes the condition true. */
+    public void runUntil(BooleanSupplier condition) {
+        if (!world.runUntil(condition, PATIENCE)) {
+            throw new Violation("progress", "what was waited for has not happened in " + PATIENCE.toSeconds() + " s");
+        }
+    }
+
+    public <T> T await(CompletableFuture<T> result) {
+        runUntil(result::isDone);
+        return result.join();
+    }
+
+    /** Ends every fault that can be ended, and starts whatever is down. */
+    public void heal() {
+        world.note("checker", "all faults end");
+        heals++;
+        network.heal();
+        registry.start();
+        registry.lagBy(Duration.ZERO);
+        for (SimNode node : nodes()) {
+            node.clock.skewBy(Duration.ZERO);
+            node.disk().recover();
+            node.resume();
+            node.start();
+        }
+    }
+
+    public int heals() {
+        return heals;
+    }
+
+    /** Heals, and requires the cluster to come to rest with nothing lost. See {@link Convergence}. */
+    public void healAndVerify() {
+        heal();
+        new Convergence(this).require();
+        excuses.clusterIsWhole();
+    }
+
+    /** The counters of every life of every node, of the clients and of the simulator itself, added up. */
+    public Map<String, Long> counters() {
+        Map<String, Long> all = new TreeMap<>(counters);
+        nodes.values().forEach(node -> addCounters(node.stats(), all));
+        clients.forEach(client -> addCounters(client.counters(), all));
+        return all;
+    }
+
+    void sentTo(SimNode target, byte[] frame) {
+        for (BiConsumer<SimNode, StreamMessage> listener : eavesdroppers) {
+            for (PeerMessage message : PeerFrame.decode(frame).messages()) {
+                if (message instanceof StreamMessage aboutStream) {
+                    listener.accept(target, aboutStream);
+                }
+            }
+        }
+    }
+
+    Excuses excuses() {
+        return excuses;
+    }
+
+    Durability durability() {
+        return durability;
+    }
+
+    void count(Map<String, Long> more) {
+        addCounters(more, counters);
+    }
+
+    void count(String event) {
+        counters.merge("sim_" + event + "_total", 1L, Long::sum);
+    }
+
+    private static void addCounters(Map<String, Long> from, Map<String, Long> to) {
+        from.forEach((name, value) -> {
+            if (name.endsWith("_total")) {
+                to.merge(name, value, Long::sum);
+            }
+        });
+    }
+
+    private static WaveStatus statusIn(RegistryReply reply) {
+        if (reply instanceof RegistryReply.Wave(WaveStatus status)) {
+            return status;
+        }
+        throw new IllegalArgumentException("the registry answered " + reply);
+    }
+
+    private void patrol() {
+        for (SimNode node : nodes.values()) {
+            Life life = node.life();
+            if (life != null) {
+                life.patrol();
+            }
+        }
+    }
+}

@@ -1,0 +1,12 @@
+package io.streamlift.sim.swarm;
+
+/** The ways to lose a replica. The design survives one at a time, so a storm has at most one. */
+enum DiskLoss {
+    WIPE,
+    ROLLBACK,
+    /** To a moment so recent that the registry may not be able to tell. */
+    SHORT_ROLLBACK,
+    /** Damage can lie unnoticed, so no other loss may follow it. */
+    BIT_FLIP,
+    RETIREMENT
+}

@@ -1,0 +1,80 @@
+package io.streamlift.sim.swarm;
+
+import io.streamlift.sim.cluster.Hardware;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import io.streamlift.sim.world.Dice;
+import io.streamlift.sim.world.Trace;
+import io.streamlift.sim.world.World;
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One seed, start to finish: build a cluster, then for each storm let it rage, heal it and require full recovery. */
+public final class Simulation {
+    /**
+     * How a seed went.
+     *
+     * @param failure the broken promise, or the exception that escaped from the code under test; null if it passed
+     * @param counters how often each counted branch was taken, over all nodes and all their lives
+     */
+    public record Result(
+            long seed,
+            @Nullable Throwable failure,
+            Duration simulated,
+            long steps,
+            long fingerprint,
+            Map<String, Long> counters) {}
+
+    private Simulation() {}
+
+    public static Result run(long seed, Trace trace) {
+        World world = new World(seed, trace);
+        SimulatedCluster cluster = new SimulatedCluster(world);
+        Throwable failure = null;
+        try {
+            play(cluster, world.forkDice());
+        } catch (RuntimeException | AssertionError | StackOverflowError e) {
+            world.note("checker", "FAILED " + e);
+            failure = e;
+        }
+        Duration simulated = Duration.ofNanos(world.nowNanos());
+        return new Result(seed, failure, simulated, world.steps(), world.fingerprint(), cluster.counters());
+    }
+
+    private static void play(SimulatedCluster cluster, Dice dice) {
+        Mix mix = Mix.draw(dice);
+        cluster.world().note("seed", mix.toString());
+        for (int i = 1; i <= mix.nodes(); i++) {
+            cluster.addNode("n" + i, drawHardware(mix, dice));
+        }
+        cluster.startAll();
+        for (int i = 0; i < mix.clients(); i++) {
+            cluster.addClient();
+        }
+        Operator operator = new Operator(cluster, mix);
+        Load load = new Load(cluster, mix);
+        Nemesis nemesis = new Nemesis(cluster, mix);
+        load.preload();
+        for (int storm = 1; storm <= mix.storms(); storm++) {
+            cluster.world().note("seed", "storm " + storm);
+            operator.beginStorm();
+            load.beginStorm();
+            nemesis.beginStorm();
+            cluster.runFor(mix.storm());
+            nemesis.endStorm();
+            load.endStorm();
+            operator.endStorm();
+            cluster.healAndVerify();
+        }
+    }
+
+    static Hardware drawHardware(Mix mix, Dice dice) {
+        String zone = "zone" + dice.between(1, mix.zones());
+        int shards = dice.between(1, mix.maxShards());
+        // However tiny, a node has room for a few of the largest appends that it will be sent.
+        long memoryBytes = mix.tinyMemory()
+                ? shards * Math.max(dice.spread(64 << 10, 1 << 20), 32L * mix.maxEventBytes())
+                : Hardware.ordinary(zone, shards).memoryBytes();
+        return new Hardware(zone, shards, memoryBytes, mix.maxEventBytes() <= 1_000 && dice.chance(0.8));
+    }
+}

@@ -1,0 +1,31 @@
+package io.streamlift.sim.world;
+
+import java.time.Duration;
+
+/** One machine's idea of the time. */
+public final class Clock {
+    private static final long START_WALL_MILLIS = 1_800_000_000_000L;
+
+    private final World world;
+    private final long originNanos;
+    private long skewMillis;
+
+    public Clock(World world, Dice dice) {
+        this.world = world;
+        // A monotonic clock may start anywhere, below zero too.
+        this.originNanos = dice.anyLong() >> 4;
+    }
+
+    public long nanoTime() {
+        return originNanos + world.nowNanos();
+    }
+
+    public long wallMillis() {
+        return START_WALL_MILLIS + world.nowNanos() / 1_000_000 + skewMillis;
+    }
+
+    /** Makes the time of day jump to this far from the truth. */
+    public void skewBy(Duration skew) {
+        skewMillis = skew.toMillis();
+    }
+}

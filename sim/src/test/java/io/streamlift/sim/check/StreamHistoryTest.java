@@ -1,0 +1,130 @@
+package io.streamlift.sim.check;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.StoredEvent;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.sim.world.Trace;
+import io.streamlift.sim.world.Violation;
+import io.streamlift.sim.world.World;
+import java.util.List;
+import java.util.UUID;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+
+/** Shows that the checker can fail: each test tells it of one thing that a wrong cluster might do. */
+class StreamHistoryTest {
+    private final World world = new World(0, Trace.OFF);
+    private final StreamHistory history = new StreamHistory(world, StreamName.of("s"));
+    private int events;
+
+    @Test
+    void twoWinnersOfOnePosition() {
+        Append one = call(0);
+        Append other = call(0);
+        history.acknowledged(one, 0, 1);
+
+        breaks("P1", () -> history.acknowledged(other, 0, 1));
+    }
+
+    @Test
+    void anAppendPlacedBeforeOneThatHadAlreadyEnded() {
+        history.acknowledged(call(Request.ANY_POSITION), 1, 2);
+
+        breaks("P1", () -> history.acknowledged(call(Request.ANY_POSITION), 0, 1));
+    }
+
+    @Test
+    void anAcknowledgedEventMissingAtTheEnd() {
+        history.acknowledged(call(0), 0, 1);
+
+        breaks("P1", () -> history.endsAt(0));
+    }
+
+    @Test
+    void staleReads() {
+        Append first = call(0);
+        history.acknowledged(first, 0, 1);
+        history.acknowledged(call(1), 1, 2);
+
+        history.read(1, 0, 10, false, List.of(stored(first, 0)));
+        breaks("P2", () -> history.read(2, 0, 10, false, List.of(stored(first, 0))));
+        breaks("P2", () -> history.read(2, 1, 10, false, List.of()));
+        breaks("P2", () -> history.read(2, Request.END, 1, true, List.of(stored(first, 0))));
+        breaks("P2", () -> history.notFound(2));
+    }
+
+    @Test
+    void aReadOfWhatIsLaterReplaced() {
+        Append shown = call(Request.ANY_POSITION);
+        Append committed = call(Request.ANY_POSITION);
+        history.read(0, 0, 1, false, List.of(stored(shown, 0)));
+
+        breaks("P1", () -> history.acknowledged(committed, 0, 1));
+    }
+
+    @Test
+    void aConditionThatWasIgnoredOrJudgedByStaleState() {
+        breaks("P3", () -> history.acknowledged(call(3), 0, 1));
+        breaks("P3", () -> history.conflicted(call(3), 3, 2));
+    }
+
+    @Test
+    void aRefusedAppendThatIsStored() {
+        Append append = call(Request.ANY_POSITION);
+        history.refused(append);
+
+        breaks("P4", () -> history.delivered(0, List.of(stored(append, 0))));
+    }
+
+    @Test
+    void aRetryThatIsStoredAgainUnlessClocksDisagreed() {
+        Append append = call(Request.ANY_POSITION);
+        history.acknowledged(append, 0, 1);
+
+        breaks("P6", () -> history.acknowledged(append, 1, 2));
+        history.excuseDuplicates();
+        history.acknowledged(append, 2, 3);
+    }
+
+    @Test
+    void aRetryThatConflictsWithItself() {
+        Append append = call(0);
+        history.acknowledged(append, 0, 1);
+        history.called(append);
+
+        breaks("P6", () -> history.conflicted(append, 1, 1));
+    }
+
+    @Test
+    void aTailWithAGap() {
+        breaks("P7", () -> history.delivered(0, List.of(stored(call(1), 1))));
+    }
+
+    @Test
+    void aForgivenLossExcusesNothingBelowIt() {
+        history.acknowledged(call(0), 0, 1);
+        history.acknowledged(call(1), 1, 2);
+        history.forgiveLossFrom(1);
+
+        history.endsAt(1);
+        breaks("P1", () -> history.endsAt(0));
+    }
+
+    private Append call(long expected) {
+        Event event = new Event(new UUID(0, ++events), "", new byte[0], new byte[0], false);
+        Append append = history.prepare(List.of(event), expected);
+        history.called(append);
+        return append;
+    }
+
+    private static StoredEvent stored(Append append, long position) {
+        return new StoredEvent(position, 0, append.events().getFirst());
+    }
+
+    private static void breaks(String promise, ThrowingCallable news) {
+        assertThatThrownBy(news).isInstanceOf(Violation.class).hasMessageStartingWith(promise);
+    }
+}
