@@ -23,7 +23,7 @@ public record Piece(Point after, List<Run> runs, Point committed) {
         for (int i = 0; i < count; i++) {
             Ballot next = Ballot.read(in, ballot);
             Run run = new Run(next, position, EventBlock.read(in));
-            if (ballot.isAbove(next) || run.endPosition() < position) {
+            if (run.endPosition() < position || new Point(ballot, position).isAfter(run.end())) {
                 throw new MalformedException("a log that goes backward");
             }
             runs.add(run);

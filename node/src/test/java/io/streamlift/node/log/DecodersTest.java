@@ -1,0 +1,129 @@
+package io.streamlift.node.log;
+
+import static io.streamlift.node.log.Logs.STREAM;
+import static io.streamlift.node.log.Logs.term;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.node.peer.PeerFrame;
+import io.streamlift.node.peer.PeerMessage;
+import io.streamlift.node.peer.Sender;
+import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Every decoder of peers' and disks' bytes gives back what was encoded, and rejects anything else cleanly. */
+class DecodersTest {
+    private static final int MUTATIONS = 50_000;
+    private static final StreamRecord RECORD = new StreamRecord(2, NodeList.of(1), NodeList.of(1, 2, 3));
+    private static final Ballot JOINT = new Ballot(2, true, 1, 1, 1);
+    private static final Point POINT = new Point(JOINT, 2);
+    private static final NodeList NEEDS = NodeList.of(3);
+    private static final Piece PIECE = new Piece(
+            Point.START,
+            List.of(Run.mark(term(1), 0), new Run(term(1), 0, Logs.events(1, 0, 2, 3)), Run.mark(JOINT, 2)),
+            new Point(term(1), 2));
+    private static final List<Change> CHANGES = List.of(
+            new Change.Learn(RECORD),
+            new Change.Promise(JOINT, true),
+            new Change.Write(PIECE),
+            new Change.Prove(1),
+            new Change.Doubt(NEEDS));
+
+    @Test
+    void peerFrames() {
+        List<PeerMessage> messages = new ArrayList<>();
+        List.of(
+                        new StreamMessage.Notice(),
+                        new StreamMessage.Nudge(),
+                        new StreamMessage.Handover(JOINT),
+                        new StreamMessage.Canvass(),
+                        new StreamMessage.Opinion(2, JOINT),
+                        new StreamMessage.Prepare(JOINT),
+                        new StreamMessage.Vote(JOINT, POINT, NEEDS),
+                        new StreamMessage.Refusal(JOINT),
+                        new StreamMessage.Fetch(JOINT, POINT, Point.START),
+                        new StreamMessage.Fetched(JOINT, PIECE),
+                        new StreamMessage.Replicate(JOINT, 7, PIECE, 1),
+                        new StreamMessage.Ack(JOINT, 7, POINT, NEEDS),
+                        new StreamMessage.Mismatch(JOINT, 7, POINT, Point.START, NEEDS),
+                        new StreamMessage.Mend(1),
+                        new StreamMessage.Mended(PIECE))
+                .forEach(body -> messages.add(new StreamMessage(STREAM, RECORD, body)));
+        PeerMessage.Compare compare = new PeerMessage.Compare(2, STREAM);
+        messages.addAll(List.of(
+                new PeerMessage.Ping(1),
+                new PeerMessage.Pong(1),
+                compare,
+                new PeerMessage.Compared(compare, List.of(new Summary(STREAM, RECORD, JOINT, POINT)), null)));
+
+        for (PeerMessage message : messages) {
+            byte[] bytes = encode(new PeerFrame(List.of(message), new Sender(1, 2, 3, true)));
+            assertThat(PeerFrame.decode(bytes).messages())
+                    .usingRecursiveComparison()
+                    .isEqualTo(List.of(message));
+            fuzz(bytes, MUTATIONS / 10, PeerFrame::decode);
+        }
+    }
+
+    @Test
+    void journalChanges() {
+        for (Change change : CHANGES) {
+            WireWriter out = new WireWriter();
+            change.write(out);
+            assertThat(Change.read(new WireReader(out.toByteArray())))
+                    .usingRecursiveComparison()
+                    .isEqualTo(change);
+            fuzz(out.toByteArray(), MUTATIONS / 5, bytes -> Change.read(new WireReader(bytes)));
+        }
+    }
+
+    @Test
+    void sealedStates() {
+        ReplicaState state = ReplicaState.of(STREAM, null);
+        CHANGES.forEach(state::apply);
+        byte[] sealed = state.seal(new WireWriter()).state();
+
+        ReplicaState restored = ReplicaState.of(STREAM, sealed);
+
+        assertThat(restored.summary()).isEqualTo(new Summary(STREAM, RECORD, JOINT, POINT));
+        assertThat(restored.waitsFor()).isEqualTo(NEEDS);
+        assertThat(restored.log().committed()).isEqualTo(PIECE.committed());
+        assertThat(restored.seal(new WireWriter()).state()).isEqualTo(sealed);
+        fuzz(sealed, MUTATIONS, bytes -> ReplicaState.of(STREAM, bytes));
+    }
+
+    private static byte[] encode(PeerFrame frame) {
+        WireWriter out = new WireWriter();
+        frame.messages().forEach(message -> PeerFrame.add(message, out));
+        return PeerFrame.finish(frame.sender(), out);
+    }
+
+    /** Any exception but {@link MalformedException} fails the test. */
+    private static void fuzz(byte[] valid, int mutations, Consumer<byte[]> decoder) {
+        SplittableRandom random = new SplittableRandom(valid.length);
+        int rejected = 0;
+        for (int i = 0; i < mutations; i++) {
+            byte[] bytes =
+                    Arrays.copyOf(valid, random.nextInt(4) == 0 ? 1 + random.nextInt(valid.length + 8) : valid.length);
+            for (int flips = 1 + random.nextInt(3); flips > 0; flips--) {
+                bytes[random.nextInt(bytes.length)] =
+                        (byte) (random.nextBoolean() ? random.nextInt(4) : random.nextInt(256));
+            }
+            try {
+                decoder.accept(bytes);
+            } catch (MalformedException _) {
+                rejected++;
+            }
+        }
+        assertThat(rejected).isPositive();
+    }
+}
