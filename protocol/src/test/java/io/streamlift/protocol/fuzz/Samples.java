@@ -1,0 +1,114 @@
+package io.streamlift.protocol.fuzz;
+
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamName;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Makes random valid messages from their declarations, so a new message or field is tested without being listed. */
+final class Samples {
+    private final SplittableRandom random;
+
+    Samples(long seed) {
+        random = new SplittableRandom(seed);
+    }
+
+    /** The records that a sealed interface permits, however deep; or just the type, if it is not sealed. */
+    static List<Class<?>> casesOf(Class<?> type) {
+        return type.isSealed()
+                ? Arrays.stream(type.getPermittedSubclasses())
+                        .flatMap(subtype -> casesOf(subtype).stream())
+                        .distinct()
+                        .toList()
+                : List.of(type);
+    }
+
+    Object of(Type type) {
+        if (type instanceof ParameterizedType generic) {
+            Type[] arguments = generic.getActualTypeArguments();
+            return arguments.length == 1
+                    ? IntStream.range(0, random.nextInt(3))
+                            .mapToObj(i -> of(arguments[0]))
+                            .toList()
+                    : Map.of(of(arguments[0]), of(arguments[1]));
+        }
+        Class<?> raw = (Class<?>) type;
+        if (raw.isEnum()) {
+            return pick(Arrays.asList(raw.getEnumConstants()));
+        }
+        if (raw.isSealed()) {
+            return of(pick(casesOf(raw)));
+        }
+        return raw.isRecord() ? record(raw) : value(raw);
+    }
+
+    private Object value(Class<?> type) {
+        return switch (type.getSimpleName()) {
+            case "boolean" -> random.nextBoolean();
+            case "int", "Integer" -> random.nextInt() >>> random.nextInt(1, 32);
+            case "long", "Long" -> random.nextLong() >>> random.nextInt(1, 64);
+            case "String" -> "née " + random.nextInt(100);
+            case "byte[]" -> bytes();
+            case "UUID" -> uuid();
+            case "StreamName" -> StreamName.of("канал/" + random.nextInt(100));
+            case "NodeList" ->
+                NodeList.of(random.ints(random.nextInt(4), 1, 1_000).distinct().toArray());
+            case "EventBlock" ->
+                EventBlock.of(IntStream.range(0, random.nextInt(1, 4))
+                        .mapToObj(i -> new Event(uuid(), "type", bytes(), bytes(), random.nextBoolean()))
+                        .toList());
+            default -> throw new AssertionError("no samples of " + type);
+        };
+    }
+
+    private Object record(Class<?> type) {
+        RecordComponent[] components = type.getRecordComponents();
+        try {
+            return type.getDeclaredConstructor(Arrays.stream(components)
+                            .map(RecordComponent::getType)
+                            .toArray(Class<?>[]::new))
+                    .newInstance(Arrays.stream(components).map(this::component).toArray());
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("cannot make a " + type, e);
+        }
+    }
+
+    private @Nullable Object component(RecordComponent component) {
+        if (component.getAnnotatedType().isAnnotationPresent(Nullable.class) && random.nextBoolean()) {
+            return null;
+        }
+        return switch (component.getDeclaringRecord().getSimpleName() + "." + component.getName()) {
+            case "ClusterView.slots" -> Collections.nCopies(StreamName.SLOTS, NodeList.EMPTY);
+            case "Read.limit" -> random.nextInt(Limits.MAX_READ_EVENTS) + 1;
+            case "Append.expected", "Subscribe.from" -> random.nextBoolean() ? Request.END : of(long.class);
+            default -> of(component.getGenericType());
+        };
+    }
+
+    private UUID uuid() {
+        return new UUID(random.nextLong(), random.nextLong());
+    }
+
+    private byte[] bytes() {
+        byte[] bytes = new byte[random.nextInt(6)];
+        random.nextBytes(bytes);
+        return bytes;
+    }
+
+    private <T> T pick(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}

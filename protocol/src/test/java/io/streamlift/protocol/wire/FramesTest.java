@@ -1,0 +1,73 @@
+package io.streamlift.protocol.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.streamlift.protocol.Limits;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class FramesTest {
+    @Test
+    void framesComeOutWholeHoweverTheBytesArrive() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<byte[]> payloads = new ArrayList<>();
+        WireWriter out = new WireWriter();
+        for (int size : new int[] {1, 0, 7, 900_000, 300, 0}) {
+            byte[] payload = new byte[size];
+            random.nextBytes(payload);
+            payloads.add(payload);
+            int start = Frames.begin(out);
+            out.raw(payload, 0, size);
+            Frames.end(out, start);
+        }
+
+        for (int piece : new int[] {1, 5, 4_096, out.size()}) {
+            FrameReader reader = new FrameReader();
+            List<byte[]> read = new ArrayList<>();
+            for (int offset = 0; offset < out.size(); offset += piece) {
+                ByteBuffer input = ByteBuffer.wrap(out.array(), offset, Math.min(piece, out.size() - offset));
+                while (input.hasRemaining()) {
+                    Optional.ofNullable(reader.next(input, Limits.MAX_FRAME_BYTES))
+                            .ifPresent(read::add);
+                }
+            }
+            assertThat(read).containsExactlyElementsOf(payloads);
+        }
+    }
+
+    @Test
+    void noFlippedBitGetsThrough() {
+        byte[] frame = Frames.wrap("some payload".getBytes(StandardCharsets.UTF_8));
+        for (int bit = 0; bit < 8 * frame.length; bit++) {
+            // The padding stands for what follows on the connection, which a longer length would swallow.
+            byte[] damaged = Arrays.copyOf(frame, 2 * Hello.MAX_BYTES);
+            damaged[bit / 8] ^= (byte) (1 << bit % 8);
+
+            assertThatThrownBy(() -> new FrameReader().next(ByteBuffer.wrap(damaged), Hello.MAX_BYTES))
+                    .isInstanceOf(MalformedException.class);
+        }
+    }
+
+    @Test
+    void aGreetingIsAcceptedOnlyByTheNodeItMeans() {
+        UUID ours = new UUID(1, 1);
+
+        assertThat(Hello.client(Hello.ANY_CLUSTER, 0).answer(ours, 3).accepted())
+                .isTrue();
+        assertThat(Hello.peer(ours, 1, 3).answer(ours, 3).accepted()).isTrue();
+        assertThat(Hello.peer(ours, 1, 2).answer(ours, 3).refusal()).isEqualTo("this is node 3, not 2");
+        assertThat(Hello.peer(Hello.ANY_CLUSTER, 1, 3).answer(ours, 3).accepted())
+                .isFalse();
+        assertThat(Hello.client(new UUID(2, 2), 3).answer(ours, 3).refusal()).contains("cluster");
+        assertThat(new Hello(2, Hello.Role.CLIENT, ours, 0, 3).answer(ours, 3).refusal())
+                .contains("version");
+    }
+}
