@@ -1,0 +1,197 @@
+package io.streamlift.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StoredEvent;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The public API over real sockets: what the scripted tests of the core leave out. */
+@Timeout(120)
+class SocketsTest {
+    private static final List<Event> ONE_EVENT = List.of(Events.json("t", "1"));
+
+    @Test
+    void everyThreadGetsItsOwnAnswersWhileConnectionsAreCut() throws Exception {
+        try (FakeNode node = new FakeNode(() -> SocketsTest::echoExpectedPosition);
+                StreamliftClient client = StreamliftClient.connect(
+                        ClientOptions.of(node.address()).withConnectionsPerNode(2))) {
+            CompletableFuture<List<Long>> wrong = CompletableFuture.supplyAsync(() -> IntStream.range(0, 40_000)
+                    .parallel()
+                    .mapToObj(i -> client.append("s" + i, i, ONE_EVENT)
+                            .thenApply(result -> result.equals(new AppendResult.Appended(i, i + 1L)) ? -1L : i))
+                    .toList()
+                    .stream()
+                    .map(CompletableFuture::join)
+                    .filter(i -> i >= 0)
+                    .toList());
+            for (int cuts = 0; cuts < 3; cuts++) {
+                client.blocking().append("probe", 0, ONE_EVENT);
+                node.cutConnections();
+            }
+
+            assertThat(wrong.get()).isEmpty();
+        }
+    }
+
+    @Test
+    void theLargestAppendsCrossWhole() throws Exception {
+        byte[] data = new byte[Limits.MAX_EVENT_BYTES - 100];
+        new Random(1).nextBytes(data);
+        List<Event> events = Collections.nCopies(4, Events.binary("", data));
+        byte[] encoded = EventBlock.of(events).bytes();
+        try (FakeNode node = new FakeNode(() -> request ->
+                        Arrays.equals(((Request.Append) request).events().bytes(), encoded)
+                                ? echoExpectedPosition(request)
+                                : List.of(new Response.WrongPosition(request.id(), 99)));
+                StreamliftClient client = StreamliftClient.connect(node.address())) {
+            List<CompletableFuture<AppendResult>> results = IntStream.range(0, 8)
+                    .mapToObj(i -> client.append("s", 0, events))
+                    .toList();
+
+            assertThat(results).extracting(CompletableFuture::join).containsOnly(new AppendResult.Appended(0, 1));
+        }
+    }
+
+    @Test
+    void aCorruptAnswerIsNotBelieved() throws Exception {
+        try (FakeNode node = new FakeNode(() -> SocketsTest::echoExpectedPosition);
+                StreamliftClient client = StreamliftClient.connect(node.address())) {
+            client.blocking().append("s", 0, ONE_EVENT);
+            node.corruptNextAnswer();
+
+            assertThat(client.blocking().append("s", 4, ONE_EVENT)).isEqualTo(new AppendResult.Appended(4, 5));
+            assertThat(client.counters().get()).containsEntry("broken_connections_total", 1L);
+        }
+    }
+
+    @Test
+    void atItsBoundTheClientRefusesOrWaits() throws Exception {
+        try (FakeNode node = new FakeNode(() -> request ->
+                        ((Request.Append) request).expected() == 0 ? List.of() : echoExpectedPosition(request));
+                StreamliftClient client = StreamliftClient.connect(
+                        ClientOptions.of(node.address()).withMaxBytesInFlight(300))) {
+            CompletableFuture<AppendResult> stuck =
+                    client.withDeadline(Duration.ofSeconds(1)).append("s", 0, ONE_EVENT);
+
+            assertThat(client.append("s", 1, ONE_EVENT).get()).isInstanceOf(AppendResult.Refused.class);
+            assertThat(client.blocking().append("s", 1, ONE_EVENT)).isEqualTo(new AppendResult.Appended(1, 2));
+            assertThat(stuck.get()).isNotInstanceOf(AppendResult.Appended.class);
+        }
+    }
+
+    @Test
+    void aSlowCursorIsSentOnlyItsWindowAndMissesNothingWhenCutOff() throws Exception {
+        AtomicLong highestSent = new AtomicLong();
+        try (FakeNode node = new FakeNode(() -> new EndlessStream(highestSent));
+                StreamliftClient client = StreamliftClient.connect(
+                        ClientOptions.of(node.address()).withSubscriptionWindowBytes(1_000));
+                EventCursor cursor = client.blocking().subscribe("s", 0)) {
+            long next = 0;
+            while (next < 500) {
+                assertThat(highestSent.get()).isLessThanOrEqualTo(next + 11);
+                for (StoredEvent event : cursor.poll(Duration.ofSeconds(1))) {
+                    assertThat(event.position()).isEqualTo(next++);
+                    if (next % 100 == 0) {
+                        node.cutConnections();
+                    }
+                }
+            }
+        }
+    }
+
+    @Test
+    void aListenerThatThrowsLosesItsSubscriptionAndHarmsNoOther() throws Exception {
+        try (FakeNode node = new FakeNode(() -> new EndlessStream(new AtomicLong()));
+                StreamliftClient client = StreamliftClient.connect(node.address())) {
+            CompletableFuture<StreamliftException> ended = new CompletableFuture<>();
+            client.subscribe("s", 0, new SubscriptionListener() {
+                @Override
+                public void onEvents(EventBatch batch) {
+                    client.blocking().read("s", 0, 1);
+                }
+
+                @Override
+                public void onError(StreamliftException error) {
+                    ended.complete(error);
+                }
+            });
+
+            assertThat(ended.get()).hasMessageContaining("must not wait");
+            try (EventCursor other = client.blocking().subscribe("s", 3)) {
+                assertThat(other.poll(Duration.ofSeconds(30)).get(0).position()).isEqualTo(3);
+            }
+        }
+    }
+
+    @Test
+    void badRequestsAreAnsweredWithoutANodeAndAClosedClientRefuses() throws Exception {
+        StreamliftClient client = StreamliftClient.connect("127.0.0.1:1");
+        CompletableFuture<AppendResult> waiting = client.append("s", ONE_EVENT);
+        List<Event> huge = List.of(Events.binary("", new byte[Limits.MAX_EVENT_BYTES + 1]));
+
+        assertThat(client.append("a\nb", ONE_EVENT).get())
+                .isEqualTo(new AppendResult.Invalid("the stream name must not hold control characters", false));
+        assertThat(((AppendResult.Invalid) client.append("s", huge).get()).tooLarge())
+                .isTrue();
+        assertThat(client.append("s", List.of()).get()).isInstanceOf(AppendResult.Invalid.class);
+        assertThatThrownBy(() -> client.blocking().read("s", -5, 1)).isInstanceOf(StreamliftException.class);
+
+        client.close();
+
+        assertThat(waiting.get()).isInstanceOf(AppendResult.Refused.class);
+        assertThat(client.append("s", ONE_EVENT).get()).isInstanceOf(AppendResult.Refused.class);
+    }
+
+    private static List<Response> echoExpectedPosition(Request request) {
+        long expected = ((Request.Append) request).expected();
+        return List.of(new Response.Appended(request.id(), expected, expected + 1));
+    }
+
+    /** Sends events of 100 bytes, one to a delivery, for as long as it has credit. */
+    private static final class EndlessStream implements Function<Request, List<Response>> {
+        private static final EventBlock EVENT = EventBlock.of(List.of(Events.binary("", new byte[68])));
+
+        private final AtomicLong highestSent;
+        private long next;
+        private long creditBytes;
+
+        EndlessStream(AtomicLong highestSent) {
+            this.highestSent = highestSent;
+        }
+
+        @Override
+        public List<Response> apply(Request request) {
+            List<Response> responses = new ArrayList<>();
+            if (request instanceof Request.Subscribe subscribe) {
+                next = subscribe.from();
+                creditBytes = subscribe.creditBytes();
+                responses.add(new Response.Subscribed(request.id(), next));
+            } else if (request instanceof Request.Credit credit) {
+                creditBytes += credit.bytes();
+            }
+            while (creditBytes > 0) {
+                creditBytes -= EVENT.sizeBytes();
+                highestSent.accumulateAndGet(next, Math::max);
+                responses.add(new Response.Delivery(request.id(), next++, EVENT));
+            }
+            return responses;
+        }
+    }
+}

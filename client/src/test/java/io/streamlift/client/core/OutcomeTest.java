@@ -1,0 +1,172 @@
+package io.streamlift.client.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.StreamRecord;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What an append is finally told, after attempts that went wrong in each way. */
+class OutcomeTest {
+    private final ScriptedCluster cluster = new ScriptedCluster(3);
+
+    @Test
+    void onlyRefusalsEndInRefusedAndComeNoFasterThanTheBackOff() {
+        allNodesFail(ErrorCode.REFUSED);
+
+        assertThat(codeOf(cluster.append())).isEqualTo(ErrorCode.REFUSED);
+
+        assertThat(cluster.nowMillis()).isBetween(30_000L, 30_100L);
+        assertThat(cluster.seen).hasSizeBetween(30_000 / 260, 10 + 30_000 / 125);
+    }
+
+    @Test
+    void aNodeThatWasNeverReachedCannotHaveStoredIt() {
+        cluster.node(1).kill();
+        allNodesFail(ErrorCode.REFUSED);
+
+        assertThat(codeOf(cluster.append())).isEqualTo(ErrorCode.REFUSED);
+    }
+
+    @Test
+    void aConnectionThatBrokeAfterSendingRulesOutRefused() {
+        assertThat(codeOf(afterOneLostAttempt(Request.ANY_POSITION, () -> allNodesFail(ErrorCode.REFUSED))))
+                .isEqualTo(ErrorCode.UNKNOWN);
+    }
+
+    @Test
+    void anUnknownAnswerRulesOutRefused() {
+        allNodesFail(ErrorCode.REFUSED);
+        answerOnceThenRefuse(request -> List.of(new Response.Failure(request.id(), ErrorCode.UNKNOWN, "stalled")));
+
+        assertThat(codeOf(cluster.append())).isEqualTo(ErrorCode.UNKNOWN);
+    }
+
+    @Test
+    void aRedirectThatMayHaveStoredItRulesOutRefused() {
+        allNodesFail(ErrorCode.REFUSED);
+        answerOnceThenRefuse(request -> List.of(new Response.Redirect(request.id(), StreamRecord.NONE, 2, true)));
+
+        assertThat(codeOf(cluster.append())).isEqualTo(ErrorCode.UNKNOWN);
+    }
+
+    @Test
+    void anAttemptThatALiveNodeNeverAnsweredIsRepeatedAndRulesOutRefused() {
+        allNodesFail(ErrorCode.REFUSED);
+        answerOnceThenRefuse(request -> List.of());
+
+        assertThat(codeOf(cluster.append())).isEqualTo(ErrorCode.UNKNOWN);
+
+        assertThat(cluster.seen.get(1).atMillis() - cluster.seen.get(0).atMillis())
+                .isBetween(3_000L, 3_100L);
+    }
+
+    @Test
+    void aRetryCarriesTheSameEventsAndGetsItsAnswer() {
+        Response answer = afterOneLostAttempt(0, () -> cluster.node(2).appends());
+
+        assertThat(answer).isInstanceOf(Response.Appended.class);
+        List<Request.Append> attempts = cluster.requests(Request.Append.class);
+        assertThat(attempts).hasSize(2);
+        assertThat(attempts.get(1).events().bytes())
+                .isEqualTo(attempts.get(0).events().bytes());
+        assertThat(attempts.get(1).expected()).isZero();
+    }
+
+    @Test
+    void aLostStreamIsReportedAtOnceUnlessTheAppendMayBeInIt() {
+        allNodesFail(ErrorCode.LOST);
+        assertThat(codeOf(cluster.append())).isEqualTo(ErrorCode.LOST);
+        assertThat(cluster.seen).hasSize(1);
+
+        cluster.node(1).saysNothing();
+        assertThat(codeOf(afterOneLostAttempt(0, () -> {}))).isEqualTo(ErrorCode.UNKNOWN);
+    }
+
+    @Test
+    void aStreamPastTheExpectedPositionShutsOutALostAttempt() {
+        Response answer = afterOneLostAttempt(5, () -> endsAt(6));
+
+        assertThat(answer).isInstanceOf(Response.WrongPosition.class);
+    }
+
+    @Test
+    void aStreamShortOfTheExpectedPositionDoesNot() {
+        assertThat(codeOf(afterOneLostAttempt(5, () -> endsAt(4)))).isEqualTo(ErrorCode.UNKNOWN);
+    }
+
+    @Test
+    void nothingIsSentAfterTheDeadlineEvenByAClientThatWasFrozen() {
+        cluster.node(1).appends();
+        cluster.append();
+        cluster.seen.clear();
+
+        List<Response> answers = cluster.startAppend(ScriptedCluster.STREAM, Request.ANY_POSITION);
+        cluster.freezeClient(200_000);
+
+        assertThat(codeOf(cluster.await(answers))).isEqualTo(ErrorCode.REFUSED);
+        cluster.run(100);
+        assertThat(cluster.seen).isEmpty();
+    }
+
+    @Test
+    void closingTellsSentFromUnsent() {
+        List<Response> sent = cluster.startAppend(ScriptedCluster.STREAM, Request.ANY_POSITION);
+        cluster.run(100);
+        List<Response> unsent = cluster.startAppend(ScriptedCluster.STREAM, Request.ANY_POSITION);
+
+        cluster.client.close();
+
+        assertThat(codeOf(cluster.await(sent))).isEqualTo(ErrorCode.UNKNOWN);
+        assertThat(codeOf(cluster.await(unsent))).isEqualTo(ErrorCode.REFUSED);
+        assertThat(codeOf(cluster.append())).isEqualTo(ErrorCode.REFUSED);
+    }
+
+    @Test
+    void pipelinedAppendsKeepTheirOrderWhenTheyMoveTogether() {
+        IntStream.range(0, 100).forEach(i -> cluster.startAppend(ScriptedCluster.STREAM, i));
+        cluster.run(100);
+        cluster.seen.clear();
+
+        cluster.node(1).kill();
+        cluster.run(100);
+
+        assertThat(cluster.requests(Request.Append.class))
+                .extracting(Request.Append::expected)
+                .hasSize(100)
+                .isSorted();
+    }
+
+    private Response afterOneLostAttempt(long expected, Runnable then) {
+        List<Response> answers = cluster.startAppend(ScriptedCluster.STREAM, expected);
+        cluster.run(100);
+        cluster.node(1).kill();
+        then.run();
+        return cluster.await(answers);
+    }
+
+    private void answerOnceThenRefuse(Function<Request, List<Response>> first) {
+        cluster.node(1).script = request -> {
+            cluster.node(1).fails(ErrorCode.REFUSED);
+            return first.apply(request);
+        };
+    }
+
+    private void endsAt(long position) {
+        cluster.node(2).answers(request -> new Response.WrongPosition(request.id(), position));
+    }
+
+    private void allNodesFail(ErrorCode code) {
+        IntStream.of(1, 2, 3).forEach(id -> cluster.node(id).fails(code));
+    }
+
+    private static ErrorCode codeOf(Response answer) {
+        assertThat(answer).isInstanceOf(Response.Failure.class);
+        return ((Response.Failure) answer).code();
+    }
+}

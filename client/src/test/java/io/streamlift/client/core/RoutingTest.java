@@ -1,0 +1,196 @@
+package io.streamlift.client.core;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RoutingTest {
+    private final ScriptedCluster cluster = new ScriptedCluster(4);
+
+    @Test
+    void aRedirectIsFollowedOnceAndThenRemembered() {
+        cluster.node(1).redirects(3, 4, 4);
+        cluster.node(4).appends();
+
+        assertThat(cluster.append()).isInstanceOf(Response.Appended.class);
+        assertThat(cluster.takePath()).containsExactly("1", "4");
+
+        cluster.append();
+        assertThat(cluster.requests(Request.Append.class))
+                .extracting(Request.Append::epoch)
+                .containsExactly(3);
+        assertThat(cluster.takePath()).containsExactly("4");
+    }
+
+    @Test
+    void aRedirectToALowerEpochIsNotFollowed() {
+        cluster.node(1).redirects(5, 2, 2, 3, 4);
+        cluster.node(2).redirects(4, 1, 1);
+        cluster.node(3).appends();
+
+        cluster.append();
+
+        assertThat(cluster.takePath()).containsExactly("1", "2", "3!");
+    }
+
+    @Test
+    void aRedirectToNobodyMakesTheClientInsistWithTheOtherMembers() {
+        cluster.node(1).redirects(2, NodeList.NOBODY, 1, 4, 3);
+        cluster.node(4).redirects(2, NodeList.NOBODY, 1, 4, 3);
+        cluster.node(3).appends();
+
+        cluster.append();
+
+        assertThat(cluster.takePath()).containsExactly("1", "4!", "3!");
+    }
+
+    @Test
+    void aCircleOfRedirectsIsLeft() {
+        cluster.node(1).redirects(2, 2, 1, 2, 3);
+        cluster.node(2).redirects(2, 1, 1, 2, 3);
+        cluster.node(3).appends();
+
+        assertThat(cluster.append()).isInstanceOf(Response.Appended.class);
+
+        assertThat(cluster.takePath()).hasSizeLessThanOrEqualTo(6).endsWith("3!");
+    }
+
+    @Test
+    void anOutsiderIsAskedWhenNoKnownMemberIsAlive() {
+        cluster.run(100);
+        IntStream.of(1, 2, 3).forEach(id -> cluster.node(id).kill());
+        cluster.node(4).appends();
+
+        assertThat(cluster.append()).isInstanceOf(Response.Appended.class);
+
+        assertThat(cluster.takePath()).containsExactly("4!");
+    }
+
+    @Test
+    void aStandInIsAskedDirectlyUntilItHandsBackToTheHome() {
+        cluster.node(1).kill();
+        cluster.node(2).appends();
+        cluster.append();
+        cluster.append();
+        assertThat(cluster.takePath()).containsExactly("2!", "2");
+
+        cluster.node(1).dead = false;
+        cluster.node(1).appends();
+        cluster.node(2).redirects(2, 1, 1, 2, 3);
+        cluster.run(1_000);
+        cluster.append();
+        assertThat(cluster.takePath()).containsExactly("2", "1");
+
+        cluster.append();
+        assertThat(cluster.requests(Request.Append.class))
+                .as("no epoch is sent, so the exception has left the cache")
+                .extracting(Request.Append::epoch)
+                .containsExactly(0);
+        assertThat(cluster.takePath()).containsExactly("1");
+    }
+
+    @Test
+    void aPausedNodeIsGivenUpOnceForAllItsStreams() {
+        cluster.node(1).appends();
+        cluster.node(2).appends();
+        cluster.append();
+        cluster.node(1).paused = true;
+
+        List<List<Response>> answers = IntStream.range(0, 1_000)
+                .mapToObj(i -> cluster.startAppend(StreamName.of("s" + i), Request.ANY_POSITION))
+                .toList();
+        cluster.run(900);
+
+        assertThat(answers).allSatisfy(one -> assertThat(one).singleElement().isInstanceOf(Response.Appended.class));
+        List<Response> untouchedStream = cluster.startAppend(StreamName.of("other"), Request.ANY_POSITION);
+        cluster.run(5);
+        assertThat(untouchedStream).hasSize(1);
+        assertThat(cluster.client.counters()).containsEntry("silent_nodes_total", 1L);
+    }
+
+    @Test
+    void aNodeThatNeverGreetsHoldsNobodyUpForLong() {
+        cluster.node(1).paused = true;
+        cluster.node(2).appends();
+
+        List<Response> answers = cluster.startAppend(ScriptedCluster.STREAM, Request.ANY_POSITION);
+        cluster.run(1_000);
+
+        assertThat(answers).singleElement().isInstanceOf(Response.Appended.class);
+    }
+
+    @Test
+    void aClientThatWasItselfPausedBlamesNoNode() {
+        cluster.node(1).appends();
+        cluster.append();
+        cluster.node(1).saysNothing();
+        cluster.startAppend(ScriptedCluster.STREAM, Request.ANY_POSITION);
+
+        for (int offset = 0; offset < 5; offset++) {
+            cluster.freezeClient(800);
+            cluster.freezeClient(800);
+            cluster.run(3);
+        }
+
+        assertThat(cluster.client.counters()).containsEntry("silent_nodes_total", 0L);
+    }
+
+    @Test
+    void aRedirectToANodeThatJoinedLaterFetchesTheView() {
+        cluster.run(100);
+        cluster.addNode().appends();
+        IntStream.of(1, 2, 3, 4).forEach(id -> cluster.node(id).redirects(2, 5, 5));
+
+        assertThat(cluster.append()).isInstanceOf(Response.Appended.class);
+    }
+
+    @Test
+    void aBusyLinkStillLearnsOfANewView() {
+        cluster.node(1).appends();
+        cluster.append();
+        cluster.addNode();
+
+        while (cluster.nowMillis() < 1_200) {
+            cluster.append();
+        }
+
+        assertThat(requireNonNull(cluster.client.knownView()).nodes()).hasSize(5);
+    }
+
+    @Test
+    void anotherClusterAtTheSameAddressesIsSentNothing() {
+        cluster.run(100);
+        for (int id = 1; id <= 4; id++) {
+            cluster.node(id).cluster = new UUID(8, 8);
+            cluster.node(id).appends();
+        }
+        cluster.addNode().cluster = new UUID(8, 8);
+
+        Response answer = cluster.append();
+
+        assertThat(((Response.Failure) answer).code()).isEqualTo(ErrorCode.REFUSED);
+        assertThat(cluster.seen).isEmpty();
+        assertThat(requireNonNull(cluster.client.knownView()).cluster()).isEqualTo(ScriptedCluster.ID);
+    }
+
+    @Test
+    void requestsWaitForAClusterThatIsNotUpYet() {
+        IntStream.of(1, 2, 3, 4).forEach(id -> cluster.node(id).kill());
+        List<Response> answers = cluster.startAppend(ScriptedCluster.STREAM, Request.ANY_POSITION);
+        cluster.run(10_000);
+
+        cluster.node(2).dead = false;
+        cluster.node(2).appends();
+
+        assertThat(cluster.await(answers)).isInstanceOf(Response.Appended.class);
+    }
+}
