@@ -1,0 +1,153 @@
+package io.streamlift.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.protocol.Limits;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the API answers with no cluster behind it: its client is closed, so a request that is sound gets 503. */
+@Timeout(120)
+class HttpApiTest {
+    private final StreamliftClient client = StreamliftClient.connect("127.0.0.1:1");
+    private final AtomicBoolean serving = new AtomicBoolean(true);
+    private final HttpApi api = new HttpApi(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            () -> client,
+            serving::get,
+            () -> Map.of("tails", 2L, "tails_total", 5L));
+    private final HttpClient http = HttpClient.newHttpClient();
+
+    @BeforeEach
+    void closeTheClient() {
+        client.close();
+    }
+
+    @AfterEach
+    void stop() {
+        http.shutdownNow();
+        api.close();
+    }
+
+    @Test
+    void isHealthyOnlyWhileTheNodeServes() throws Exception {
+        assertThat(get("/healthz")).startsWith("200");
+
+        serving.set(false);
+
+        assertThat(get("/healthz")).startsWith("503");
+        assertThat(get("/v1/streams/a")).startsWith("503").contains("starting");
+        assertThat(get("/metrics")).startsWith("200").contains("streamlift_serving 0");
+        assertThat(get("/")).startsWith("200 <!doctype html>");
+    }
+
+    @Test
+    void metricsTellCountersFromGauges() throws Exception {
+        assertThat(get("/metrics"))
+                .contains("# TYPE streamlift_tails gauge\nstreamlift_tails 2")
+                .contains("# TYPE streamlift_tails_total counter\nstreamlift_tails_total 5");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "[]",
+                "{\"events\": []}",
+                "{\"events\": [{}]}",
+                "{\"events\": [{\"data\": 1}]} x",
+                "{\"events\": [{\"data\": 1, \"data_base64\": \"\"}]}",
+                "{\"events\": [{\"data_base64\": \"?\"}]}",
+                "{\"events\": [{\"data\": 1, \"id\": \"1-2-3-4-5\"}]}",
+                "{\"events\": [{\"data\": 1}], \"expected_position\": -1}",
+                "{\"events\": [{\"data\": 1}], \"expected_position\": 1.5}",
+                "{\"events\": [{\"data\": 1}], \"expected_postion\": 1}"
+            })
+    void aMalformedAppendIs400(String body) throws Exception {
+        assertThat(post("/v1/streams/a/events", body)).startsWith("400 {\"error\":\"malformed\",\"message\":");
+    }
+
+    @Test
+    void badNamesAndParametersAre400() throws Exception {
+        for (String path : List.of(
+                "a%0Ab",
+                "%FF/events", "x".repeat(256), "a/events?limit=0", "a/events?from=x", "a/events?direction=up")) {
+            assertThat(get("/v1/streams/" + path)).as(path).startsWith("400");
+        }
+        assertThat(post("/v1/waves", "{\"prefix\": \"\", \"factor\": 6}")).startsWith("400");
+        assertThat(post("/v1/waves", "{\"factor\": 3}")).startsWith("400");
+    }
+
+    @Test
+    void aSoundRequestGetsAsFarAsTheClient() throws Exception {
+        assertThat(post("/v1/streams/a%2Fb/events", "{\"events\": [{\"data\": 1}]}"))
+                .isEqualTo("503 {\"error\":\"refused\",\"message\":\"the client is closed\"}");
+        assertThat(send(request("/v1/streams/a/events").header("Accept", "text/event-stream")))
+                .startsWith("503");
+        assertThat(get("/v1/streams/a/b/events")).startsWith("404");
+        assertThat(post("/v1/streams/a", "{}")).startsWith("405");
+    }
+
+    @Test
+    void whatIsTooLargeIs413AndLeavesNothingHeld() throws Exception {
+        for (int bytes : new int[] {Limits.MAX_EVENT_BYTES, 20 << 20}) {
+            assertThat(post("/v1/streams/a/events", "{\"events\": [{\"data\": \"" + "x".repeat(bytes) + "\"}]}"))
+                    .startsWith("413 {\"error\":\"too_large\"");
+        }
+        assertThat(get("/metrics")).contains("streamlift_http_held_bytes 0");
+    }
+
+    @Test
+    void pipelinedRequestsAreAnsweredInOrderUpToOneThatIsNotHttp() throws Exception {
+        try (Socket socket =
+                new Socket(api.address().getAddress(), api.address().getPort())) {
+            String requests = List.of("/v1/cluster", "/healthz", "/v1/streams/%zz", "/nothing").stream()
+                    .map(path -> "GET " + path + " HTTP/1.1\r\n\r\n")
+                    .collect(Collectors.joining("", "", "nonsense\r\n\r\n"));
+            socket.getOutputStream().write(requests.getBytes(StandardCharsets.US_ASCII));
+            String answers = new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+            assertThat(Pattern.compile("HTTP/1.1 ([0-9]+)")
+                            .matcher(answers)
+                            .results()
+                            .map(match -> match.group(1)))
+                    .containsExactly("503", "200", "400", "404", "400");
+        }
+    }
+
+    private String get(String path) throws Exception {
+        return send(request(path));
+    }
+
+    private String post(String path, String body) throws Exception {
+        return send(request(path).POST(HttpRequest.BodyPublishers.ofString(body)));
+    }
+
+    private HttpRequest.Builder request(String path) {
+        return HttpRequest.newBuilder(
+                URI.create("http://127.0.0.1:" + api.address().getPort() + path));
+    }
+
+    private String send(HttpRequest.Builder request) throws Exception {
+        HttpResponse<String> response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+        return response.statusCode() + " " + response.body();
+    }
+}
