@@ -14,6 +14,7 @@ inline resign(n) {
     if
     :: leads(n, k) ->
        if :: !mayPromote(k) -> ballot[k].reliedOn = 0 :: else fi;
+       ballot[k].synced = ballot[k].mark && !isJoint(k) && maySync(k) && (!has(ROLLBACK, n) || disk[n].epoch >= planOf(k));
        ballot[k].live = false; ballot[k].won = false; ballot[k].commit = 0;
        ballot[k].votes = 0; ballot[k].best = 0; ballot[k].source = 0;
        for (j : 0 .. N - 1) { ballot[k].match[j] = 0; ballot[k].needs[j] = 0 }
@@ -23,19 +24,41 @@ inline resign(n) {
   skip
 }
 
+/* Records never go back. One that shows an epoch without the node turns its copy into a tombstone, and a plan shows
+ * a sync node that it was not in the epoch before. */
+inline learn(n, e) {
+  if
+  :: e > disk[n].epoch ->
+     disk[n].epoch = e; printf("> %c learns epoch %d\n", name(n), e);
+     leftOut = e - has(next(e), n);
+     if
+     :: !has(quorum[e], n) && leftOut > disk[n].promise / 16 && !(has(next(e), n) && broken(SYNC_NODE_KEEPS_COPY)) ->
+        resign(n); cut(disk[n].log, 0); disk[n].commit = 0; disk[n].waitsFor = 0; boot[n].prover = 0; boot[n].due = 0;
+        if :: broken(NO_TOMBSTONE) -> disk[n].promise = 0; disk[n].epoch = 0 :: else -> disk[n].promise = rankOf(leftOut, 0, 0) fi
+     :: else
+     fi
+  :: else
+  fi
+}
+
 /* Every message carries a record that lists its receiver. */
 inline submit(b, n) {
-  if :: ballot[b].rank > disk[n].promise && ballot[b].owner != n -> flush(n); resign(n) :: else fi;
-  disk[n].promise = ballot[b].rank;
+  if :: ballot[b].rank > disk[n].promise && !leads(n, b) -> flush(n); resign(n) :: else fi;
   top = epochOf(b) + !has(nodes(epochOf(b)), n);
-  if :: top > disk[n].epoch -> disk[n].epoch = top :: else fi;
+  learn(n, top);
+  disk[n].promise = ballot[b].rank;
   if :: ballot[b].live && top > disk[ballot[b].owner].epoch -> disk[ballot[b].owner].epoch = top :: else fi
 }
 
 /* Copies one more entry of `from`, cutting only at a conflict. Leaves in `shared` how far the logs now match. */
 inline copyPiece(n, from) {
   agree(from, disk[n].log);
-  if :: shared < from.length -> cut(disk[n].log, shared); add(disk[n].log, from.at[shared]); shared++ :: else fi
+  if
+  :: shared < from.length ->
+     assert(shared >= disk[n].commit);  /* the code takes a match below the commit point on trust */
+     cut(disk[n].log, shared); add(disk[n].log, from.at[shared]); shared++
+  :: else
+  fi
 }
 
 /* P1, P3: whatever any leader commits agrees with all that was committed before. */
@@ -46,12 +69,12 @@ inline advanceCommit(b) {
     for (i : 0 .. N - 1) { set = set | (ballot[b].match[i] >= k) << i };
     carries(b, broken(ACKS_IGNORE_NEEDS), false, broken(JOINT_SKIPS_NEW));
     if
-    :: carried && (has(set, ballot[b].owner) || broken(COMMITS_BEFORE_OWN_FLUSH)) &&
-       (k >= ballot[b].mark || broken(COMMITS_INHERITED)) ->
+    :: carried && (k >= ballot[b].mark || broken(COMMITS_INHERITED)) ->
        ballot[b].commit = k; printf("> ballot %d commits entry %d\n", b, k)
     :: else
     fi
   };
+  if :: LOCAL_READS -> ballot[b].told = ballot[b].commit :: else fi;
   for (i : 0 .. N - 1) {          /* answers that can no longer matter are forgotten, to save states */
     if :: ballot[b].match[i] <= ballot[b].commit -> ballot[b].match[i] = 0; ballot[b].needs[i] = 0 :: else fi
   };
@@ -76,6 +99,11 @@ inline acknowledge(b, n) {
   advanceCommit(b)
 }
 
+inline prove(n) {
+  printf("> %c is proven\n", name(n));
+  disk[n].waitsFor = 0; boot[n].toCompare = 0; boot[n].prover = 0; boot[n].due = 0
+}
+
 /* The leader's own flush is this step too. */
 inline follow(b, n) {
   submit(b, n);
@@ -83,15 +111,11 @@ inline follow(b, n) {
   printf("> %c follows ballot %d to entry %d, needing set %d\n", name(n), b, shared, needsOf(n));
   if
   :: LOCAL_READS ->
-     top = (shared < ballot[b].commit && !broken(COMMIT_POINT_PAST_MATCH) -> shared : ballot[b].commit);
+     top = (shared < ballot[b].told -> shared : ballot[b].told);
      if :: top > disk[n].commit -> disk[n].commit = top :: else fi
   :: else
   fi;
-  if
-  :: boot[n].prover == b && shared >= boot[n].due ->
-     disk[n].waitsFor = 0; boot[n].toCompare = 0; boot[n].prover = 0; boot[n].due = 0
-  :: else
-  fi;
+  if :: boot[n].prover == b && shared >= boot[n].due -> prove(n) :: else fi;
   if
   :: ballot[b].live && (shared >= ballot[b].mark || broken(COMMITS_INHERITED)) && !shuns(ballot[b].owner, bit(n)) -> acknowledge(b, n)
   :: else
@@ -121,15 +145,18 @@ inline writeMark(b, n) {
 
 /* The best log comes onto the candidate's own disk a piece at a time, and it may stop after any of them. */
 inline adopt(b, n) {
+  carried = false;
+  for (i : 0 .. LOG - 1) { carried = carried || disk[ballot[b].source].log.at[i] == ballot[b].best };
   if
   :: last(disk[n].log) >= ballot[b].best -> writeMark(b, n)
-  :: else ->
+  :: last(disk[n].log) < ballot[b].best && sourceServes(b, carried) ->
      printf("> %c copies a piece from %c\n", name(n), name(ballot[b].source));
      agree(disk[n].log, disk[ballot[b].source].log);
      if
      :: broken(ADOPTS_FROM_EMPTY) && shared < disk[n].log.length -> cut(disk[n].log, 0)
      :: else -> copyPiece(n, disk[ballot[b].source].log)
      fi
+  :: else
   fi
 }
 
@@ -137,9 +164,9 @@ inline vote(b, n) {
   submit(b, n);
   printf("> %c votes for ballot %d, needing set %d\n", name(n), b, needsOf(n));
   if
-  :: ballot[b].live && !ballot[b].won && !shuns(ballot[b].owner, bit(n)) ->
+  :: collecting(b) && hears(n, b) && !shuns(ballot[b].owner, bit(n)) ->
      ballot[b].votes = ballot[b].votes | bit(n); ballot[b].needs[n] = needsOf(n);
-     if :: offersLog(b, n) && last(disk[n].log) > ballot[b].best -> ballot[b].best = last(disk[n].log); ballot[b].source = n :: else fi;
+     if :: isBestSoFar(b, n) -> ballot[b].best = last(disk[n].log); ballot[b].source = n :: else fi;
      set = ballot[b].votes;
      for (i : 0 .. N - 1) { needed[i] = ballot[b].needs[i] };
      carries(b, broken(VOTES_IGNORE_NEEDS), broken(JOINT_SKIPS_OLD), false);

@@ -7,8 +7,9 @@ inline copyDisk(to, from) {
 
 inline forgetReport() { report.pending = false; report.to = 0; report.from = 0; report.epoch = 0; report.promise = 0; report.point = 0 }
 
-/* Booting reports the disk's position, so it too must get through to the registry. */
-#define mayRestart(n) (restarts < RESTARTS && has(RESTARTING, n) && heartbeatsCommit(n))
+/* A clean stop reports the disk's position. A boot only checks it, so a backup may be from an earlier boot. */
+#define mayRestart(n) (restarts < RESTARTS && has(RESTARTING, n))
+#define mayStopCleanly(n) (mayRestart(n) && heartbeatsCommit(n) && (!boot[n].toCompare || broken(CLEAN_STOP_ENDS_COMPARISON)))
 
 inline restart(n) {
   resign(n);
@@ -18,6 +19,7 @@ inline restart(n) {
   };
   if :: report.pending && report.to == n -> forgetReport() :: else fi;
   if :: broken(DOUBT_IN_MEMORY) -> disk[n].waitsFor = 0 :: else fi;
+  boot[n].foundPlan = (isMoving(disk[n].epoch) && quorum[disk[n].epoch] == bit(n) -> disk[n].epoch : 0);
   boot[n].prover = 0; boot[n].due = 0; boot[n].toCompare = 0;
   boot[n].excused = (n == OLD -> shunned : 0)
 }
@@ -40,7 +42,9 @@ inline forgiveQuorumOfOne() {
     if :: quorum[epoch] == (ROLLBACK) && disk[OLD].log.at[i] == promotedAt -> carried = true :: else fi
   };
   if
-  :: carried -> agree(committed, disk[OLD].log); cut(committed, shared); for (i : 0 .. N - 1) { resign(i) }
+  :: carried ->
+     agree(committed, disk[OLD].log); forgiven = LOCAL_READS && shared < committed.length;
+     cut(committed, shared); for (i : 0 .. N - 1) { resign(i) }
   :: else
   fi;
   promotedAt = 0
@@ -95,7 +99,7 @@ inline ask(n, peer) {
 inline beginProof(b, n) {
   round(b);
   carries(b, broken(PROOF_BY_MAJORITY), false, false);
-  top = (broken(PROOF_BY_MAJORITY) -> 0 : needed[n] & (broken(PROOF_SKIPS_SYNC_NODES) -> quorum[epochOf(b)] : ALL));
+  top = (broken(PROOF_BY_MAJORITY) -> 0 : needed[n]);
   if
   :: carried && covers(set, top | bit(n)) ->
      boot[n].prover = b; boot[n].due = (broken(PROOF_TO_COMMIT_POINT) -> ballot[b].commit : ballot[b].log.length)

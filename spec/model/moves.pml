@@ -1,6 +1,9 @@
 /* The registry's record, and how nodes learn it. */
 
-inline plan() { quorum[epoch + 1] = quorum[epoch]; epoch++; printf("> the registry plans: epoch %d\n", epoch) }
+inline plan() {
+  quorum[epoch + 1] = quorum[epoch]; epoch++;
+  printf("> the registry plans: epoch %d\n", epoch)
+}
 
 inline settle(promoting) {
   for (i : 1 .. BALLOTS) { ballot[i].reliedOn = 0 };
@@ -13,28 +16,13 @@ inline promote(b) {
   settle(true)
 }
 
-/* Records never go back. One that leaves the node out turns its copy into a tombstone. */
-inline learn(n, e) {
-  if
-  :: e > disk[n].epoch ->
-     disk[n].epoch = e; printf("> %c learns epoch %d\n", name(n), e);
-     if
-     :: !has(nodes(e), n) ->
-        resign(n); cut(disk[n].log, 0); disk[n].commit = 0; disk[n].waitsFor = 0; boot[n].prover = 0; boot[n].due = 0;
-        if :: broken(NO_TOMBSTONE) -> disk[n].promise = 0; disk[n].epoch = 0 :: else -> disk[n].promise = rankOf(e, 0, 0) fi
-     :: else
-     fi
-  :: else
-  fi
-}
-
 /* A node may hear of any record at any time. To save states that step is taken only where it changes what the node
  * does: it drops its copy, its doubt or its backup depends on the record, or it leaves the stream out of a report.
  * Starting a ballot and receiving a message learn a record anyway. */
-#define newsMatters(n) (disk[n].epoch || inDoubt(n))
+#define newsMatters(n) (disk[n].epoch || inDoubt(n) || has(ROLLBACK, n))
 inline hearNews(n, e) {
   if
-  :: (has(nodes(disk[n].epoch), n) && !has(nodes(e), n)) || inDoubt(n) || (has(ROLLBACK, n) && backup == NOT_TAKEN) ||
+  :: (has(nodes(disk[n].epoch), n) && !has(quorum[e], n)) || inDoubt(n) || (has(ROLLBACK, n) && (backup != RESTORED || quorum[e] == bit(n))) ||
      (has(boot[OLD].toCompare, n) && !has(nodes(e), OLD)) -> learn(n, e)
   :: else
   fi

@@ -1,12 +1,13 @@
 /* The rules, each beside the ways to weaken it. ../runs shows that every one of these breaks a promise. */
 mtype = {
   NOTHING,
-  ENTRY_WITHOUT_POSITION, ADOPTS_FROM_EMPTY, SOURCE_MOVES_ON, ADOPTS_FROM_SYNC_NODE, ASKS_BEFORE_PROMISING,
-  COMMITS_INHERITED, COMMITS_BEFORE_OWN_FLUSH, COMMIT_POINT_PAST_MATCH,
+  ENTRY_WITHOUT_POSITION, ADOPTS_FROM_EMPTY, SOURCE_CHECKS_PROMISE_ONLY, IGNORES_SYNC_LOGS,
+  ASKS_BEFORE_PROMISING,
+  COMMITS_INHERITED, READS_PAST_COMMIT, SYNC_NODE_KEEPS_COPY, RESUMES_OLD_PLAN, PLAN_UNWITNESSED,
   NO_JOINT, PROMOTES_EARLY, JOINT_SKIPS_OLD, JOINT_SKIPS_NEW, JOINT_READS_LOCALLY, NO_TOMBSTONE,
-  PLAN_UNWITNESSED, UNPROVEN_LEADS, PROMOTES_AT_MARK, NO_BOOT_CHECK, NEXT_UNWITNESSED, OLD_UNWITNESSED,
+  PROMOTES_AT_MARK, NO_BOOT_CHECK, NEXT_UNWITNESSED, OLD_UNWITNESSED,
   VOTES_IGNORE_NEEDS, ACKS_IGNORE_NEEDS, READS_IGNORE_NEEDS,
-  PROOF_BY_MAJORITY, PROOF_SKIPS_SYNC_NODES, PROOF_TO_COMMIT_POINT,
+  PROOF_BY_MAJORITY, PROOF_TO_COMMIT_POINT,
   COMPARES_POINTS_ONLY, COMPARES_PROMISES_ONLY, JOINT_COMPARES_EQUAL, REPORTS_FLUSHED_ONLY,
   DOUBT_IN_MEMORY, CLEAN_STOP_ENDS_COMPARISON,
   SHUNS_UNWITNESSED, SHUNS_UNCOMPARED, SHUNS_AND_LISTENS, JOINS_SHUNNED_NEXT, RETIRES_UNWITNESSED
@@ -48,18 +49,29 @@ inline carries(b, trusting, skippingOld, skippingNew) {
    && (!(boot[OLD].toCompare & (SHUN)) || broken(SHUNS_UNCOMPARED)))
 #define mayRetire (RETIRE && !retired && (backup == NOT_TAKEN || broken(RETIRES_UNWITNESSED)))
 
-/* Taking over. An unproven member may have forgotten a joint ballot, so in mid-move it can only abort. */
+/* Plans. A lone owner may forget what it synced, or a joint ballot, with no peer bound to notice. So nothing goes to a
+ * sync node until the registry has witnessed the plan on the leader's disk, and a lone owner that finds a plan there
+ * when it boots can only abort it. */
+#define planOf(b) (epochOf(b) + !isMoving(epochOf(b)))
 #define planWitnessed(n, e) (heartbeatsCommit(n) || saved.epoch >= e || broken(PLAN_UNWITNESSED))
-#define mayLead(n, e, joint) \
-  (has(quorum[e], n) && (!joint || planWitnessed(n, e)) && !(isMoving(e) && needsAmong(n, nodes(e)) && !broken(UNPROVEN_LEADS)))
+#define inherited(n, e) (boot[n].foundPlan == e && !broken(RESUMES_OLD_PLAN))
+
+/* Taking over. A node may vote again, with fewer needs, and may promise a ballot that it only heard of in a refusal. */
+#define mayLead(n, e, joint) (has(quorum[e], n) && !(isMoving(e) && inherited(n, e)) && (!joint || planWitnessed(n, e)))
 #define voters(b) (isJoint(b) -> nodes(epochOf(b)) : quorum[epochOf(b)])
-#define mayVote(b, n) (ballot[b].rank > disk[n].promise && !ballot[b].mark && has(voters(b), n) && hears(n, b))
-#define offersLog(b, n) (has(quorum[epochOf(b)], n) || broken(ADOPTS_FROM_SYNC_NODE))
-#define sourceServes(b) (disk[ballot[b].source].promise == ballot[b].rank || broken(SOURCE_MOVES_ON))
+#define collecting(b) (ballot[b].live && !ballot[b].won)
+#define mayVote(b, n) (has(voters(b), n) && ballot[b].rank >= disk[n].promise + !collecting(b) && ballot[b].rank)
+
+/* Adopting. A sync node's log counts too: it may hold what an old member forgot after the promotion. */
+#define isBestSoFar(b, n) (last(disk[n].log) > ballot[b].best && (has(quorum[epochOf(b)], n) || !broken(IGNORES_SYNC_LOGS)))
+#define sourceServes(b, holdsVotedPoint) \
+  (broken(SOURCE_CHECKS_PROMISE_ONLY) -> disk[ballot[b].source].promise == ballot[b].rank : holdsVotedPoint)
 
 /* Following. A sitting leader keeps its ballot when the plan raises the epoch, and syncs under it. */
-#define syncsUnder(b, n) (epoch > epochOf(b) && has(next(epochOf(b) + 1), n))
-#define accepts(n, b) (ballot[b].rank >= disk[n].promise && (has(nodes(epochOf(b)), n) || syncsUnder(b, n)) && hears(n, b))
+#define maySync(b) \
+  (epoch >= planOf(b) && planWitnessed(ballot[b].owner, planOf(b)) && !inherited(ballot[b].owner, planOf(b)))
+#define syncsUnder(b, n) (has(next(planOf(b)), n) && (ballot[b].live -> maySync(b) : ballot[b].synced))
+#define accepts(n, b) (ballot[b].rank >= disk[n].promise && (has(voters(b), n) || syncsUnder(b, n)) && hears(n, b))
 #define mayFollow(b, n) (ballot[b].mark && accepts(n, b) && (ballot[b].live || ballot[b].owner != n))
 
 /* Promoting. The registry refuses if a node relied on has restarted: see `restart`. */
@@ -67,8 +79,8 @@ inline carries(b, trusting, skippingOld, skippingNew) {
 #define caughtUp(b, n, held) (held >= ballot[b].commit || !has(next(epoch), n) || broken(PROMOTES_AT_MARK))
 #define ackWitnessed(n) (heartbeatsCommit(n) || (has(next(epoch), n) -> broken(NEXT_UNWITNESSED) : broken(OLD_UNWITNESSED)))
 #define mayPromote(b) \
-  (ballot[b].reliedOn && covers(ballot[b].reliedOn, next(epoch) | bit(ballot[b].owner)) \
-   && (broken(PROMOTES_EARLY) || (majority(ballot[b].reliedOn, quorum[epoch]) && (ballot[b].commit || !ballot[b].live))))
+  (has(ballot[b].reliedOn, ballot[b].owner) && (broken(PROMOTES_EARLY) \
+   || (covers(ballot[b].reliedOn, next(epoch)) && majority(ballot[b].reliedOn, quorum[epoch]) && (ballot[b].commit || !ballot[b].live))))
 
 /* Comparing. The leader of a joint ballot may have left the record, and so go unasked while it still counts answers. */
 #define differs(n) \

@@ -23,8 +23,10 @@ typedef Ballot {
   byte owner;
   bool live;                      /* its owner has not given it up */
   bool won;
+  bool synced;                    /* by the time it was given up, it may have sent to sync nodes */
   byte votes, best, source;       /* the best last point among the votes, and who has it */
   byte mark, commit;              /* as lengths of the log */
+  byte told;                      /* the commit point that its messages carry */
   byte match[N], needs[N];        /* each node's best answer, and who must be in the same round for it to count */
   byte reliedOn;                  /* whose acks a promotion would witness */
   Log log                         /* the leader's memory, and every message that it sent */
@@ -35,7 +37,7 @@ typedef Disk { byte promise, epoch, waitsFor, commit; Log log }
 Disk disk[N];
 
 /* What a node keeps only until it restarts. It is proven on holding `due` entries of the ballot `prover`. */
-typedef Boot { byte toCompare, excused, prover, due }
+typedef Boot { byte toCompare, excused, foundPlan, prover, due }
 Boot boot[N];
 
 typedef Report { bool pending; byte to, from, epoch, promise, point }
@@ -54,12 +56,13 @@ byte shunned;                     /* by the ROLLBACK node, as of its last commit
 byte backup; Disk saved;
 
 Log committed;                    /* what clients may have been told */
+bool forgiven;                    /* some of it was lost within the known limit at factor 1 */
 byte promotedAt;                  /* the joint mark that installed the current quorum */
 byte begun, events, restarts;
 bool ready, pickedJoint; byte pickedBallot, pickedEpoch, pickedPeer;
 
 /* Scratch, dead between steps. */
-hidden byte i, j, k, m, shared, set, members, counted, carried, top, needed[N];
+hidden byte i, j, k, m, shared, set, members, counted, carried, top, leftOut, needed[N];
 
 /* Lines that start with "> " tell the story of a failure: see `check --try`. */
 #define name(n) ('A' + (n))

@@ -15,7 +15,7 @@
 
 #define UNDER(b) \
   :: d_step { mayVote(b, me) -> vote(b, me) } \
-  :: d_step { leads(me, b) && ballot[b].won && !ballot[b].mark && sourceServes(b) -> adopt(b, me) } \
+  :: d_step { leads(me, b) && ballot[b].won && !ballot[b].mark -> adopt(b, me) } \
   :: d_step { leads(me, b) && ballot[b].mark && events < EVENTS -> append(b, me) } \
   :: d_step { mayFollow(b, me) -> follow(b, me) } \
   :: d_step { mayPromote(b) && ballot[b].owner == me -> promote(b) } \
@@ -52,8 +52,9 @@ end:
        d_step { ask(me, pickedPeer); pickedPeer = 0 }
      }
   :: d_step { report.pending && report.to == me -> compare(me) }
+  :: d_step { disk[me].waitsFor && !needsOf(me) -> prove(me) }  /* all it waited for have left or been retired */
   :: d_step { mayRestart(me) -> restarts++; crash(me) }
-  :: d_step { mayRestart(me) && (!boot[me].toCompare || broken(CLEAN_STOP_ENDS_COMPARISON)) -> restarts++; stopCleanly(me) }
+  :: d_step { mayStopCleanly(me) -> restarts++; stopCleanly(me) }
   od
 }
 
