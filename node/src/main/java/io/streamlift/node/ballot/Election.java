@@ -67,6 +67,7 @@ public final class Election {
         bestVoter = shard.self();
         best = replica.log().last();
         progressMillis = shard.nowMillis();
+        askedMillis = progressMillis;
     }
 
     public void start() {

@@ -60,6 +60,7 @@ final class Shipper {
         this.member = member;
         this.sent = from;
         this.heardMillis = shard.nowMillis();
+        this.sentMillis = heardMillis - PROBE_MILLIS;
     }
 
     /** Starts a sync node's copy. */

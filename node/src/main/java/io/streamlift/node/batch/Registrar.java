@@ -34,6 +34,7 @@ public final class Registrar {
     private final Host host;
     private final Turn turn;
     private final Lane<StreamName> lookups;
+    private final Lane<StreamName> freshLookups;
     private final Lane<RecordChange> changes;
     private boolean closed;
 
@@ -41,11 +42,17 @@ public final class Registrar {
         this.host = host;
         this.turn = turn;
         this.lookups = new Lane<>(streams -> new NodeRequest.Lookup(streams, false));
+        this.freshLookups = new Lane<>(streams -> new NodeRequest.Lookup(streams, true));
         this.changes = new Lane<>(batch -> new NodeRequest.Change(disk.get(), batch));
     }
 
     public void lookUp(StreamName stream, Outcome outcome) {
         lookups.add(new Entry<>(stream, outcome));
+    }
+
+    /** As {@link #lookUp}, but the answer is never stale. */
+    public void lookUpFresh(StreamName stream, Outcome outcome) {
+        freshLookups.add(new Entry<>(stream, outcome));
     }
 
     public void change(RecordChange change, Outcome outcome) {
@@ -59,11 +66,12 @@ public final class Registrar {
 
     /** Whether work that can be refused should be. */
     public boolean isOverloaded() {
-        return lookups.waiting.size() + changes.waiting.size() > MAX_WAITING;
+        return lookups.waiting.size() + freshLookups.waiting.size() + changes.waiting.size() > MAX_WAITING;
     }
 
     public void flush() {
         lookups.flush();
+        freshLookups.flush();
         changes.flush();
     }
 

@@ -3,6 +3,7 @@ package io.streamlift.node.call;
 import io.streamlift.node.batch.Replies;
 import io.streamlift.node.batch.Turn;
 import io.streamlift.node.host.ClientLink;
+import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Request;
@@ -14,11 +15,17 @@ public final class Intake {
     /** What a read is charged for the page it has yet to fetch. */
     private static final int READ_BYTES = 8 << 10;
 
+    /** What a subscription is charged, for itself and for the replica that it may be keeping in memory. */
+    private static final int SUBSCRIPTION_BYTES = 1 << 10;
+
+    private static final int MIN_SUBSCRIPTIONS = 1024;
+
     final Stats stats;
     private final Replies replies;
     private final Turn turn;
     private final long limitBytes;
     private long heldBytes;
+    private int subscriptions;
 
     public Intake(Replies replies, Turn turn, Stats stats, long limitBytes) {
         this.replies = replies;
@@ -47,6 +54,15 @@ public final class Intake {
     /** Whether the calls accepted so far take too much. The largest append always fits alone. */
     public boolean isFull() {
         return heldBytes > limitBytes + Limits.MAX_APPEND_BYTES + CALL_OVERHEAD_BYTES;
+    }
+
+    public boolean hasTooManySubscriptions() {
+        return subscriptions > Math.max(MIN_SUBSCRIPTIONS, 2 * limitBytes / SUBSCRIPTION_BYTES);
+    }
+
+    void countSubscriptions(int change) {
+        subscriptions += change;
+        stats.set(Stat.SUBSCRIPTIONS, subscriptions);
     }
 
     void release(int bytes) {

@@ -28,7 +28,7 @@ public final class Subscription extends Call {
         this.creditBytes = request.creditBytes();
         caller.unsubscribe(request.id());
         caller.subscriptions.put(request.id(), this);
-        caller.intake.stats.add(Stat.SUBSCRIPTIONS, 1);
+        caller.intake.countSubscriptions(1);
     }
 
     public void open(Source by, long committedEnd) {
@@ -86,7 +86,7 @@ public final class Subscription extends Call {
         ended = true;
         release();
         caller.subscriptions.remove(id());
-        caller.intake.stats.add(Stat.SUBSCRIPTIONS, -1);
+        caller.intake.countSubscriptions(-1);
         if (source != null) {
             source.ended(this);
         }

@@ -68,6 +68,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         reads = new Reads(shard, replica, this::openTail);
         appends = new Appends(shard, replica, reads, this::progressed);
         replica.setRole(this);
+        noteHeadway();
     }
 
     void resume() {
@@ -378,7 +379,10 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
     }
 
     @Override
-    public boolean tidy() {
+    public boolean tidy(boolean memoryIsShort) {
+        if (memoryIsShort && !ticking && appends.sizeBytes() > OVERHEAD_BYTES && replica.isCold(shard.nowMillis())) {
+            appends.forgetIds();
+        }
         appends.forgetOldIds();
         return !ticking && !hasTails();
     }

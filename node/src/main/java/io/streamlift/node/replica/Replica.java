@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A replica that is in memory. */
 public final class Replica {
+    private static final long COLD_MILLIS = 5_000;
+
     private final ReplicaState state;
     private @Nullable Role role;
 
@@ -46,6 +48,11 @@ public final class Replica {
     /** Whether the record was learnt since the replica was loaded, and so certainly in this boot. */
     public boolean isRecordFresh() {
         return recordIsFresh;
+    }
+
+    /** Whether nothing has asked for it in the last few seconds. */
+    public boolean isCold(long nowMillis) {
+        return nowMillis - usedAtMillis > COLD_MILLIS;
     }
 
     public StreamLog log() {

@@ -99,11 +99,6 @@ public final class ReplicaCache {
         replica.accountedBytes = size;
     }
 
-    /** Whether replicas that cannot be evicted have outgrown the cache, so that nothing more should pin one. */
-    public boolean isOverfull() {
-        return sizeBytes > limitBytes + limitBytes / 2;
-    }
-
     public int loadsPending() {
         return loading.size();
     }
@@ -142,7 +137,7 @@ public final class ReplicaCache {
         }
         Replica replica = clock.remove();
         Role role = replica.role();
-        boolean idle = (role == null || role.tidy()) && !replica.dirty && replica.pins == 0;
+        boolean idle = (role == null || role.tidy(underPressure)) && !replica.dirty && replica.pins == 0;
         if (idle && replica.usedAtMillis <= (underPressure ? roundBeganMillis : tickMillis - IDLE_MILLIS)) {
             replicas.remove(replica.stream());
             sizeBytes -= replica.accountedBytes;

@@ -11,8 +11,8 @@ public interface Role {
     /** The replica has just promised another node's ballot. */
     void deposed(Ballot ballot);
 
-    /** Lets go of what has expired, and says whether the role can be forgotten without anyone noticing. */
-    boolean tidy();
+    /** Lets go of what has expired or can be read again, and says whether the role can be forgotten unnoticed. */
+    boolean tidy(boolean memoryIsShort);
 
     long sizeBytes();
 }

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a client's request to the stream's leader if that is here, or can be, and otherwise says where to go. */
@@ -36,7 +37,11 @@ final class Router {
         final List<Call> later = new ArrayList<>(0);
         final long askedMillis;
 
-        Inquiry(List<Call> covered, long askedMillis) {
+        /** Whether the answer cannot be stale. Nothing less may tell a client that its stream is lost. */
+        final boolean fresh;
+
+        Inquiry(List<Call> covered, long askedMillis, boolean fresh) {
+            this.fresh = fresh;
             this.covered = covered;
             this.askedMillis = askedMillis;
         }
@@ -71,7 +76,7 @@ final class Router {
     private boolean isOverloaded(Request.Routed request) {
         return intake.isFull()
                 || (request instanceof Request.Append && shard.isBehind())
-                || (request instanceof Request.Subscribe && shard.cache.isOverfull());
+                || (request instanceof Request.Subscribe && intake.hasTooManySubscriptions());
     }
 
     private void consider(Call call, Replica replica) {
@@ -80,7 +85,7 @@ final class Router {
         boolean doubtful = !record.exists()
                 || request.epoch() > record.epoch()
                 || (request.insist() && !record.quorum().contains(shard.self()))
-                || (Leaders.of(replica) == null && shard.membership.view().isLost(record));
+                || isLost(replica);
         if (!doubtful) {
             route(call, replica);
             return;
@@ -99,12 +104,14 @@ final class Router {
             return;
         }
         StreamName stream = replica.stream();
-        Inquiry inquiry = new Inquiry(calls, shard.nowMillis());
+        Inquiry inquiry = new Inquiry(calls, shard.nowMillis(), isLost(replica));
         inquiries.put(stream, inquiry);
         Registrar.Outcome outcome = record -> shard.cache.with(stream, loaded -> resolve(inquiry, loaded, record));
         if (!replica.record().exists() && calls.stream().anyMatch(this::mayCreate)) {
             shard.stats.count(Stat.STREAM_CREATIONS);
             shard.registrar.change(new RecordChange.Create(stream), outcome);
+        } else if (inquiry.fresh) {
+            shard.registrar.lookUpFresh(stream, outcome);
         } else {
             shard.registrar.lookUp(stream, outcome);
         }
@@ -117,17 +124,24 @@ final class Router {
         if (!inquiries.remove(replica.stream(), inquiry)) {
             return;
         }
-        if (replica.record().exists()) {
-            inquiry.covered.forEach(call -> route(call, replica));
-            inquiry.later.forEach(call -> route(call, replica));
-        } else if (answer == null) {
-            inquiry.covered.forEach(Router::refuseUnknown);
-            inquiry.later.forEach(Router::refuseUnknown);
-        } else {
+        boolean known = replica.record().exists() && !isLost(replica);
+        if (known || answer == null) {
+            Consumer<Call> action = known ? call -> route(call, replica) : Router::refuseUnknown;
+            inquiry.covered.forEach(action);
+            inquiry.later.forEach(action);
+            return;
+        }
+        List<Call> left = new ArrayList<>();
+        if (!replica.record().exists()) {
             inquiry.covered.forEach(this::answerAbsent);
-            if (!inquiry.later.isEmpty()) {
-                inquire(replica, inquiry.later);
-            }
+        } else if (inquiry.fresh && answer.equals(replica.record())) {
+            inquiry.covered.forEach(Router::answerLost);
+        } else {
+            left.addAll(inquiry.covered);
+        }
+        left.addAll(inquiry.later);
+        if (!left.isEmpty()) {
+            inquire(replica, left);
         }
     }
 
@@ -145,9 +159,7 @@ final class Router {
     private void route(Call call, Replica replica) {
         StreamRecord record = replica.record();
         if (!record.quorum().contains(shard.self())) {
-            if (!answerIfLost(call, record)) {
-                call.redirect(record, record.quorum().get(0));
-            }
+            call.redirect(record, record.quorum().get(0));
             return;
         }
         if (call.request() instanceof Request.Read read
@@ -160,7 +172,7 @@ final class Router {
         Leader leader = leaders.current(replica);
         if (leader != null) {
             leader.serve(call);
-        } else if (!answerIfLost(call, record)) {
+        } else {
             int likely = leaders.likelyLeader(replica);
             if (likely == shard.self() || call.request().insist()) {
                 leaders.volunteer(replica, call);
@@ -170,15 +182,15 @@ final class Router {
         }
     }
 
-    private boolean answerIfLost(Call call, StreamRecord record) {
-        boolean lost = shard.membership.view().isLost(record);
-        if (lost) {
-            call.fail(
-                    ErrorCode.LOST,
-                    "most of the nodes that held " + call.request().stream()
-                            + " are retired; see `streamlift stream recover --help`");
-        }
-        return lost;
+    private boolean isLost(Replica replica) {
+        return shard.membership.view().isLost(replica.record());
+    }
+
+    private static void answerLost(Call call) {
+        call.fail(
+                ErrorCode.LOST,
+                "most of the nodes that held " + call.request().stream()
+                        + " are retired; see `streamlift stream recover --help`");
     }
 
     private void answerAbsent(Call call) {
@@ -215,6 +227,6 @@ final class Router {
     }
 
     private static void refuseUnknown(Call call) {
-        call.fail(ErrorCode.REFUSED, "the node does not know this stream, and the registry is not answering");
+        call.fail(ErrorCode.REFUSED, "the node does not know where this stream is, and the registry is not answering");
     }
 }
