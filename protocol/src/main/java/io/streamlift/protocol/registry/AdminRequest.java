@@ -63,6 +63,9 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Answered {@code Streams}, in name order. */
     record ListStreams(StreamCondition condition, @Nullable StreamName after, int limit) implements AdminRequest {}
 
+    /** The streams with the node of this id in their quorum. Answered {@code Streams}, in name order. */
+    record ListStreamsOn(int node, @Nullable StreamName after, int limit) implements AdminRequest {}
+
     /**
      * Makes one node the whole quorum of a lost stream, accepting the loss of whatever its copy lacks. Applies only to
      * that epoch. Answered {@code Records} with the new record.

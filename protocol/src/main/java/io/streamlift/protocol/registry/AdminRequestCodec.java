@@ -8,6 +8,7 @@ import io.streamlift.protocol.registry.AdminRequest.Drain;
 import io.streamlift.protocol.registry.AdminRequest.DryRun;
 import io.streamlift.protocol.registry.AdminRequest.GetWave;
 import io.streamlift.protocol.registry.AdminRequest.ListStreams;
+import io.streamlift.protocol.registry.AdminRequest.ListStreamsOn;
 import io.streamlift.protocol.registry.AdminRequest.ListWaves;
 import io.streamlift.protocol.registry.AdminRequest.PauseWave;
 import io.streamlift.protocol.registry.AdminRequest.Rebalance;
@@ -109,6 +110,15 @@ final class AdminRequestCodec {
                     recover.stream().write(out);
                     out.fixed32(recover.epoch());
                     out.string(recover.node());
+                });
+        codec.add(
+                80,
+                ListStreamsOn.class,
+                in -> new ListStreamsOn(in.fixed32(), Optionals.readName(in), in.fixed32()),
+                (list, out) -> {
+                    out.fixed32(list.node());
+                    Optionals.writeName(list.after(), out);
+                    out.fixed32(list.limit());
                 });
     }
 }

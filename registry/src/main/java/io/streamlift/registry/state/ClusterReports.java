@@ -3,6 +3,7 @@ package io.streamlift.registry.state;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest.ListStreams;
+import io.streamlift.protocol.registry.AdminRequest.ListStreamsOn;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.ClusterStatus.NodeStatus;
 import io.streamlift.protocol.registry.RegistryReply.Cluster;
@@ -95,6 +96,18 @@ final class ClusterReports {
             }
             return found.size() < request.limit();
         });
+        return new Streams(found, last);
+    }
+
+    Streams listOn(ListStreamsOn request) {
+        Rejection.require(request.limit() >= 1, "the limit must be at least 1");
+        Rejection.require(request.node() >= 1 && request.node() <= nodes.all().size(), "no node has that id");
+        List<StreamEntry> found = new ArrayList<>();
+        StreamName last =
+                tables.records.scanNode(request.node(), NameRange.ALL.after(request.after()), (stream, row) -> {
+                    found.add(new StreamEntry(stream, row.record()));
+                    return found.size() < request.limit();
+                });
         return new Streams(found, last);
     }
 

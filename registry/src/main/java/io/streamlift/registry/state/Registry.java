@@ -13,6 +13,7 @@ import io.streamlift.protocol.registry.AdminRequest.Drain;
 import io.streamlift.protocol.registry.AdminRequest.DryRun;
 import io.streamlift.protocol.registry.AdminRequest.GetWave;
 import io.streamlift.protocol.registry.AdminRequest.ListStreams;
+import io.streamlift.protocol.registry.AdminRequest.ListStreamsOn;
 import io.streamlift.protocol.registry.AdminRequest.ListWaves;
 import io.streamlift.protocol.registry.AdminRequest.PauseWave;
 import io.streamlift.protocol.registry.AdminRequest.Rebalance;
@@ -130,7 +131,8 @@ public final class Registry {
                     GetWave _,
                     ListWaves _,
                     CheckRestart _,
-                    ListStreams _ -> true;
+                    ListStreams _,
+                    ListStreamsOn _ -> true;
             default -> false;
         };
     }
@@ -214,6 +216,7 @@ public final class Registry {
             case Status _ -> reports.status();
             case CheckRestart(String node) -> reports.checkRestart(node);
             case ListStreams list -> reports.list(list);
+            case ListStreamsOn list -> reports.listOn(list);
             case DryRun run -> waveCommands.dryRun(run);
             case GetWave(long id) -> waveCommands.get(id);
             case ListWaves _ -> waveCommands.list();
