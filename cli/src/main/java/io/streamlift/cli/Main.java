@@ -21,8 +21,11 @@ import picocli.CommandLine.ScopeType;
             "  streamlift cluster down --dir /tmp/c"
         },
         subcommands = {
+            DemoCommand.class,
             ClusterCommand.class,
             SimCommand.class,
+            BenchCommand.class,
+            WorkloadCommand.class,
         })
 public final class Main {
     @Option(

@@ -1,0 +1,63 @@
+package io.streamlift.workload.format;
+
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.wire.Bytes;
+import java.util.Arrays;
+import java.util.UUID;
+
+/** Event contents that follow from the seed, the stream and a serial, so that checking them needs no copy. */
+public final class Payloads {
+    public static final int ID_BYTES = 16;
+
+    private static final byte[] NO_METADATA = new byte[0];
+
+    private final long seed;
+    private final Distribution sizes;
+
+    public Payloads(Workload workload) {
+        this.seed = workload.seed();
+        this.sizes = workload.eventBytes();
+    }
+
+    /** The event, whose id in the store is the id that its payload starts with. */
+    public Event event(int stream, long serial) {
+        return new Event(new UUID(stream, serial), "", NO_METADATA, bytes(stream, serial), false);
+    }
+
+    public int sizeOf(int stream, long serial) {
+        return size(start(stream, serial));
+    }
+
+    public byte[] bytes(int stream, long serial) {
+        long state = start(stream, serial);
+        byte[] data = new byte[size(state)];
+        Bytes.putLong(data, 0, stream);
+        Bytes.putLong(data, Long.BYTES, serial);
+        int at = ID_BYTES;
+        for (; at + Long.BYTES <= data.length; at += Long.BYTES) {
+            state += SplitMix.STEP;
+            Bytes.putLong(data, at, SplitMix.next(state));
+        }
+        for (long last = SplitMix.next(state + SplitMix.STEP); at < data.length; at++, last <<= Byte.SIZE) {
+            data[at] = (byte) (last >>> (Long.SIZE - Byte.SIZE));
+        }
+        return data;
+    }
+
+    /** Whether the event is, in every byte, one that {@link #event} makes for this stream. */
+    public boolean isIntact(int stream, Event event) {
+        return event.id().getMostSignificantBits() == stream
+                && event.type().isEmpty()
+                && event.metadata().length == 0
+                && !event.json()
+                && Arrays.equals(event.data(), bytes(stream, event.id().getLeastSignificantBits()));
+    }
+
+    private long start(int stream, long serial) {
+        return SplitMix.next(SplitMix.next(seed + stream) + serial);
+    }
+
+    private int size(long start) {
+        return sizes.at(SplitMix.unit(SplitMix.next(start)));
+    }
+}

@@ -1,0 +1,50 @@
+package io.streamlift.workload.measure;
+
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * All that was measured in one phase or wave. An operation belongs to the time for which it was scheduled.
+ *
+ * @param answered the exception: final answers by the time at which they arrived, so that a backlog shows
+ * @param faulted operations on streams that had a faulted node in their quorum at the time
+ * @param hot by the stream's name
+ */
+public record Tally(
+        Counts offered,
+        Counts answered,
+        Operations all,
+        Operations insideWave,
+        Operations outsideWave,
+        Operations faulted,
+        Operations unfaulted,
+        Map<String, Operations> hot) {
+
+    static Tally none() {
+        return new Tally(
+                Counts.none(),
+                Counts.none(),
+                Operations.none(),
+                Operations.none(),
+                Operations.none(),
+                Operations.none(),
+                Operations.none(),
+                new TreeMap<>());
+    }
+
+    public long acknowledged() {
+        return offered.of(Sample.APPEND) - all.appends().failed();
+    }
+
+    public Tally add(Tally other) {
+        offered.add(other.offered);
+        answered.add(other.answered);
+        all.add(other.all);
+        insideWave.add(other.insideWave);
+        outsideWave.add(other.outsideWave);
+        faulted.add(other.faulted);
+        unfaulted.add(other.unfaulted);
+        other.hot.forEach((name, more) -> hot.merge(name, more, Operations::add));
+        return this;
+    }
+}

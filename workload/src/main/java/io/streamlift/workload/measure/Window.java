@@ -1,0 +1,74 @@
+package io.streamlift.workload.measure;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.function.IntPredicate;
+
+/** A phase or a wave while it is being measured. Times are nanoseconds from the start of the first phase. */
+public final class Window {
+    private final long start;
+    private final IntPredicate insideWave;
+    private final Tally tally = Tally.none();
+    private final int[] hotStreams;
+    private final Operations[] hot;
+    private volatile long end = Long.MAX_VALUE;
+
+    /** Takes the names of the hot streams by index. */
+    public Window(long start, IntPredicate insideWave, Map<Integer, String> hotNames) {
+        this.start = start;
+        this.insideWave = insideWave;
+        this.hotStreams = hotNames.keySet().stream().mapToInt(i -> i).sorted().toArray();
+        this.hot = new Operations[hotStreams.length];
+        for (int i = 0; i < hot.length; i++) {
+            hot[i] = Operations.none();
+            tally.hot().put(requireNonNull(hotNames.get(hotStreams[i])), hot[i]);
+        }
+    }
+
+    public long start() {
+        return start;
+    }
+
+    public long end() {
+        return end;
+    }
+
+    public void endAt(long time) {
+        end = time;
+    }
+
+    /** To be read only once the recorder is closed. */
+    public Tally tally() {
+        return tally;
+    }
+
+    void record(Sample sample, int stream, long scheduledAt, long finishedAt, long latency) {
+        if (latency != Latencies.FAILED && covers(finishedAt)) {
+            tally.answered().count(sample);
+        }
+        if (!covers(scheduledAt)) {
+            return;
+        }
+        tally.offered().count(sample);
+        tally.all().record(sample, latency);
+        if (sample != Sample.LAG) {
+            (insideWave.test(stream) ? tally.insideWave() : tally.outsideWave()).record(sample, latency);
+            int index = Arrays.binarySearch(hotStreams, stream);
+            if (index >= 0) {
+                hot[index].record(sample, latency);
+            }
+        }
+    }
+
+    void recordExposure(Sample sample, long scheduledAt, long latency, boolean faulted) {
+        if (covers(scheduledAt)) {
+            (faulted ? tally.faulted() : tally.unfaulted()).record(sample, latency);
+        }
+    }
+
+    private boolean covers(long time) {
+        return time >= start && time < end;
+    }
+}

@@ -1,0 +1,177 @@
+package io.streamlift.workload.operate;
+
+import io.streamlift.client.BlockingClient;
+import io.streamlift.client.StreamliftException;
+import io.streamlift.local.LocalCluster;
+import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.StreamEntry;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.workload.format.Fault;
+import io.streamlift.workload.measure.Exposure;
+import io.streamlift.workload.report.Recording;
+import io.streamlift.workload.report.Words;
+import io.streamlift.workload.traffic.RunClock;
+import io.streamlift.workload.traffic.Stage;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/** Inflicts faults on a local cluster, and undoes them. */
+final class Saboteur {
+    private static final int LISTING_PAGE = 5_000;
+    private static final long RELISTING_NANOS = 10 * RunClock.SECOND;
+
+    private final Stage stage;
+    private final Desk desk;
+    private final Targets targets;
+    private final Consumer<Recording.Happening> log;
+    private final Set<Integer> destroyed = ConcurrentHashMap.newKeySet();
+    private final Set<String> deadNodes = ConcurrentHashMap.newKeySet();
+    private volatile boolean relenting;
+
+    Saboteur(Stage stage, Desk desk, Targets targets, Consumer<Recording.Happening> log) {
+        this.stage = stage;
+        this.desk = desk;
+        this.targets = targets;
+        this.log = log;
+    }
+
+    /** Returns when the fault is over and its victims serve again, or for a fault for good, when the phases are. */
+    void inflict(Fault fault, Targets.Wish wish) {
+        LocalCluster cluster = desk.ownCluster();
+        Targets.Choice choice = targets.take(wish, fault.count());
+        List<LocalProcess> victims =
+                choice.names().stream().map(cluster::process).toList();
+        boolean onProcess =
+                List.of(Fault.Kind.KILL, Fault.Kind.WIPE, Fault.Kind.PAUSE).contains(fault.kind());
+        if (!onProcess && victims.stream().anyMatch(LocalProcess::isRegistryMember)) {
+            targets.release(choice.names());
+            throw new IllegalStateException("a registry member can be killed, wiped or paused, and no more");
+        }
+        List<NodeInfo> nodes = desk.view().nodes().stream()
+                .filter(node -> choice.names().contains(node.name()) && node.state() != NodeInfo.State.RETIRED)
+                .toList();
+        if (fault.kind() == Fault.Kind.WIPE || fault.forGood()) {
+            nodes.forEach(node -> destroyed.add(node.id()));
+        }
+        long start = stage.clock().now();
+        Exposure exposure = new Exposure(start);
+        stage.recorder().watch(exposure);
+        Thread.startVirtualThread(() -> trace(exposure, nodes));
+        try {
+            begin(fault, cluster, victims);
+            desk.display().say(describe(fault, String.join(" and ", choice.names())));
+            stage.clock()
+                    .await(() -> relenting, fault.forGood() ? Long.MAX_VALUE : start + RunClock.nanos(fault.seconds()));
+            if (fault.forGood()) {
+                nodes.forEach(node -> deadNodes.add(node.name()));
+            } else {
+                undo(fault, cluster, victims);
+                targets.release(choice.names());
+                desk.display().say(String.join(" and ", choice.names()) + " back to normal.");
+            }
+        } finally {
+            long end = stage.clock().now();
+            exposure.endAt(end);
+            boolean killed = fault.kind() == Fault.Kind.KILL;
+            log.accept(new Recording.Happening(
+                    RunClock.seconds(start),
+                    RunClock.seconds(end),
+                    fault.kind().label(),
+                    true,
+                    choice.names(),
+                    choice.note() + (killed ? "unflushed writes were not dropped" : "")));
+        }
+    }
+
+    /** Ends every temporary fault now. */
+    void relent() {
+        relenting = true;
+    }
+
+    /** The store waits for a dead node until the operator says that it will not return, so say it. */
+    void retireTheDead() {
+        for (String node : deadNodes) {
+            try {
+                AdminRequest retire = new AdminRequest.Retire(node, true);
+                BlockingClient.await(desk.client().admin().send(retire, RegistryReply.Done.class));
+            } catch (StreamliftException e) {
+                stage.remarks().omit("the retiring of " + node + ": " + e.getMessage());
+            }
+        }
+    }
+
+    boolean destroyed(int node) {
+        return destroyed.contains(node);
+    }
+
+    private static void begin(Fault fault, LocalCluster cluster, List<LocalProcess> victims) {
+        switch (fault.kind()) {
+            case KILL -> cluster.kill(victims);
+            case WIPE -> {
+                cluster.kill(victims);
+                victims.forEach(LocalProcess::wipe);
+            }
+            case PAUSE -> victims.forEach(LocalProcess::pause);
+            case PARTITION -> victims.forEach(cluster.faults()::partition);
+            case CUT_REGISTRY -> victims.forEach(cluster.faults()::cutFromRegistry);
+            case SLOW_DISK -> victims.forEach(victim -> cluster.faults().slowDisk(victim, fault.diskMibPerSecond()));
+        }
+    }
+
+    private static void undo(Fault fault, LocalCluster cluster, List<LocalProcess> victims) {
+        switch (fault.kind()) {
+            case KILL, WIPE -> cluster.start(victims);
+            case PAUSE -> victims.forEach(LocalProcess::resume);
+            case PARTITION, CUT_REGISTRY, SLOW_DISK -> victims.forEach(cluster.faults()::heal);
+        }
+    }
+
+    private static String describe(Fault fault, String who) {
+        String what = switch (fault.kind()) {
+            case KILL -> "Killed " + who;
+            case WIPE -> "Killed " + who + " and deleted its disk";
+            case PAUSE -> "Paused " + who;
+            case PARTITION -> "Cut " + who + " off from the cluster";
+            case CUT_REGISTRY -> "Cut " + who + " off from the registry";
+            case SLOW_DISK -> "Slowed the disk of " + who;
+        };
+        return what + (fault.forGood() ? ", for good." : ", for " + Words.seconds(fault.seconds()) + ".");
+    }
+
+    /** Asks the registry whose quorums the victims are in, and again now and then, as a wave may add to them. */
+    private void trace(Exposure exposure, List<NodeInfo> nodes) {
+        try {
+            do {
+                BitSet streams = new BitSet();
+                nodes.forEach(node -> list(node.id(), streams));
+                exposure.include(streams);
+            } while (!stage.clock().await(exposure::hasEnded, stage.clock().now() + RELISTING_NANOS));
+        } catch (RuntimeException e) {
+            if (!exposure.isKnown()) {
+                stage.remarks().omit("the listing of a faulted node's streams: " + e.getMessage());
+                exposure.include(new BitSet());
+            }
+        }
+    }
+
+    private void list(int node, BitSet streams) {
+        StreamName after = null;
+        do {
+            AdminRequest request = new AdminRequest.ListStreamsOn(node, after, LISTING_PAGE);
+            RegistryReply.Streams page = desk.ask(request, RegistryReply.Streams.class);
+            for (StreamEntry entry : page.streams()) {
+                int stream = stage.population().indexOf(entry.stream());
+                if (stream >= 0) {
+                    streams.set(stream);
+                }
+            }
+            after = page.resumeAfter();
+        } while (after != null);
+    }
+}

@@ -1,0 +1,104 @@
+package io.streamlift.workload.report;
+
+import io.streamlift.workload.format.Scaling;
+import io.streamlift.workload.measure.Latencies;
+import io.streamlift.workload.measure.Operations;
+import io.streamlift.workload.measure.Tally;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * The measurements of one runner, or of several merged. Times are seconds from the start of the first phase.
+ *
+ * @param timeline the operations of each second
+ */
+public record Recording(
+        Setup setup,
+        List<Span> phases,
+        List<Wave> waves,
+        List<Operations> timeline,
+        List<Happening> happenings,
+        Verdict verdict) {
+
+    private static final int WINDOW_SECONDS = 10;
+
+    /**
+     * What was run, and how.
+     *
+     * @param nodes at the start, after scaling
+     * @param shares those of the {@code runners} that this recording covers
+     */
+    public record Setup(
+            String workload,
+            long seed,
+            Scaling scaling,
+            int nodes,
+            int streams,
+            boolean paced,
+            long capBytesPerSecond,
+            boolean cachesDropped,
+            String startedAt,
+            int runners,
+            List<Integer> shares,
+            Preload preload) {}
+
+    /** The bytes are payload only. */
+    public record Preload(long events, long bytes, double seconds) {}
+
+    /** A phase, or the time that a wave took. */
+    public record Span(String name, boolean timed, double start, double end, Tally tally, List<ProcessUse> processes) {
+        public double seconds() {
+            return end - start;
+        }
+
+        /** Of all nodes and registry members together. */
+        public double serverCpuSeconds() {
+            return processes.stream()
+                    .filter(process -> process.role() != ProcessUse.Role.RUNNER)
+                    .mapToDouble(ProcessUse::cpuSeconds)
+                    .sum();
+        }
+
+        public double appendsPerCpuSecond() {
+            return serverCpuSeconds() == 0 ? 0 : tally.acknowledged() / serverCpuSeconds();
+        }
+
+        public long bytesCopied() {
+            return processes.stream().mapToLong(ProcessUse::bytesCopied).sum();
+        }
+    }
+
+    /** A wave. Those of its streams that are {@code lost} could not be upgraded: a fault destroyed their only copy. */
+    public record Wave(Span span, int factor, long streams, long lost, boolean finished, List<Step> progress) {
+        public double streamsPerSecond() {
+            return progress.isEmpty() ? 0 : progress.getLast().upgraded() / span.seconds();
+        }
+    }
+
+    public record Step(double at, long upgraded) {}
+
+    /** An action or a fault, as it was carried out. */
+    public record Happening(double at, double until, String what, boolean fault, List<String> targets, String note) {}
+
+    public Span phase(String name) {
+        return phases.stream()
+                .filter(phase -> phase.name.equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** The highest p99 of any ten whole seconds in a row, or that of the span itself if it has no ten. */
+    public double worstWindowP99(Span span, Function<Operations, Latencies> kind) {
+        int first = (int) Math.ceil(span.start);
+        int end = Math.min(timeline.size(), (int) span.end);
+        return IntStream.rangeClosed(first, end - WINDOW_SECONDS)
+                .mapToDouble(from -> {
+                    Latencies window = new Latencies();
+                    timeline.subList(from, from + WINDOW_SECONDS).forEach(second -> window.add(kind.apply(second)));
+                    return window.millisAt(0.99);
+                })
+                .max()
+                .orElseGet(() -> kind.apply(span.tally.all()).millisAt(0.99));
+    }
+}

@@ -1,0 +1,149 @@
+package io.streamlift.workload.report;
+
+import io.streamlift.workload.check.Violations;
+import io.streamlift.workload.measure.Latencies;
+import io.streamlift.workload.measure.Operations;
+import io.streamlift.workload.measure.Sample;
+import io.streamlift.workload.report.Recording.Span;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The tables that the terminal and the page share. The first row of each holds its headings. */
+public final class Summary {
+    private Summary() {}
+
+    /** The whole summary, for a terminal. */
+    public static String text(Recording recording) {
+        return align(spans(recording)) + "\n\n" + String.join("\n", waves(recording))
+                + (recording.waves().isEmpty() ? "" : "\n\n") + String.join("\n", verdict(recording.verdict()));
+    }
+
+    /** The outcome of the checks in sentences, with the verdict last. */
+    public static List<String> verdict(Verdict verdict) {
+        List<String> lines = new ArrayList<>();
+        lines.add("Read back " + Words.count(verdict.eventsRead()) + " events of " + Words.count(verdict.streamsRead())
+                + " streams, and checked " + Words.count(verdict.subscriptions()) + " subscriptions."
+                + (verdict.lostStreams() == 0
+                        ? ""
+                        : " Excused " + Words.count(verdict.lostStreams())
+                                + " streams whose only copy was destroyed."));
+        for (Violations.Finding finding : verdict.findings()) {
+            if (finding.violations() > 0) {
+                lines.add("Check " + finding.check().number() + " ("
+                        + finding.check().promise() + ") failed " + Words.count(finding.violations()) + " times:");
+                finding.examples().stream().limit(5).forEach(example -> lines.add("  " + example));
+            }
+        }
+        verdict.failures().stream().limit(3).forEach(failure -> lines.add("Failed " + failure));
+        verdict.omissions().forEach(omission -> lines.add("Not performed: " + omission));
+        lines.add(verdict.passed() ? "PASSED: every check holds." : verdict.checksHold() ? "INCOMPLETE" : "FAILED");
+        return lines;
+    }
+
+    static List<String> waves(Recording recording) {
+        return recording.waves().stream()
+                .map(wave -> wave.span().name() + ": " + Words.count(wave.streams()) + " streams to factor "
+                        + wave.factor() + (wave.finished() ? " in " : ", UNFINISHED after ")
+                        + Words.seconds(wave.span().seconds()) + ", " + Words.count(wave.streamsPerSecond())
+                        + " a second, " + Words.bytes(wave.span().bytesCopied()) + " copied.")
+                .toList();
+    }
+
+    static List<Span> timedSpans(Recording recording) {
+        List<Span> spans = new ArrayList<>(recording.phases());
+        recording.waves().forEach(wave -> spans.add(wave.span()));
+        spans.removeIf(span -> !span.timed());
+        return spans;
+    }
+
+    static List<List<String>> spans(Recording recording) {
+        List<List<String>> rows = new ArrayList<>();
+        rows.add(List.of(
+                "",
+                "appends/s",
+                "failed",
+                "p50",
+                "p99",
+                "p99.9",
+                "max",
+                "read p99",
+                "delivery p99",
+                "cores",
+                "lag p99"));
+        for (Span span : timedSpans(recording)) {
+            Operations all = span.tally().all();
+            rows.add(List.of(
+                    span.name(),
+                    Words.count(span.tally().answered().of(Sample.APPEND, Sample.CONFLICT) / span.seconds()),
+                    Words.count(all.failed()),
+                    at(all.appends(), 0.5),
+                    at(all.appends(), 0.99),
+                    at(all.appends(), 0.999),
+                    at(all.appends(), 1),
+                    at(all.pages(), 0.99),
+                    at(all.deliveries(), 0.99),
+                    Words.format("%.1f", span.serverCpuSeconds() / span.seconds()),
+                    at(all.lag(), 0.99)));
+        }
+        return rows;
+    }
+
+    static List<List<String>> groups(Span span) {
+        Map<String, Operations> groups = new LinkedHashMap<>();
+        groups.put("inside the wave", span.tally().insideWave());
+        groups.put("outside the wave", span.tally().outsideWave());
+        groups.put("with a faulted node", span.tally().faulted());
+        groups.put("with no faulted node", span.tally().unfaulted());
+        groups.putAll(span.tally().hot());
+        List<List<String>> rows = new ArrayList<>();
+        rows.add(List.of("streams", "appends", "failed", "p50", "p99", "p99.9", "max", "read p99", "delivery p99"));
+        groups.forEach((name, group) -> rows.add(List.of(
+                name,
+                Words.count(group.appends().count()),
+                Words.count(group.failed()),
+                at(group.appends(), 0.5),
+                at(group.appends(), 0.99),
+                at(group.appends(), 0.999),
+                at(group.appends(), 1),
+                at(group.pages(), 0.99),
+                at(group.deliveries(), 0.99))));
+        return rows;
+    }
+
+    static List<List<String>> processes(Span span) {
+        List<List<String>> rows = new ArrayList<>();
+        rows.add(List.of("process", "cores", "memory", "disk", "written", "copied"));
+        span.processes()
+                .forEach(process -> rows.add(List.of(
+                        process.name(),
+                        Words.format("%.2f", process.cpuSeconds() / span.seconds()),
+                        Words.bytes(process.residentBytes()),
+                        Words.bytes(process.diskBytes()),
+                        Words.bytes(process.diskWrittenBytes()),
+                        Words.bytes(process.bytesCopied()))));
+        return rows;
+    }
+
+    private static String at(Latencies latencies, double quantile) {
+        return latencies.count() == 0 ? "-" : Words.millis(latencies.millisAt(quantile));
+    }
+
+    private static String align(List<List<String>> rows) {
+        int[] widths = new int[rows.getFirst().size()];
+        rows.forEach(row ->
+                Arrays.setAll(widths, i -> Math.max(widths[i], row.get(i).length())));
+        return rows.stream()
+                .map(row -> IntStream.range(0, widths.length)
+                        .mapToObj(i -> {
+                            String padding = " ".repeat(widths[i] - row.get(i).length());
+                            return i == 0 ? row.get(i) + padding : padding + row.get(i);
+                        })
+                        .collect(Collectors.joining("  ")))
+                .collect(Collectors.joining("\n"));
+    }
+}

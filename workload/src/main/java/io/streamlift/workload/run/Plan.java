@@ -1,0 +1,29 @@
+package io.streamlift.workload.run;
+
+import io.streamlift.workload.format.Scaling;
+import io.streamlift.workload.format.Workload;
+
+/**
+ * What to run, and how.
+ *
+ * @param workload already scaled
+ * @param capBytesPerSecond the most that a node may copy for a wave, or 0 for no cap
+ * @param holdPhases whether a phase goes on until the actions begun in it have finished. The built-in workloads do
+ *     this, so that "after" means after on a machine of any speed.
+ * @param sampledShare of the streams, to read back with their preloaded history
+ */
+public record Plan(
+        Workload workload,
+        Scaling scaling,
+        boolean paced,
+        long capBytesPerSecond,
+        boolean holdPhases,
+        double sampledShare) {
+
+    static final double FORMAT_SAMPLE = 0.01;
+
+    /** A file, run as the format says. */
+    public static Plan of(Workload file, Scaling scaling, boolean paced, long capBytesPerSecond) {
+        return new Plan(scaling.apply(file), scaling, paced, capBytesPerSecond, false, FORMAT_SAMPLE);
+    }
+}

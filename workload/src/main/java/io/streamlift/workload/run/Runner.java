@@ -1,0 +1,189 @@
+package io.streamlift.workload.run;
+
+import io.streamlift.client.BlockingClient;
+import io.streamlift.local.LocalCluster;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.workload.check.Checker;
+import io.streamlift.workload.check.Violations;
+import io.streamlift.workload.display.Display;
+import io.streamlift.workload.format.Payloads;
+import io.streamlift.workload.format.Population;
+import io.streamlift.workload.format.Share;
+import io.streamlift.workload.format.Workload;
+import io.streamlift.workload.measure.Recorder;
+import io.streamlift.workload.operate.Desk;
+import io.streamlift.workload.report.Recording;
+import io.streamlift.workload.report.Verdict;
+import io.streamlift.workload.report.Words;
+import io.streamlift.workload.traffic.Connections;
+import io.streamlift.workload.traffic.Preloader;
+import io.streamlift.workload.traffic.Remarks;
+import io.streamlift.workload.traffic.RunClock;
+import io.streamlift.workload.traffic.Stage;
+import io.streamlift.workload.usage.Monitor;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a workload: finds or starts the cluster, preloads it, plays the phases, and checks what is left. */
+public final class Runner implements AutoCloseable {
+    /** Time to set the stage before the first arrival is due. */
+    private static final Duration LEAD = Duration.ofMillis(500);
+
+    private final Plan plan;
+    private final Workload workload;
+    private final Share share;
+    private final Display display;
+    private final Population population;
+    private final Payloads payloads;
+    private final Violations violations = new Violations();
+    private final Checker checker;
+    private final Connections connections;
+    private final Dashboard dashboard;
+
+    private Runner(Plan plan, Share share, List<String> seeds, Display display) {
+        this.plan = plan;
+        this.workload = plan.workload();
+        this.share = share;
+        this.display = display;
+        this.population = new Population(workload, plan.scaling().depth());
+        this.payloads = new Payloads(workload);
+        this.checker = new Checker(population, payloads, share, violations);
+        this.connections = new Connections(seeds, workload);
+        this.dashboard = Dashboard.start(display);
+    }
+
+    /** Throws if the run cannot get as far as its first phase. Anything later is in the verdict. */
+    public static Recording run(Plan plan, Site site, Display display) throws IOException {
+        return switch (site) {
+            case Site.Own own -> {
+                try (OwnCluster cluster = OwnCluster.start(plan.workload(), own, display);
+                        Runner runner = new Runner(
+                                plan, Share.WHOLE, cluster.processes().addresses(), display)) {
+                    Recording.Preload preload = runner.preload();
+                    boolean cachesDropped = own.dropCaches() && cluster.dropCaches();
+                    cluster.startProfiles();
+                    Recording recording = runner.play(preload, cachesDropped, cluster, null);
+                    cluster.keepLogsIf(!recording.verdict().passed());
+                    yield recording;
+                }
+            }
+            case Site.Running running -> {
+                try (Runner runner = new Runner(plan, running.share(), running.seeds(), display)) {
+                    Recording.Preload preload = running.preloaded() ? new Recording.Preload(0, 0, 0) : runner.preload();
+                    yield runner.play(preload, false, null, running.startAt());
+                }
+            }
+        };
+    }
+
+    /** Only loads a share of a running cluster, for a later run that is told so. */
+    public static void preload(Plan plan, Site.Running site, Display display) {
+        try (Runner runner = new Runner(plan, site.share(), site.seeds(), display)) {
+            runner.preload();
+        }
+    }
+
+    @Override
+    public void close() {
+        dashboard.close();
+        connections.close();
+    }
+
+    private Recording.Preload preload() {
+        Preloader preloader = new Preloader(population, payloads, share, checker.streams(), connections);
+        display.say("Loading " + Words.count((double) workload.streams() / share.of()) + " streams at factor "
+                + workload.factor() + ", with " + Words.count(preloader.totalEvents()) + " events.");
+        setDefaultFactor(workload.factor());
+        RunClock clock = RunClock.startingIn(Duration.ZERO);
+        dashboard.showLoading(preloader);
+        preloader.run();
+        dashboard.showNothing();
+        double seconds = RunClock.seconds(clock.now());
+        display.say("Loaded " + Words.bytes(preloader.bytes()) + " in " + Words.seconds(seconds) + ".");
+        return new Recording.Preload(preloader.events(), preloader.bytes(), seconds);
+    }
+
+    private Recording play(
+            Recording.Preload preload, boolean cachesDropped, @Nullable OwnCluster own, @Nullable Instant agreedStart) {
+        if (agreedStart != null) {
+            awaitNearly(agreedStart);
+        }
+        Remarks remarks = new Remarks();
+        int nodes = confirmPreload(remarks);
+        Instant start =
+                agreedStart != null ? agreedStart : Instant.now().plus(LEAD).truncatedTo(ChronoUnit.MILLIS);
+        RunClock clock = RunClock.startingIn(Duration.between(Instant.now(), start));
+        LocalCluster cluster = own == null ? null : own.processes();
+        Desk desk = new Desk(connections.operator(), cluster, display, plan.paced(), plan.capBytesPerSecond());
+        Recorder recorder = Recorder.start();
+        Stage stage = new Stage(workload, population, share, clock, recorder, checker, violations, remarks);
+        Monitor monitor = Monitor.start(clock, share, cluster, connections.operator());
+        Performance performance;
+        Verdict verdict;
+        try (recorder) {
+            try (monitor) {
+                performance = new Performance(stage, connections, desk, plan.holdPhases());
+                performance.play(display, dashboard);
+            }
+            if (own != null) {
+                own.saveProfiles();
+            }
+            verdict = performance.readBack(plan.sampledShare(), display, dashboard);
+        } finally {
+            desk.close();
+        }
+        Recording.Setup setup = new Recording.Setup(
+                workload.name(),
+                workload.seed(),
+                plan.scaling(),
+                nodes,
+                workload.streams(),
+                plan.paced(),
+                plan.capBytesPerSecond(),
+                cachesDropped,
+                start.toString(),
+                share.of(),
+                List.of(share.index()),
+                preload);
+        return performance.recording(setup, monitor, verdict);
+    }
+
+    private void awaitNearly(Instant start) {
+        Duration left = Duration.between(Instant.now(), start);
+        if (left.isNegative()) {
+            throw new IllegalStateException(
+                    "this runner was ready " + left.negated().toSeconds()
+                            + " s after the agreed start; agree on a later one, and add --preloaded if all have loaded");
+        }
+        display.say("Waiting " + left.toSeconds() + " s for the agreed start.");
+        RunClock.startingIn(left.minus(LEAD.multipliedBy(2))).sleepUntil(0);
+    }
+
+    /** Makes new streams start at factor 1, and returns how many nodes are up. */
+    private int confirmPreload(Remarks remarks) {
+        if (share.leads()) {
+            setDefaultFactor(1);
+        }
+        ClusterStatus status =
+                BlockingClient.await(connections.operator().admin().status());
+        long loaded = status.streamsByFactor().get(workload.factor() - 1);
+        if (loaded < workload.streams()) {
+            remarks.omit("the preloading: only " + loaded + " streams were at factor " + workload.factor());
+        }
+        return (int) status.nodes().stream()
+                .filter(node -> node.info().state() == NodeInfo.State.UP)
+                .count();
+    }
+
+    private void setDefaultFactor(int factor) {
+        AdminRequest request = new AdminRequest.SetDefaultFactor(factor);
+        BlockingClient.await(connections.operator().admin().send(request, RegistryReply.Done.class));
+    }
+}

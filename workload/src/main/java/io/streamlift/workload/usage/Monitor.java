@@ -1,0 +1,100 @@
+package io.streamlift.workload.usage;
+
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.local.LocalCluster;
+import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.workload.format.Share;
+import io.streamlift.workload.report.ProcessUse;
+import io.streamlift.workload.traffic.RunClock;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reads every process on each whole second of the run, which is where phases usually begin and end. */
+public final class Monitor implements AutoCloseable {
+    private final RunClock clock;
+    private final Share share;
+    private final @Nullable LocalCluster cluster;
+    private final StreamliftClient client;
+    private final Map<String, Series> series = Collections.synchronizedMap(new LinkedHashMap<>());
+    private final ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor();
+    private final Thread thread = Thread.ofPlatform().name("monitor").daemon().unstarted(this::run);
+    private volatile List<ClusterStatus.NodeStatus> remoteNodes = List.of();
+    private volatile boolean closed;
+
+    private Monitor(RunClock clock, Share share, @Nullable LocalCluster cluster, StreamliftClient client) {
+        this.clock = clock;
+        this.share = share;
+        this.cluster = cluster;
+        this.client = client.withDeadline(Duration.ofSeconds(2));
+    }
+
+    /** Without a cluster of the runner's own, the leading share reads the nodes' metrics, and the others no node. */
+    public static Monitor start(RunClock clock, Share share, @Nullable LocalCluster cluster, StreamliftClient client) {
+        Monitor monitor = new Monitor(clock, share, cluster, client);
+        if (cluster == null && share.leads()) {
+            monitor.refreshNodes().join();
+        }
+        monitor.thread.start();
+        return monitor;
+    }
+
+    /** What each process used between two times, in seconds. */
+    public List<ProcessUse> between(double start, double end) {
+        return List.copyOf(series.values()).stream()
+                .flatMap(each -> each.between(start, end).stream())
+                .toList();
+    }
+
+    /** Takes one last reading. */
+    @Override
+    public void close() {
+        closed = true;
+        clock.await(() -> !thread.isAlive(), Long.MAX_VALUE);
+        readers.close();
+    }
+
+    private void run() {
+        boolean last = false;
+        for (int second = 0; !last; second++) {
+            clock.sleepUntil(second * RunClock.SECOND);
+            last = closed;
+            if (cluster != null) {
+                for (LocalProcess process : cluster.processes()) {
+                    ProcessUse.Role role = process.isRegistryMember() ? ProcessUse.Role.REGISTRY : ProcessUse.Role.NODE;
+                    read(process.name(), role, second, () -> Gauges.of(process));
+                }
+            } else if (share.leads()) {
+                for (ClusterStatus.NodeStatus node : remoteNodes) {
+                    read(node.info().name(), ProcessUse.Role.NODE, second, () -> Gauges.of(node));
+                }
+                var _ = refreshNodes();
+            }
+            read("runner-" + share.index(), ProcessUse.Role.RUNNER, second, Gauges::ofRunner);
+        }
+    }
+
+    private void read(String name, ProcessUse.Role role, int second, Supplier<Series.Reading> gauges) {
+        Series of = series.computeIfAbsent(name, _ -> new Series(name, role));
+        readers.execute(() -> of.add(second, gauges.get()));
+    }
+
+    /** While the registry is away, the last list serves. */
+    private CompletableFuture<Void> refreshNodes() {
+        return client.admin()
+                .status()
+                .thenAccept(status -> remoteNodes = status.nodes().stream()
+                        .filter(node -> node.info().state() != NodeInfo.State.RETIRED)
+                        .toList())
+                .exceptionally(_ -> null);
+    }
+}
