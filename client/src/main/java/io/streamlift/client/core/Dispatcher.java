@@ -24,8 +24,11 @@ final class Dispatcher {
     private static final long VIEW_TIMEOUT_MILLIS = 2_000;
     private static final long MILLIS_BETWEEN_VIEWS = 200;
 
-    /** A refusal is usually overload, which asking the others would only spread. Every so often they are asked. */
-    private static final int REFUSALS_PER_DETOUR = 4;
+    /**
+     * A refusal is usually overload. Insisting elsewhere would spread it, and scatter new streams away from their
+     * home, so the other nodes are asked only after about a second of refusals.
+     */
+    private static final int SETBACKS_BEFORE_DETOUR = 12;
 
     /** The sequence number keeps calls that are due together in the order they were paused. */
     private record Pause(long untilMillis, long sequence, Call call) {}
@@ -258,7 +261,7 @@ final class Dispatcher {
         }
         counters.count(unknown ? Counters.Of.UNKNOWN_ANSWERS : Counters.Of.REFUSALS);
         call.inDoubt |= unknown;
-        if (unknown || (call.setbacks + 1) % REFUSALS_PER_DETOUR == 0) {
+        if (unknown || call.setbacks >= SETBACKS_BEFORE_DETOUR) {
             passOver(call, node);
         }
         retryAfterPause(call, failure.message());

@@ -65,6 +65,19 @@ class RoutingTest {
     }
 
     @Test
+    void aNodeThatRefusesIsWaitedForBrieflyAndThenPassedOver() {
+        cluster.node(1).fails(ErrorCode.REFUSED);
+        cluster.node(2).appends();
+
+        List<Response> answers = cluster.startAppend(ScriptedCluster.STREAM, Request.ANY_POSITION);
+        cluster.run(500);
+        assertThat(cluster.takePath()).containsOnly("1");
+        cluster.run(1_500);
+
+        assertThat(answers).singleElement().isInstanceOf(Response.Appended.class);
+    }
+
+    @Test
     void anOutsiderIsAskedWhenNoKnownMemberIsAlive() {
         cluster.run(100);
         IntStream.of(1, 2, 3).forEach(id -> cluster.node(id).kill());
