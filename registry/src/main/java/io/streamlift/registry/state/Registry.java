@@ -112,8 +112,9 @@ public final class Registry {
         return tables.nodes.view();
     }
 
-    public boolean isInvited(String member) {
-        return globals.invitedMembers.contains(member);
+    /** The names under which a member may join, besides those of the present members. */
+    public List<String> invitedMembers() {
+        return List.copyOf(globals.invitedMembers);
     }
 
     /** How long after one tick the next is due. It is short while a wave is being counted, which ticks do. */

@@ -1,0 +1,153 @@
+package io.streamlift.registry.link;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.EventLoop;
+import io.streamlift.protocol.wire.Hello;
+import io.streamlift.registry.wire.Answer;
+import io.streamlift.registry.wire.Call;
+import io.streamlift.registry.wire.Connection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections to the registry's members, and which of them leads. Only a member's word about itself is believed,
+ * so nobody is ever sent to a leader that has died or paused.
+ */
+final class Members {
+    /** A member that owes an answer is asked for a sign of life after this long, and given up on after the next. */
+    private static final long DOUBT_MILLIS = 250;
+
+    private static final long DEAD_MILLIS = 1_000;
+    private static final long SEARCH_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long REFRESH_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final EventLoop loop;
+    private final List<String> seeds;
+    private final Runnable onLeader;
+    private final Map<String, Connection> connections = new LinkedHashMap<>();
+    private final Set<Connection> asked = new HashSet<>();
+
+    /** Spreads the nodes' reads over the followers. */
+    private final int preference = ThreadLocalRandom.current().nextInt(1 << 16);
+
+    private List<String> learnt = List.of();
+    private long searchedNanos = System.nanoTime() - REFRESH_GAP_NANOS;
+    private UUID cluster = Hello.ANY_CLUSTER;
+    private volatile @Nullable String leader;
+
+    Members(EventLoop loop, List<String> seeds, Runnable onLeader) {
+        this.loop = loop;
+        this.seeds = seeds;
+        this.onLeader = onLeader;
+    }
+
+    UUID cluster() {
+        return cluster;
+    }
+
+    /** From now on, members of any other cluster neither lead nor serve us. */
+    void belongTo(UUID id) {
+        cluster = id;
+    }
+
+    /** Any thread. */
+    @Nullable
+    String leaderAddress() {
+        return leader;
+    }
+
+    @Nullable
+    Connection leader() {
+        Connection connection = connections.get(leader);
+        if (connection != null && connection.isReady()) {
+            return connection;
+        }
+        leader = null;
+        return null;
+    }
+
+    @Nullable
+    Connection follower() {
+        List<Connection> followers = connections.entrySet().stream()
+                .filter(entry ->
+                        !entry.getKey().equals(leader) && entry.getValue().isReady())
+                .map(Map.Entry::getValue)
+                .toList();
+        return followers.isEmpty() ? null : followers.get(preference % followers.size());
+    }
+
+    void doesNotLead(Connection connection) {
+        if (connection.equals(connections.get(leader))) {
+            leader = null;
+        }
+    }
+
+    /** Asks every member whether it leads: often while none does, and otherwise just to learn of new members. */
+    void search() {
+        if (System.nanoTime() - searchedNanos < (leader() == null ? SEARCH_GAP_NANOS : REFRESH_GAP_NANOS)) {
+            return;
+        }
+        searchedNanos = System.nanoTime();
+        Set<String> addresses = new LinkedHashSet<>(seeds);
+        addresses.addAll(learnt);
+        for (String address : List.copyOf(connections.keySet())) {
+            if (!addresses.contains(address)) {
+                requireNonNull(connections.remove(address)).close();
+            }
+        }
+        for (String address : addresses) {
+            Connection connection = connections.get(address);
+            if (connection == null || connection.isClosed()) {
+                connections.put(address, Connection.open(loop, address, () -> locate(address)));
+            } else {
+                locate(address);
+            }
+        }
+    }
+
+    /** Closes the connections of members that have fallen silent, which hands their calls back. */
+    void watch() {
+        for (String address : List.copyOf(connections.keySet())) {
+            Connection connection = connections.get(address);
+            if (connection != null && connection.silentMillis() >= DEAD_MILLIS) {
+                connection.close();
+            } else if (connection != null && connection.silentMillis() >= DOUBT_MILLIS) {
+                locate(address);
+            }
+        }
+    }
+
+    private void locate(String address) {
+        Connection connection = connections.get(address);
+        if (connection == null || !connection.isReady() || !asked.add(connection)) {
+            return;
+        }
+        connection.call(new Call.Locate(cluster), answer -> {
+            asked.remove(connection);
+            if (answer instanceof Answer.Directions(boolean leads, List<String> members)) {
+                if (leads) {
+                    learnt = members;
+                    leader = address;
+                    onLeader.run();
+                } else {
+                    doesNotLead(connection);
+                    if (leader == null) {
+                        learnt = Stream.concat(learnt.stream(), members.stream())
+                                .distinct()
+                                .toList();
+                    }
+                }
+            }
+        });
+    }
+}

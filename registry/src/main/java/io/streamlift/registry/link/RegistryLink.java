@@ -1,0 +1,182 @@
+package io.streamlift.registry.link;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.registry.wire.Addresses;
+import io.streamlift.registry.wire.Answer;
+import io.streamlift.registry.wire.Call;
+import io.streamlift.registry.wire.Connection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends requests to whichever registry member can serve them, and repeats them elsewhere if it fails, which is safe
+ * for every request. Any thread may use it.
+ */
+public final class RegistryLink implements AutoCloseable {
+    private static final long DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long TIMER_MILLIS = 50;
+    private static final int MAX_OPEN = 4096;
+
+    private static final class Question {
+        final RegistryRequest request;
+        final CompletableFuture<RegistryReply> reply = new CompletableFuture<>();
+        final long askedNanos = System.nanoTime();
+        boolean triedFollower;
+
+        Question(RegistryRequest request) {
+            this.request = request;
+        }
+    }
+
+    private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("registry-link", true), NioIoHandler.newFactory());
+    private final EventLoop loop = group.next();
+    private final List<String> seeds;
+    private final Members members;
+
+    /** Oldest first. */
+    private final Set<Question> open = new LinkedHashSet<>();
+
+    private final Set<Question> unsent = new LinkedHashSet<>();
+    private boolean timerSet;
+    private boolean closed;
+
+    /** Takes {@code host:port} of one or more members, and learns the rest. Connects when first asked. */
+    public RegistryLink(List<String> addresses) {
+        if (addresses.isEmpty()) {
+            throw new IllegalArgumentException("give the address of at least one registry member");
+        }
+        addresses.forEach(Addresses::parse);
+        seeds = List.copyOf(addresses);
+        members = new Members(loop, seeds, this::dispatch);
+    }
+
+    /** Completes normally within about three seconds, with {@code Unavailable} if need be, on the link's thread. */
+    public CompletableFuture<RegistryReply> ask(RegistryRequest request) {
+        Question question = new Question(request);
+        try {
+            loop.execute(() -> admit(question));
+        } catch (RejectedExecutionException e) {
+            unavailable(question, "the link to the registry is closed");
+        }
+        return question.reply;
+    }
+
+    /** The address of the member that last said it leads. {@code AdminRequest.Status} gives names and liveness. */
+    public Optional<String> leader() {
+        return Optional.ofNullable(members.leaderAddress());
+    }
+
+    @Override
+    public void close() {
+        if (!group.isShuttingDown()) {
+            loop.execute(() -> {
+                closed = true;
+                List.copyOf(open).forEach(question -> giveUp(question, "the link to the registry is closed"));
+            });
+            var _ = group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        }
+    }
+
+    private void admit(Question question) {
+        if (closed || open.size() == MAX_OPEN) {
+            unavailable(
+                    question,
+                    closed ? "the link to the registry is closed" : "too many requests are waiting for the registry");
+            return;
+        }
+        open.add(question);
+        send(question);
+        members.search();
+        setTimer();
+    }
+
+    private void dispatch() {
+        List<Question> due = List.copyOf(unsent);
+        unsent.clear();
+        due.forEach(this::send);
+    }
+
+    private void send(Question question) {
+        Connection connection = route(question);
+        if (connection == null) {
+            unsent.add(question);
+            return;
+        }
+        connection.call(new Call.Ask(members.cluster(), question.request), answer -> {
+            if (answer instanceof Answer.Reply(RegistryReply reply)) {
+                if (reply instanceof RegistryReply.Booted booted) {
+                    members.belongTo(booted.view().cluster());
+                }
+                open.remove(question);
+                question.reply.complete(reply);
+            } else {
+                members.doesNotLead(connection);
+                if (open.contains(question)) {
+                    unsent.add(question);
+                }
+            }
+        });
+    }
+
+    /** Followers take the scans off the leader, and answer lookups that may be stale while there is no leader. */
+    private @Nullable Connection route(Question question) {
+        Connection leader = members.leader();
+        boolean forFollower = switch (question.request) {
+            case NodeRequest.FindWork _ -> leader != null;
+            case NodeRequest.Lookup lookup -> leader == null && !lookup.fresh();
+            default -> false;
+        };
+        Connection follower = forFollower && !question.triedFollower ? members.follower() : null;
+        question.triedFollower |= follower != null;
+        return follower != null ? follower : leader;
+    }
+
+    private void setTimer() {
+        if (!timerSet && !open.isEmpty()) {
+            timerSet = true;
+            var _ = loop.schedule(this::onTimer, TIMER_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void onTimer() {
+        timerSet = false;
+        long now = System.nanoTime();
+        for (Question late : open.stream()
+                .takeWhile(question -> now - question.askedNanos >= DEADLINE_NANOS)
+                .toList()) {
+            giveUp(
+                    late,
+                    unsent.contains(late)
+                            ? "found no registry leader at " + String.join(", ", seeds)
+                            : "the registry did not answer in time");
+        }
+        members.watch();
+        members.search();
+        dispatch();
+        setTimer();
+    }
+
+    private void giveUp(Question question, String reason) {
+        open.remove(question);
+        unsent.remove(question);
+        unavailable(question, reason);
+    }
+
+    private static void unavailable(Question question, String reason) {
+        question.reply.complete(new RegistryReply.Unavailable(reason));
+    }
+}

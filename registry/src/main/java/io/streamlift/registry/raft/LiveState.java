@@ -1,0 +1,115 @@
+package io.streamlift.registry.raft;
+
+import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.registry.state.Command;
+import io.streamlift.registry.state.Registry;
+import io.streamlift.storage.kv.RocksStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The state machine on its RocksDB, and the locks that let several threads at it. */
+final class LiveState {
+    private static final long MEMORY_BYTES = 256 << 20;
+
+    private record Open(RocksStore store, Registry registry) {}
+
+    /** Whatever might fail while it holds the store. */
+    interface StoreAction {
+        void run(RocksStore store) throws IOException;
+    }
+
+    /** Held, shared, by whoever uses the store, so that it is never closed under them. */
+    private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
+
+    private final ReadWriteLock commands = new ReentrantReadWriteLock();
+    private @Nullable Open open;
+    private volatile @Nullable UUID cluster;
+
+    void open(Path directory) {
+        lifetime.writeLock().lock();
+        try {
+            RocksStore store = RocksStore.open(directory, Registry.FAMILIES, MEMORY_BYTES);
+            try {
+                open = new Open(store, new Registry(store));
+                cluster = open.registry().cluster();
+            } catch (RuntimeException e) {
+                store.close();
+                throw e;
+            }
+        } finally {
+            lifetime.writeLock().unlock();
+        }
+    }
+
+    void close() {
+        lifetime.writeLock().lock();
+        try {
+            if (open != null) {
+                open.store().close();
+                open = null;
+            }
+        } finally {
+            lifetime.writeLock().unlock();
+        }
+    }
+
+    /** Never waits. */
+    @Nullable
+    UUID cluster() {
+        return cluster;
+    }
+
+    /** Skips a command that the snapshot already held, or that one being installed will. Nobody waits for those. */
+    List<RegistryReply> apply(long position, Command command) {
+        return locked(commands.writeLock(), registry -> {
+                    List<RegistryReply> replies =
+                            position > registry.position() ? registry.apply(position, command) : List.of();
+                    cluster = registry.cluster();
+                    return replies;
+                })
+                .orElse(List.of());
+    }
+
+    /** Empty while a snapshot is being installed, and after closing. */
+    <T> Optional<T> read(Function<Registry, T> reader) {
+        return locked(commands.readLock(), reader);
+    }
+
+    Optional<RegistryReply> query(RegistryRequest request) {
+        return request instanceof NodeRequest.Lookup
+                ? locked(lifetime.readLock(), registry -> registry.query(request))
+                : read(registry -> registry.query(request));
+    }
+
+    void withStore(StoreAction action) throws IOException {
+        lifetime.readLock().lock();
+        try {
+            if (open != null) {
+                action.run(open.store());
+            }
+        } finally {
+            lifetime.readLock().unlock();
+        }
+    }
+
+    private <T> Optional<T> locked(Lock lock, Function<Registry, T> action) {
+        lifetime.readLock().lock();
+        lock.lock();
+        try {
+            return open == null ? Optional.empty() : Optional.ofNullable(action.apply(open.registry()));
+        } finally {
+            lock.unlock();
+            lifetime.readLock().unlock();
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package io.streamlift.registry.raft;
+
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** Where Ratis's defaults are changed, and why. */
+final class RaftTuning {
+    private RaftTuning() {}
+
+    static RaftProperties properties(Path directory, long snapshotEntries) {
+        RaftProperties properties = new RaftProperties();
+        RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
+
+        // Other members reach Raft only through the member's own port, which stays shut until it may take part.
+        GrpcConfigKeys.Server.setHost(
+                properties, InetAddress.getLoopbackAddress().getHostAddress());
+        GrpcConfigKeys.Server.setPort(properties, 0);
+
+        // With the default 150 to 300 ms and a saturated disk, a start could go 20 s without a leader.
+        Rpc.setTimeoutMin(properties, millis(500));
+        Rpc.setTimeoutMax(properties, millis(1000));
+        Rpc.setFirstElectionTimeoutMin(properties, millis(200));
+        Rpc.setFirstElectionTimeoutMax(properties, millis(800));
+
+        // By default a server closes itself after a pause of a minute, and a deposed leader stands aside for 10 s.
+        RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(1500));
+
+        // By default the leader tries a member that was away only every 5 s.
+        Log.Appender.setRetryPolicy(properties, "10ms,10, 250ms,1000000000");
+        Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
+        Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("2MB"));
+        RaftServerConfigKeys.setStagingCatchupGap(properties, 256);
+
+        RaftServerConfigKeys.Read.setOption(properties, RaftServerConfigKeys.Read.Option.LINEARIZABLE);
+        RaftServerConfigKeys.Read.setTimeout(properties, millis(1000));
+
+        // Requests are idempotent and Ratis never sees a retry, so its cache would only hold on to replies.
+        RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(1000));
+
+        // Recording each commit in the log would double the flushes. The leader's next message tells it anyway.
+        Log.setLogMetadataEnabled(properties, false);
+
+        // A torn last entry must not stop a start. A log cut short is an old log, which no restart trusts.
+        Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
+        Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("16MB"));
+        Log.setSegmentCacheNumMax(properties, 3);
+
+        // Ratis is made to ask for a snapshot all the time, and is handed one whenever the background has one ready.
+        RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+        RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, 1);
+
+        // By default one dead member would keep the whole log from being purged.
+        Log.setPurgeUptoSnapshotIndex(properties, true);
+        Log.setPurgePreservationLogNum(properties, snapshotEntries / 4);
+        Log.setPurgeGap(properties, 1);
+        return properties;
+    }
+
+    private static TimeDuration millis(long millis) {
+        return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+    }
+}

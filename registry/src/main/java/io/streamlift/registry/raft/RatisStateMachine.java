@@ -1,0 +1,175 @@
+package io.streamlift.registry.raft;
+
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.registry.state.Command;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+
+/**
+ * What Ratis calls. The log and the snapshots are the only durable state: the working store is linked afresh from the
+ * latest snapshot at every start.
+ */
+final class RatisStateMachine extends BaseStateMachine {
+    /** About a million record changes, which bounds the replay at a start to some seconds. */
+    private static final long SNAPSHOT_BYTES = 32 << 20;
+
+    /** The leader's own process gets the very object back, so replies are never encoded for Ratis. */
+    record Replies(List<RegistryReply> replies) implements Message {
+        @Override
+        public ByteString getContent() {
+            return ByteString.EMPTY;
+        }
+    }
+
+    private final LiveState state;
+    private final Path liveDirectory;
+    private final Snapshots snapshots;
+    private final long snapshotEntries;
+    private final BiConsumer<String, Throwable> onFailure;
+    private final AtomicBoolean checkpointing = new AtomicBoolean();
+    private volatile boolean snapshotsHeld;
+    private long entriesSinceSnapshot;
+    private long bytesSinceSnapshot;
+    private long reportedIndex = RaftLog.INVALID_LOG_INDEX;
+
+    RatisStateMachine(LiveState state, Path directory, long snapshotEntries, BiConsumer<String, Throwable> onFailure) {
+        this.state = state;
+        this.snapshotEntries = snapshotEntries;
+        this.onFailure = onFailure;
+        liveDirectory = directory.resolve("state");
+        snapshots = new Snapshots(directory.resolve("checkpoint"));
+    }
+
+    /** While a joining member is sent a snapshot, neither it nor the log after it may go. */
+    void holdSnapshots(boolean held) {
+        snapshotsHeld = held;
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage) throws IOException {
+        super.initialize(server, group, storage);
+        snapshots.init(storage);
+        load();
+    }
+
+    @Override
+    public StateMachineStorage getStateMachineStorage() {
+        return snapshots;
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
+        List<RegistryReply> replies;
+        try {
+            // Raft counts from 0, and the registry's positions from 1.
+            replies = state.apply(entry.getIndex() + 1, Command.read(new WireReader(bytes)));
+        } catch (RuntimeException e) {
+            onFailure.accept("cannot apply entry " + entry.getIndex() + " of the registry's log", e);
+            throw e;
+        }
+        updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+        considerCheckpoint(bytes.length);
+        return CompletableFuture.completedFuture(new Replies(replies));
+    }
+
+    /** Only marks the moment at which a linearizable read may begin. */
+    @Override
+    public CompletableFuture<Message> query(Message request) {
+        return CompletableFuture.completedFuture(Message.EMPTY);
+    }
+
+    @Override
+    public long takeSnapshot() {
+        SnapshotInfo latest = snapshots.getLatestSnapshot();
+        if (latest == null
+                || latest.getIndex() <= reportedIndex
+                || latest.getIndex() > getLastAppliedTermIndex().getIndex()) {
+            return RaftLog.INVALID_LOG_INDEX;
+        }
+        reportedIndex = latest.getIndex();
+        return reportedIndex;
+    }
+
+    /** Comes just before Ratis swaps in a snapshot from the leader. Closing waits for any checkpoint under way. */
+    @Override
+    public void pause() {
+        state.close();
+        if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+            getLifeCycle().transition(LifeCycle.State.PAUSED);
+        }
+    }
+
+    @Override
+    public void reinitialize() throws IOException {
+        snapshots.adoptInstalled();
+        load();
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+        onFailure.accept("cannot write the registry's log", cause);
+    }
+
+    @Override
+    public void close() {
+        state.close();
+    }
+
+    private void load() throws IOException {
+        getLifeCycle()
+                .startAndTransition(
+                        () -> {
+                            snapshots.restoreTo(liveDirectory);
+                            state.open(liveDirectory);
+                            SnapshotInfo latest = snapshots.getLatestSnapshot();
+                            if (latest != null) {
+                                setLastAppliedTermIndex(latest.getTermIndex());
+                                reportedIndex = latest.getIndex();
+                            }
+                        },
+                        IOException.class);
+    }
+
+    /** A checkpoint flushes RocksDB, which would hold up commands for far too long if it were made on their thread. */
+    private void considerCheckpoint(int entryBytes) {
+        entriesSinceSnapshot++;
+        bytesSinceSnapshot += entryBytes;
+        boolean due = entriesSinceSnapshot >= snapshotEntries || bytesSinceSnapshot >= SNAPSHOT_BYTES;
+        if (due && !snapshotsHeld && checkpointing.compareAndSet(false, true)) {
+            entriesSinceSnapshot = 0;
+            bytesSinceSnapshot = 0;
+            TermIndex applied = getLastAppliedTermIndex();
+            Thread.ofPlatform().name("registry-checkpoint").daemon().start(() -> checkpoint(applied));
+        }
+    }
+
+    private void checkpoint(TermIndex applied) {
+        try {
+            state.withStore(store -> snapshots.make(store, applied));
+        } catch (IOException | RuntimeException e) {
+            onFailure.accept("cannot make a snapshot of the registry", e);
+        } finally {
+            checkpointing.set(false);
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package io.streamlift.registry.raft;
+
+import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.registry.state.Command;
+import io.streamlift.registry.state.Registry;
+import io.streamlift.registry.wire.Peer;
+import io.streamlift.storage.DamagedException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The registry as one member serves it: commands through the log, queries from its own copy, and the leader's ticks. */
+public final class ReplicatedRegistry implements AutoCloseable {
+    private static final int QUERY_THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
+    private static final int QUEUED_QUERIES = 4096;
+    private static final long FOLLOWER_CHECK_MILLIS = 50;
+
+    private final LiveState state = new LiveState();
+    private final RaftDivision raft;
+    private final Proposer proposer;
+    private final ReadBarrier barrier;
+    private final BiConsumer<String, Throwable> onFailure;
+    private final UUID clusterIfFirst = UUID.randomUUID();
+    private final ScheduledExecutorService leaderThread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("registry-proposer").daemon().factory());
+    private final ExecutorService queryThreads = new ThreadPoolExecutor(
+            QUERY_THREADS,
+            QUERY_THREADS,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(QUEUED_QUERIES),
+            Thread.ofPlatform().name("registry-query-", 0).daemon().factory());
+
+    /**
+     * Starts Ratis on the directory. Under an id that its log does not name, it holds no election and only listens.
+     *
+     * @param founders the members to assume if the log names none
+     * @param onFailure told when this member must stop
+     */
+    public ReplicatedRegistry(
+            Path directory,
+            UUID group,
+            String id,
+            List<Peer> founders,
+            long snapshotEntries,
+            BiConsumer<String, Throwable> onFailure)
+            throws IOException {
+        this.onFailure = onFailure;
+        RatisStateMachine machine = new RatisStateMachine(state, directory, snapshotEntries, onFailure);
+        raft = new RaftDivision(directory.resolve("raft"), group, id, founders, snapshotEntries, machine);
+        proposer = new Proposer(
+                requests -> raft.commit(new Command(clusterIfFirst, System.currentTimeMillis(), requests)),
+                leaderThread);
+        barrier = new ReadBarrier(raft::catchUp);
+        scheduleTick(0);
+    }
+
+    public RaftDivision raft() {
+        return raft;
+    }
+
+    /** Null until this member has applied the first command. */
+    public @Nullable UUID cluster() {
+        return state.cluster();
+    }
+
+    public List<String> invitedMembers() {
+        return state.read(Registry::invitedMembers).orElse(List.of());
+    }
+
+    /** Completes exceptionally if the request should be taken to another member. */
+    public CompletableFuture<RegistryReply> serve(RegistryRequest request) {
+        try {
+            if (!Registry.isQuery(request)) {
+                return proposer.propose(request);
+            }
+            if (request instanceof NodeRequest.Lookup lookup && !lookup.fresh()) {
+                return CompletableFuture.supplyAsync(() -> query(request), queryThreads)
+                        .thenCompose(reply -> Registry.mayBeStale(request, reply)
+                                ? CompletableFuture.completedFuture(reply)
+                                : readLinearizably(request));
+            }
+            return readLinearizably(request);
+        } catch (RejectedExecutionException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        try {
+            raft.close();
+        } finally {
+            leaderThread.shutdownNow();
+            queryThreads.shutdown();
+        }
+    }
+
+    private CompletableFuture<RegistryReply> readLinearizably(RegistryRequest request) {
+        return barrier.pass().thenApplyAsync(_ -> query(request), queryThreads);
+    }
+
+    private RegistryReply query(RegistryRequest request) {
+        try {
+            return state.query(request)
+                    .orElseGet(() -> new RegistryReply.Unavailable("the member is loading a snapshot"));
+        } catch (DamagedException | UncheckedIOException | MalformedException e) {
+            onFailure.accept("cannot read the registry's state", e);
+            throw e;
+        }
+    }
+
+    private void tick() {
+        if (!raft.isLeader()) {
+            scheduleTick(FOLLOWER_CHECK_MILLIS);
+            return;
+        }
+        var _ = raft.commit(Command.tick(clusterIfFirst, System.currentTimeMillis()))
+                .whenCompleteAsync(
+                        (_, _) -> {
+                            state.read(Registry::failure)
+                                    .ifPresent(reason -> onFailure.accept(
+                                            "the leader must stop", new IllegalStateException(reason)));
+                            scheduleTick(state.read(Registry::tickDelayMillis).orElse(FOLLOWER_CHECK_MILLIS));
+                        },
+                        leaderThread);
+    }
+
+    private void scheduleTick(long delayMillis) {
+        var _ = leaderThread.schedule(this::tick, delayMillis, TimeUnit.MILLISECONDS);
+    }
+}

@@ -1,0 +1,143 @@
+package io.streamlift.registry.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import io.streamlift.storage.kv.RocksStore;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * RocksDB checkpoints, each a directory named {@code term_index}. Their large files are hard links, so making and
+ * restoring one costs the same whatever the size. One may hold commands beyond its index, which replay then skips.
+ */
+final class Snapshots implements StateMachineStorage {
+    private static final Pattern NAME = Pattern.compile("([0-9]+)_([0-9]+)");
+
+    /** The older ones may still be on their way to a member that lags. */
+    private static final int KEPT = 3;
+
+    private final Path scratch;
+    private @Nullable Path directory;
+    private volatile @Nullable SnapshotInfo latest;
+
+    Snapshots(Path scratch) {
+        this.scratch = scratch;
+    }
+
+    @Override
+    public void init(RaftStorage storage) throws IOException {
+        directory = storage.getStorageDir().getStateMachineDir().toPath().toAbsolutePath();
+        Files.createDirectories(directory);
+        FileUtils.deleteFully(storage.getStorageDir().getTmpDir());
+        rescan();
+    }
+
+    @Override
+    public @Nullable SnapshotInfo getLatestSnapshot() {
+        return latest;
+    }
+
+    @Override
+    public void format() {
+        // A new directory has no snapshots to remove.
+    }
+
+    @Override
+    public void cleanupOldSnapshots(SnapshotRetentionPolicy policy) {
+        // Ratis calls this on the thread that applies commands, so it is left to make.
+    }
+
+    /** Checkpoints a store that has applied at least this entry. Commands may go on meanwhile. */
+    void make(RocksStore store, TermIndex applied) throws IOException {
+        FileUtils.deleteFully(scratch);
+        store.checkpoint(scratch);
+        Files.move(scratch, pathOf(applied), StandardCopyOption.ATOMIC_MOVE);
+        force(requireNonNull(directory));
+        List<TermIndex> all = rescan();
+        for (TermIndex old : all.subList(0, Math.max(0, all.size() - KEPT))) {
+            FileUtils.deleteFully(pathOf(old));
+        }
+    }
+
+    /** Takes up a snapshot that Ratis has just received, and which it does not flush. */
+    void adoptInstalled() throws IOException {
+        Path installed = pathOf(rescan().getLast());
+        for (Path file : filesOf(installed)) {
+            force(file);
+        }
+        force(installed);
+        force(requireNonNull(directory));
+        force(requireNonNull(directory.getParent()));
+    }
+
+    /** Replaces whatever is in the directory with the latest snapshot, or with nothing. */
+    void restoreTo(Path live) throws IOException {
+        FileUtils.deleteFully(live);
+        Files.createDirectories(live);
+        SnapshotInfo snapshot = latest;
+        for (FileInfo file : snapshot == null ? List.<FileInfo>of() : snapshot.getFiles()) {
+            Path target = live.resolve(file.getPath().getFileName());
+            if (target.toString().endsWith(".sst")) {
+                Files.createLink(target, file.getPath());
+            } else {
+                Files.copy(file.getPath(), target);
+            }
+        }
+    }
+
+    /** Returns every snapshot, oldest first. */
+    private List<TermIndex> rescan() throws IOException {
+        List<TermIndex> all;
+        try (Stream<Path> entries = Files.list(requireNonNull(directory))) {
+            all = entries.map(path -> NAME.matcher(path.getFileName().toString()))
+                    .filter(Matcher::matches)
+                    .map(name -> TermIndex.valueOf(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))))
+                    .sorted()
+                    .toList();
+        }
+        if (!all.isEmpty()) {
+            TermIndex last = all.getLast();
+            List<FileInfo> files = filesOf(pathOf(last)).stream()
+                    .map(file -> new FileInfo(file, null))
+                    .toList();
+            latest = new FileListSnapshotInfo(files, last.getTerm(), last.getIndex());
+        }
+        return all;
+    }
+
+    private Path pathOf(TermIndex snapshot) {
+        return requireNonNull(directory).resolve(snapshot.getTerm() + "_" + snapshot.getIndex());
+    }
+
+    /** Without the digests that Ratis leaves beside the files it has received. */
+    private static List<Path> filesOf(Path snapshot) throws IOException {
+        try (Stream<Path> files = Files.list(snapshot)) {
+            return files.filter(file -> !file.toString().endsWith(".md5"))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    private static void force(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+}

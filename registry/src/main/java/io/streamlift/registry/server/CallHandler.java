@@ -1,0 +1,67 @@
+package io.streamlift.registry.server;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.wire.Hello;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.registry.wire.Answer;
+import io.streamlift.registry.wire.Call;
+import io.streamlift.registry.wire.FrameHandler;
+
+/** The serving end of one connection. It stops reading while the caller does not read, or has too many calls open. */
+final class CallHandler extends FrameHandler {
+    private static final int MAX_OPEN = 4096;
+
+    private final Service service;
+    private int open;
+
+    CallHandler(Service service) {
+        this.service = service;
+    }
+
+    /** The cluster is checked call by call, since a node learns it only from its first boot. */
+    @Override
+    protected boolean onGreeting(Channel channel, byte[] payload) {
+        Hello hello = Hello.decode(payload);
+        Hello.Reply reply = hello.role() == Hello.Role.REGISTRY_USER
+                ? hello.answer(hello.cluster(), NodeList.NOBODY)
+                : Hello.Reply.refuse("this is a member of the registry; clients connect to nodes");
+        var _ = channel.writeAndFlush(greeting(reply.encode()));
+        return reply.accepted();
+    }
+
+    @Override
+    protected void onFrame(Channel channel, WireReader in) {
+        long number = in.varlong();
+        Call call = Call.read(in);
+        open++;
+        throttle(channel);
+        var _ = service.answer(call).thenAcceptAsync(answer -> send(channel, number, answer), channel.eventLoop());
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        throttle(context.channel());
+    }
+
+    private void send(Channel channel, long number, Answer answer) {
+        ByteBuf frame = frame(number, answer::write);
+        if (frame == null) {
+            send(
+                    channel,
+                    number,
+                    new Answer.Reply(new RegistryReply.Unavailable("the answer is too large to send; ask for less")));
+            return;
+        }
+        var _ = channel.writeAndFlush(frame);
+        open--;
+        throttle(channel);
+    }
+
+    private void throttle(Channel channel) {
+        channel.config().setAutoRead(open < MAX_OPEN && channel.isWritable());
+    }
+}

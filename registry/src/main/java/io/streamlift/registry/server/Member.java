@@ -1,0 +1,133 @@
+package io.streamlift.registry.server;
+
+import static java.util.Objects.requireNonNull;
+
+import io.streamlift.registry.raft.RaftDivision;
+import io.streamlift.registry.raft.ReplicatedRegistry;
+import io.streamlift.registry.server.MemberDirectory.Membership;
+import io.streamlift.registry.wire.Peer;
+import io.streamlift.registry.wire.Standing;
+import java.io.IOException;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** This process's part in the registry. Admission changes it; the port's threads read it. */
+final class Member implements AutoCloseable {
+    /**
+     * One run of Ratis.
+     *
+     * @param peer the id it runs under
+     * @param admitted whether other members can reach it
+     */
+    record Run(ReplicatedRegistry registry, MembershipChanges changes, Peer peer, boolean admitted) {
+        RaftDivision raft() {
+            return registry.raft();
+        }
+    }
+
+    private final RegistrySettings settings;
+    private final MemberDirectory directory;
+    private final BiConsumer<String, Throwable> onFailure;
+
+    /** Never stored before it is used, so it has certainly never voted. */
+    private final Peer founder;
+
+    private volatile @Nullable Run run;
+
+    Member(RegistrySettings settings, MemberDirectory directory, BiConsumer<String, Throwable> onFailure) {
+        this.settings = settings;
+        this.directory = directory;
+        this.onFailure = onFailure;
+        founder = Peer.fresh(settings.name(), settings.advertised());
+    }
+
+    @Nullable
+    Run run() {
+        return run;
+    }
+
+    /** Null unless it takes part in Raft. */
+    @Nullable
+    Run admitted() {
+        Run current = run;
+        return current != null && current.admitted() && current.raft().isAlive() ? current : null;
+    }
+
+    /** Null while Ratis is being started on its data, when its log cannot be told. */
+    @Nullable
+    Standing standing() {
+        Run current = run;
+        Membership membership = directory.membership();
+        if (membership == null) {
+            return Standing.withoutData(founder, settings.create() ? Standing.Phase.FOUNDING : Standing.Phase.BLANK);
+        }
+        if (current == null || !current.raft().isAlive()) {
+            return null;
+        }
+        Standing.Phase phase = !current.admitted()
+                ? Standing.Phase.WAITING
+                : current.raft().isLeader() ? Standing.Phase.LEADING : Standing.Phase.RUNNING;
+        return current.raft().standing(new Peer(membership.id(), settings.advertised()), phase);
+    }
+
+    /** Starts a blank directory as one of the first members. */
+    void found(UUID group, List<Peer> founders) throws IOException {
+        directory.save(new Membership(group, founder.id(), founders));
+        resume();
+    }
+
+    /** Gives a blank directory to a registry, under an id that is no member of it. */
+    void enter(UUID group) throws IOException {
+        directory.save(new Membership(group, founder.id(), List.of()));
+        standBy();
+    }
+
+    /** Opens the data under a new id, out of reach. With an id that its log does not name, Ratis asks for no votes. */
+    void standBy() throws IOException {
+        start(Peer.fresh(settings.name(), settings.advertised()), false);
+    }
+
+    /** Opens the data under the id it was written with, and takes part at once. */
+    void resume() throws IOException {
+        start(new Peer(requireNonNull(directory.membership()).id(), settings.advertised()), true);
+    }
+
+    /** Takes on the new id of a member that stands by, and lets the leader reach it. */
+    void admit() throws IOException {
+        Run current = requireNonNull(run);
+        Membership old = requireNonNull(directory.membership());
+        directory.save(new Membership(old.group(), current.peer().id(), old.founders()));
+        run = new Run(current.registry(), current.changes(), current.peer(), true);
+    }
+
+    @Override
+    public void close() throws IOException {
+        Run current = run;
+        run = null;
+        if (current != null) {
+            current.registry().close();
+        }
+    }
+
+    private void start(Peer peer, boolean admitted) throws IOException {
+        close();
+        Membership membership = requireNonNull(directory.membership());
+        try {
+            ReplicatedRegistry registry = new ReplicatedRegistry(
+                    directory.path(),
+                    membership.group(),
+                    peer.id(),
+                    membership.founders(),
+                    settings.snapshotEntries(),
+                    onFailure);
+            run = new Run(registry, new MembershipChanges(registry, peer), peer, admitted);
+        } catch (IOException | RuntimeException e) {
+            throw new IOException(
+                    "cannot load " + directory.path() + ": " + e
+                            + ". If it is damaged, start the member on an empty directory, and it will rejoin",
+                    e);
+        }
+    }
+}

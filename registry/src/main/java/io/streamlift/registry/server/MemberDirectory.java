@@ -1,0 +1,127 @@
+package io.streamlift.registry.server;
+
+import io.streamlift.registry.wire.Peer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Properties;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.ratis.util.AtomicFileOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/** A member's data directory, locked against other processes, and the note of whose it is. */
+final class MemberDirectory implements AutoCloseable {
+    private static final String LOCK = "lock";
+    private static final String NOTE = "member.properties";
+
+    /**
+     * The membership under which the log was last written.
+     *
+     * @param founders the first members, which Ratis does not store until it has a leader; none if it joined later
+     */
+    record Membership(UUID group, String id, List<Peer> founders) {}
+
+    private final Path path;
+    private final FileChannel lock;
+    private volatile @Nullable Membership membership;
+
+    private MemberDirectory(Path path, FileChannel lock) {
+        this.path = path;
+        this.lock = lock;
+    }
+
+    static MemberDirectory open(Path given, String name) throws IOException {
+        Path path = Files.createDirectories(given).toRealPath();
+        if (!Files.exists(path.resolve(NOTE))) {
+            requireBlank(path);
+        }
+        MemberDirectory directory = new MemberDirectory(
+                path, FileChannel.open(path.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+        try {
+            directory.takeLock();
+            directory.membership = Files.exists(path.resolve(NOTE)) ? read(path, name) : null;
+            return directory;
+        } catch (IOException e) {
+            directory.close();
+            throw e;
+        }
+    }
+
+    Path path() {
+        return path;
+    }
+
+    /** Null if the directory is blank. */
+    @Nullable
+    Membership membership() {
+        return membership;
+    }
+
+    void save(Membership next) throws IOException {
+        Properties note = new Properties();
+        note.setProperty("group", next.group().toString());
+        note.setProperty("id", next.id());
+        next.founders().forEach(peer -> note.setProperty("founder." + peer.id(), peer.address()));
+        try (OutputStream out = new AtomicFileOutputStream(path.resolve(NOTE).toFile())) {
+            note.store(out, "A member of a Streamlift registry. Do not edit.");
+        }
+        try (FileChannel entries = FileChannel.open(path, StandardOpenOption.READ)) {
+            entries.force(true);
+        }
+        membership = next;
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+    }
+
+    private void takeLock() throws IOException {
+        String inUse = "the data directory " + path + " is in use by another process";
+        try {
+            if (lock.tryLock() == null) {
+                throw new IOException(inUse);
+            }
+        } catch (OverlappingFileLockException e) {
+            throw new IOException(inUse, e);
+        }
+    }
+
+    private static void requireBlank(Path path) throws IOException {
+        Set<String> harmless = Set.of(LOCK, NOTE + AtomicFileOutputStream.TMP_EXTENSION, "lost+found");
+        try (Stream<Path> entries = Files.list(path)) {
+            if (entries.anyMatch(entry -> !harmless.contains(entry.getFileName().toString()))) {
+                throw new IOException("the data directory " + path + " is not empty, and is not a registry member's");
+            }
+        }
+    }
+
+    private static Membership read(Path path, String name) throws IOException {
+        Properties note = new Properties();
+        try (InputStream in = Files.newInputStream(path.resolve(NOTE))) {
+            note.load(in);
+            String id = note.getProperty("id", "");
+            if (!id.startsWith(name + "@")) {
+                throw new IOException("the data directory " + path + " belongs to registry member '"
+                        + new Peer(id, "").name() + "', not '" + name + "'");
+            }
+            List<Peer> founders = note.stringPropertyNames().stream()
+                    .filter(key -> key.startsWith("founder."))
+                    .sorted()
+                    .map(key -> new Peer(key.substring("founder.".length()), note.getProperty(key)))
+                    .toList();
+            return new Membership(UUID.fromString(note.getProperty("group", "")), id, founders);
+        } catch (IllegalArgumentException e) {
+            throw new IOException(
+                    path.resolve(NOTE) + " is damaged; start the member on an empty directory, and it will rejoin", e);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package io.streamlift.registry.server;
+
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.ClusterStatus.MemberStatus;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryReply.Done;
+import io.streamlift.protocol.registry.RegistryReply.Rejected;
+import io.streamlift.protocol.registry.RegistryReply.Unavailable;
+import io.streamlift.registry.raft.RaftDivision;
+import io.streamlift.registry.raft.ReplicatedRegistry;
+import io.streamlift.registry.wire.Call;
+import io.streamlift.registry.wire.Peer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The leader's side of members joining and leaving, one change at a time. */
+final class MembershipChanges {
+    private static final Logger LOG = LoggerFactory.getLogger(MembershipChanges.class);
+
+    private final ReplicatedRegistry registry;
+    private final RaftDivision raft;
+    private final Peer self;
+    private final AtomicBoolean busy = new AtomicBoolean();
+
+    MembershipChanges(ReplicatedRegistry registry, Peer self) {
+        this.registry = registry;
+        this.self = self;
+        raft = registry.raft();
+    }
+
+    /** The voters, then those that may join but have not. */
+    List<MemberStatus> statuses() {
+        Map<String, MemberStatus> byName = new TreeMap<>();
+        registry.invitedMembers().forEach(name -> byName.put(name, new MemberStatus(name, "", false, false)));
+        raft.voters()
+                .forEach(peer -> byName.put(
+                        peer.name(),
+                        new MemberStatus(peer.name(), peer.address(), peer.id().equals(self.id()), raft.hears(peer))));
+        return List.copyOf(byName.values());
+    }
+
+    CompletableFuture<RegistryReply> join(Call.Join request) {
+        Peer peer = request.peer();
+        return alone(() -> {
+            List<Peer> voters = raft.voters();
+            if (!request.group().equals(raft.group()) || !isKnown(peer.name(), voters)) {
+                return reply(new Rejected(
+                        "'" + peer.name() + "' is not a member of this registry; an operator must add it first"));
+            }
+            if (voters.stream()
+                    .anyMatch(other -> other.address().equals(peer.address())
+                            && !other.name().equals(peer.name()))) {
+                return reply(
+                        new Rejected("another member has the address " + peer.address() + "; remove that one first"));
+            }
+            List<Peer> namesakes = voters.stream()
+                    .filter(other -> other.name().equals(peer.name()) && !other.equals(peer))
+                    .toList();
+            if (namesakes.stream()
+                    .anyMatch(other -> other.equals(self)
+                            || (raft.hears(other) && !other.address().equals(peer.address())))) {
+                return reply(new Unavailable("a member named '" + peer.name() + "' is running at "
+                        + namesakes.getFirst().address()));
+            }
+            if (!namesakes.isEmpty() && request.listening()) {
+                return reply(new Rejected("another process has joined as '" + peer.name() + "' meanwhile"));
+            }
+            // Stored first, so that the name is still let in if it crashes between its two memberships. Committing
+            // that also shows that this member leads, and that the voters it has just read are not from an old term.
+            return registry.serve(new AdminRequest.AddMember(peer.name())).thenComposeAsync(invited -> {
+                if (!(invited instanceof Done)) {
+                    return reply(invited);
+                }
+                Stream<Peer> staying = voters.stream().filter(other -> !namesakes.contains(other));
+                return change(
+                        voters,
+                        Stream.concat(staying, request.listening() ? Stream.of(peer) : Stream.empty())
+                                .distinct()
+                                .toList(),
+                        invited);
+            });
+        });
+    }
+
+    CompletableFuture<RegistryReply> remove(AdminRequest.RemoveMember request) {
+        return alone(() -> {
+            List<Peer> voters = raft.voters();
+            if (!isKnown(request.name(), voters)) {
+                return reply(new Rejected("there is no registry member named '" + request.name() + "'"));
+            }
+            List<Peer> staying = voters.stream()
+                    .filter(peer -> !peer.name().equals(request.name()))
+                    .toList();
+            if (2 * staying.stream().filter(raft::hears).count() <= staying.size()) {
+                return reply(new Rejected(
+                        "without '" + request.name() + "', too few members would be up to form a majority"));
+            }
+            return registry.serve(request)
+                    .thenComposeAsync(done -> done instanceof Done ? change(voters, staying, done) : reply(done));
+        });
+    }
+
+    private CompletableFuture<RegistryReply> change(List<Peer> voters, List<Peer> next, RegistryReply done) {
+        if (!next.equals(voters)) {
+            LOG.info(
+                    "the registry's voters become {}",
+                    next.stream().map(Peer::id).toList());
+        }
+        return raft.setVoters(voters, next).thenApply(_ -> done);
+    }
+
+    private boolean isKnown(String name, List<Peer> voters) {
+        return voters.stream().anyMatch(peer -> peer.name().equals(name))
+                || registry.invitedMembers().contains(name);
+    }
+
+    private CompletableFuture<RegistryReply> alone(Supplier<CompletableFuture<RegistryReply>> change) {
+        if (!busy.compareAndSet(false, true)) {
+            return reply(new Unavailable("a change of the registry's members is under way"));
+        }
+        return CompletableFuture.completedFuture(change)
+                .thenComposeAsync(Supplier::get)
+                .whenComplete((_, _) -> busy.set(false));
+    }
+
+    private static CompletableFuture<RegistryReply> reply(RegistryReply reply) {
+        return CompletableFuture.completedFuture(reply);
+    }
+}

@@ -1,0 +1,79 @@
+package io.streamlift.registry.server;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.registry.wire.Answer;
+import io.streamlift.registry.wire.Call;
+import io.streamlift.registry.wire.Connection;
+import io.streamlift.registry.wire.Standing;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Blocking calls to other members, each over a connection of its own. Only admission makes them, and rarely. */
+final class Neighbours {
+    private static final long PROBE_MILLIS = 1_000;
+    private static final long JOIN_MILLIS = 5_000;
+
+    private final EventLoopGroup loops;
+    private final Set<String> addresses;
+
+    Neighbours(EventLoopGroup loops, List<String> seeds) {
+        this.loops = loops;
+        addresses = new LinkedHashSet<>(seeds);
+    }
+
+    /** The standing of every member that answers in time, this one's among them. Returns early if one leads. */
+    Collection<Standing> probe(Standing own) {
+        own.allVoters().forEach(peer -> addresses.add(peer.address()));
+        List<CompletableFuture<Optional<Answer>>> calls = addresses.stream()
+                .map(address -> call(address, new Call.Probe(), PROBE_MILLIS))
+                .toList();
+        CompletableFuture<Void> enough = CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new));
+        for (CompletableFuture<Optional<Answer>> call : calls) {
+            var _ = call.thenAccept(answer -> {
+                if (answer.orElse(null) instanceof Standing other
+                        && other.phase() == Standing.Phase.LEADING
+                        && other.group().equals(own.group())) {
+                    enough.complete(null);
+                }
+            });
+        }
+        enough.join();
+        Map<String, Standing> byName = new TreeMap<>();
+        for (CompletableFuture<Optional<Answer>> call : calls) {
+            if (call.getNow(Optional.empty()).orElse(null) instanceof Standing other) {
+                byName.put(other.peer().name(), other);
+                other.allVoters().forEach(peer -> addresses.add(peer.address()));
+            }
+        }
+        byName.put(own.peer().name(), own);
+        return byName.values();
+    }
+
+    RegistryReply join(String leader, Call.Join request) {
+        return call(leader, request, JOIN_MILLIS).join().orElse(null) instanceof Answer.Reply(RegistryReply reply)
+                ? reply
+                : new RegistryReply.Unavailable("the leader at " + leader + " did not answer");
+    }
+
+    private CompletableFuture<Optional<Answer>> call(String address, Call call, long timeoutMillis) {
+        CompletableFuture<Optional<Answer>> answer = new CompletableFuture<>();
+        EventLoop loop = loops.next();
+        loop.execute(() -> {
+            CompletableFuture<Void> ready = new CompletableFuture<>();
+            Connection connection = Connection.open(loop, address, () -> ready.complete(null));
+            connection.whenClosed(() -> answer.complete(Optional.empty()));
+            var _ = ready.thenRun(() -> connection.call(call, got -> answer.complete(Optional.ofNullable(got))));
+            var _ = answer.thenRunAsync(connection::close, loop);
+        });
+        return answer.completeOnTimeout(Optional.empty(), timeoutMillis, TimeUnit.MILLISECONDS);
+    }
+}

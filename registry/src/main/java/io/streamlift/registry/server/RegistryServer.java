@@ -1,0 +1,99 @@
+package io.streamlift.registry.server;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One member of the registry, on a real port and directory. */
+public final class RegistryServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RegistryServer.class);
+    private static final int NETWORK_THREADS = 2;
+
+    private final MemberDirectory directory;
+    private final Consumer<String> onFailure;
+    private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(
+            NETWORK_THREADS, new DefaultThreadFactory("registry-net", true), NioIoHandler.newFactory());
+    private final Member member;
+    private final Port port;
+    private final Admission admission;
+    private final Thread admissionThread;
+    private final AtomicBoolean ended = new AtomicBoolean();
+
+    private RegistryServer(RegistrySettings settings, MemberDirectory directory, Consumer<String> onFailure)
+            throws IOException {
+        this.directory = directory;
+        this.onFailure = onFailure;
+        member = new Member(settings, directory, this::fail);
+        try {
+            port = new Port(settings.listen(), loops, new Service(member));
+        } catch (IOException e) {
+            stopNetwork();
+            throw e;
+        }
+        admission = new Admission(settings, directory, member, new Neighbours(loops, settings.members()), this::fail);
+        admissionThread =
+                Thread.ofPlatform().name("registry-admission").daemon().start(admission);
+    }
+
+    /**
+     * Returns once the member listens. It votes only later, when it safely can, which may need other members to be
+     * started first: so a script that starts them one by one must not wait for that.
+     *
+     * @param onFailure told at most once, on a thread of its own, why the process must now exit with an error
+     * @throws IOException with a sentence for the operator, if the directory or the port cannot be used
+     */
+    public static RegistryServer start(RegistrySettings settings, Consumer<String> onFailure) throws IOException {
+        MemberDirectory directory = MemberDirectory.open(settings.dataDirectory(), settings.name());
+        try {
+            return new RegistryServer(settings, directory, onFailure);
+        } catch (IOException e) {
+            directory.close();
+            throw e;
+        }
+    }
+
+    public boolean isLeader() {
+        Member.Run run = member.admitted();
+        return run != null && run.raft().isLeader();
+    }
+
+    /** Why the member does not vote yet, or empty once it does. */
+    public String obstacle() {
+        return admission.obstacle();
+    }
+
+    @Override
+    public void close() throws IOException {
+        ended.set(true);
+        admission.stop();
+        port.close();
+        try (directory;
+                member) {
+            admissionThread.join();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } finally {
+            stopNetwork();
+        }
+    }
+
+    private void stopNetwork() {
+        var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    private void fail(String what, Throwable cause) {
+        if (ended.compareAndSet(false, true)) {
+            String reason = what + ": " + cause.getMessage();
+            LOG.error(reason, cause);
+            // The callback may close this server or exit, and either can wait for the thread that failed.
+            Thread.ofPlatform().name("registry-failure").start(() -> onFailure.accept(reason));
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package io.streamlift.registry.server;
+
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.wire.Hello;
+import io.streamlift.registry.state.Registry;
+import io.streamlift.registry.wire.Answer;
+import io.streamlift.registry.wire.Call;
+import io.streamlift.registry.wire.Peer;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the calls that come to this member's port. Never blocks. */
+final class Service {
+    private static final Answer NOT_HERE = new Answer.Directions(false, List.of());
+
+    private final Member member;
+
+    Service(Member member) {
+        this.member = member;
+    }
+
+    /** Never completes exceptionally: whatever this member cannot serve, the caller should take elsewhere. */
+    CompletableFuture<Answer> answer(Call call) {
+        Member.Run run = member.admitted();
+        return switch (call) {
+            case Call.Probe _ ->
+                CompletableFuture.completedFuture(Objects.requireNonNullElse(member.standing(), NOT_HERE));
+            case Call.Locate(UUID cluster)
+            when run != null && serves(run, cluster) ->
+                CompletableFuture.completedFuture(new Answer.Directions(
+                        run.raft().isLeader(),
+                        run.raft().voters().stream().map(Peer::address).toList()));
+            case Call.Ask(UUID cluster, RegistryRequest request)
+            when run != null && serves(run, cluster) && canServe(run, request) -> wrap(ask(run, request));
+            case Call.Join join
+            when run != null && run.raft().isLeader() -> wrap(run.changes().join(join));
+            default -> CompletableFuture.completedFuture(NOT_HERE);
+        };
+    }
+
+    /** Where to pass on Raft's connections, or null while they must be refused. */
+    @Nullable
+    InetSocketAddress raftAddress() {
+        Member.Run run = member.admitted();
+        return run == null ? null : run.raft().address();
+    }
+
+    /** Addresses get reused, and another cluster's heartbeats would be taken for those of our own nodes. */
+    private static boolean serves(Member.Run run, UUID cluster) {
+        UUID own = run.registry().cluster();
+        return own != null && (cluster.equals(own) || cluster.equals(Hello.ANY_CLUSTER));
+    }
+
+    private static boolean canServe(Member.Run run, RegistryRequest request) {
+        return run.raft().isLeader() || (request instanceof NodeRequest && Registry.isQuery(request));
+    }
+
+    private static CompletableFuture<RegistryReply> ask(Member.Run run, RegistryRequest request) {
+        if (request instanceof AdminRequest.RemoveMember remove) {
+            return run.changes().remove(remove);
+        }
+        return run.registry()
+                .serve(request)
+                .thenApply(reply -> reply instanceof RegistryReply.Cluster(ClusterStatus status)
+                        ? new RegistryReply.Cluster(
+                                status.withMembers(run.changes().statuses()))
+                        : reply);
+    }
+
+    private static CompletableFuture<Answer> wrap(CompletableFuture<RegistryReply> reply) {
+        return reply.handle((value, failure) -> failure == null ? new Answer.Reply(value) : NOT_HERE);
+    }
+}

@@ -1,0 +1,44 @@
+package io.streamlift.registry.wire;
+
+import io.streamlift.protocol.registry.RegistryCodec;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import java.util.List;
+
+/** What a member says to a {@link Call}. */
+public sealed interface Answer permits Answer.Reply, Answer.Directions, Standing {
+    record Reply(RegistryReply reply) implements Answer {}
+
+    /** Whether this member leads, and the addresses of the members it knows. */
+    record Directions(boolean leads, List<String> members) implements Answer {}
+
+    static Answer read(WireReader in) {
+        int code = in.u8();
+        return switch (code) {
+            case 1 -> new Reply(RegistryCodec.readReply(in));
+            case 2 -> new Directions(in.bool(), in.list(WireReader::string));
+            case 3 -> Standing.readFields(in);
+            default -> throw new MalformedException("unknown answer " + code);
+        };
+    }
+
+    default void write(WireWriter out) {
+        switch (this) {
+            case Reply(RegistryReply reply) -> {
+                out.u8(1);
+                RegistryCodec.writeReply(reply, out);
+            }
+            case Directions(boolean leads, List<String> members) -> {
+                out.u8(2);
+                out.bool(leads);
+                out.list(members, (address, to) -> to.string(address));
+            }
+            case Standing standing -> {
+                out.u8(3);
+                standing.writeFields(out);
+            }
+        }
+    }
+}

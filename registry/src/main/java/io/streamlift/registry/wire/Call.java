@@ -1,0 +1,58 @@
+package io.streamlift.registry.wire;
+
+import io.streamlift.protocol.registry.RegistryCodec;
+import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import java.util.UUID;
+
+/** What a member can be asked. A cluster of {@link Hello#ANY_CLUSTER} means that the caller does not know its own. */
+public sealed interface Call {
+    /** Answered {@code Reply}, or {@code Directions} if this member cannot serve it. */
+    record Ask(UUID cluster, RegistryRequest request) implements Call {}
+
+    /** Answered {@code Directions} at once, which also shows that the process is running. */
+    record Locate(UUID cluster) implements Call {}
+
+    /** From another member. Answered {@code Standing}. */
+    record Probe() implements Call {}
+
+    /**
+     * From a member to the leader: ends any other membership of the same name and, if the caller is {@code listening}
+     * for Raft, makes it a voter. Answered by a {@code Reply} of {@code Done} once that is committed.
+     */
+    record Join(UUID group, Peer peer, boolean listening) implements Call {}
+
+    static Call read(WireReader in) {
+        int code = in.u8();
+        return switch (code) {
+            case 1 -> new Ask(in.uuid(), RegistryCodec.readRequest(in));
+            case 2 -> new Locate(in.uuid());
+            case 3 -> new Probe();
+            case 4 -> new Join(in.uuid(), Peer.read(in), in.bool());
+            default -> throw new MalformedException("unknown call " + code);
+        };
+    }
+
+    default void write(WireWriter out) {
+        switch (this) {
+            case Ask(UUID cluster, RegistryRequest request) -> {
+                out.u8(1);
+                out.uuid(cluster);
+                RegistryCodec.writeRequest(request, out);
+            }
+            case Locate(UUID cluster) -> {
+                out.u8(2);
+                out.uuid(cluster);
+            }
+            case Probe _ -> out.u8(3);
+            case Join(UUID group, Peer peer, boolean listening) -> {
+                out.u8(4);
+                out.uuid(group);
+                peer.write(out);
+                out.bool(listening);
+            }
+        }
+    }
+}

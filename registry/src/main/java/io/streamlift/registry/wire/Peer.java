@@ -1,0 +1,29 @@
+package io.streamlift.registry.wire;
+
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import java.util.UUID;
+
+/**
+ * One membership of the registry. A member keeps its name, but gets a new id each time it joins.
+ *
+ * @param id its Raft id: the name, then {@code @} and a random number
+ */
+public record Peer(String id, String address) {
+    public static Peer fresh(String name, String address) {
+        return new Peer(name + "@" + Long.toHexString(UUID.randomUUID().getLeastSignificantBits()), address);
+    }
+
+    public String name() {
+        return id.substring(0, Math.max(0, id.indexOf('@')));
+    }
+
+    static Peer read(WireReader in) {
+        return new Peer(in.string(), in.string());
+    }
+
+    void write(WireWriter out) {
+        out.string(id);
+        out.string(address);
+    }
+}

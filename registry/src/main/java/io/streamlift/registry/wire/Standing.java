@@ -1,0 +1,70 @@
+package io.streamlift.registry.wire;
+
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * What one member tells another that is deciding how it may start.
+ *
+ * @param group the Raft group, which names the registry; meaningless while it is {@code FOUNDING} or {@code BLANK}
+ * @param lastTerm the term of the last entry in its log, or 0
+ * @param length how many entries its log has ever had
+ * @param voters the members by the latest configuration in its log
+ * @param formerVoters the members before that, if the log ends in the middle of a change
+ */
+public record Standing(
+        Peer peer, Phase phase, UUID group, long lastTerm, long length, List<Peer> voters, List<Peer> formerVoters)
+        implements Answer {
+    /** How far a member has come. */
+    public enum Phase {
+        /** It has no data, and was told to create a registry. */
+        FOUNDING,
+        /** It has no data, and waits for a leader. */
+        BLANK,
+        /** It has data that may be old, and neither votes nor stores anything. */
+        WAITING,
+        /** It takes part in Raft. */
+        RUNNING,
+        LEADING
+    }
+
+    public static Standing withoutData(Peer peer, Phase phase) {
+        return new Standing(peer, phase, new UUID(0, 0), 0, 0, List.of(), List.of());
+    }
+
+    public boolean hasData() {
+        return phase != Phase.FOUNDING && phase != Phase.BLANK;
+    }
+
+    public boolean isRunning() {
+        return phase == Phase.RUNNING || phase == Phase.LEADING;
+    }
+
+    public Stream<Peer> allVoters() {
+        return Stream.concat(voters.stream(), formerVoters.stream()).distinct();
+    }
+
+    static Standing readFields(WireReader in) {
+        return new Standing(
+                Peer.read(in),
+                in.oneOf(Phase.values()),
+                in.uuid(),
+                in.varlong(),
+                in.varlong(),
+                in.list(Peer::read),
+                in.list(Peer::read));
+    }
+
+    void writeFields(WireWriter out) {
+        peer.write(out);
+        out.u8(phase.ordinal());
+        out.uuid(group);
+        out.varint(lastTerm);
+        out.varint(length);
+        out.list(voters, Peer::write);
+        out.list(formerVoters, Peer::write);
+    }
+}
