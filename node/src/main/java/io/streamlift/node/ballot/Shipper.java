@@ -155,6 +155,8 @@ final class Shipper {
         sent = sent.max(held);
         if (replica.log().last().isAfter(sent)) {
             term.pumpSoon();
+        } else {
+            backlogEnd = -1;
         }
     }
 

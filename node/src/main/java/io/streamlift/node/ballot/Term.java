@@ -241,6 +241,7 @@ public final class Term {
 
     /** Resends what has gone unanswered, and says whether any live member is still owed something. */
     public boolean tick() {
+        noteNeeds(own, shard.membership.needs(replica.state()));
         boolean waiting = !isQuiet();
         boolean proving = false;
         for (Progress member : members) {

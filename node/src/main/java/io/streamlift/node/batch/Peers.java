@@ -126,6 +126,11 @@ public final class Peers {
         return isAlive(node) && awakeMillis - peer(node).changedAt >= millis;
     }
 
+    /** Whether the node, which is not alive, was so less than that long ago and may be again. */
+    public boolean isLatelyLost(int node, long millis) {
+        return awakeMillis - peer(node).changedAt < millis && !membership.view().isRetired(node);
+    }
+
     /** Whether any peer is down, or has been lately. */
     public boolean isTroubled() {
         return awakeMillis - troubledAt < WATCH_MILLIS;

@@ -37,10 +37,6 @@ public sealed class Call permits Subscription {
         return nowMillis - arrivedMillis;
     }
 
-    public boolean isOverdue(long nowMillis) {
-        return ageMillis(nowMillis) >= DEADLINE_MILLIS;
-    }
-
     /** Notes that the append is in a log, so that no failure can be called a refusal from now on. */
     public void markWritten() {
         maybeStored = true;
@@ -57,10 +53,14 @@ public sealed class Call permits Subscription {
         answer(new Response.Redirect(id(), record, leader, maybeStored));
     }
 
-    /** Gives up on the call here. Another member may do better. */
-    public void timeOut(StreamRecord record) {
-        caller.intake.stats.count(Stat.REQUESTS_TIMED_OUT);
-        redirect(record, NodeList.NOBODY);
+    /** Gives up on the call here if it is overdue, since another member may do better, and says whether it did. */
+    public boolean timeOutIfOverdue(long nowMillis, StreamRecord record) {
+        boolean overdue = ageMillis(nowMillis) >= DEADLINE_MILLIS;
+        if (overdue) {
+            caller.intake.stats.count(Stat.REQUESTS_TIMED_OUT);
+            redirect(record, NodeList.NOBODY);
+        }
+        return overdue;
     }
 
     public void fail(ErrorCode code, String message) {

@@ -191,15 +191,15 @@ final class Appends {
     }
 
     void timeOut(long nowMillis) {
-        while (!written.isEmpty() && written.element().call().isOverdue(nowMillis)) {
-            Written late = written.remove();
-            uncommittedBytes -= late.bytes();
-            stuckUntil = late.commitEnd();
-            late.call().timeOut(replica.record());
-        }
-        while (!waiting.isEmpty() && waiting.element().isOverdue(nowMillis)) {
-            waiting.remove().timeOut(replica.record());
-        }
+        written.removeIf(each -> {
+            boolean late = each.call().timeOutIfOverdue(nowMillis, replica.record());
+            if (late) {
+                uncommittedBytes -= each.bytes();
+                stuckUntil = each.commitEnd();
+            }
+            return late;
+        });
+        waiting.removeIf(call -> call.timeOutIfOverdue(nowMillis, replica.record()));
     }
 
     void redirectAll(int leader) {

@@ -98,7 +98,7 @@ final class Move {
                 term.addSyncNodes(isRepair());
             }
             // The lag only decides when to try. Safety comes from the joint ballot.
-            return plan.next().all(term::isSynced);
+            return plan.next().all(node -> term.isSynced(node) && shard.peers.isAlive(node));
         }
         if (phase == Phase.JOINT && term.isMarkHeld() && plan.next().all(term::isCaughtUp)) {
             term.holdCommits(false);
@@ -115,7 +115,11 @@ final class Move {
      */
     void tick(@Nullable Term term, long clientWaitMillis) {
         long jointMillis = phase == Phase.JOINT ? shard.nowMillis() - jointSinceMillis : 0;
-        boolean targetLost = phase != Phase.PROMOTING && !plan.next().all(shard.peers::isAlive);
+        // Nobody waits for a sync node, so a long copy is not thrown away for a broken connection.
+        long patienceMillis = phase == Phase.SYNCING && replica.log().memoryStart() > 0 ? SYNC_STALL_MILLIS : 0;
+        boolean targetLost = phase != Phase.PROMOTING
+                && !plan.next()
+                        .all(node -> shard.peers.isAlive(node) || shard.peers.isLatelyLost(node, patienceMillis));
         boolean syncStalled = phase == Phase.SYNCING
                 && term != null
                 && !plan.next().all(node -> term.stalledMillis(node) < SYNC_STALL_MILLIS);

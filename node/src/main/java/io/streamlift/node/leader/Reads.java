@@ -7,6 +7,7 @@ import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.stream.EventBlock;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -51,10 +52,32 @@ final class Reads {
             Call call = ready.call();
             switch (call.request()) {
                 case Request.Read read -> Pages.serve(shard, replica, call, read);
-                case Request.Append append -> call.answer(new Response.WrongPosition(append.id(), ready.end()));
+                case Request.Append append -> answerConflict(call, append, ready.end());
                 case Request.Subscribe _ -> subscribe.accept((Subscription) call);
             }
         }
+    }
+
+    /**
+     * P3 trusts no clock, but ids are forgotten by one. So before a writer is told that it lost, the events at its
+     * expected position are looked at: they may be its own.
+     */
+    private void answerConflict(Call call, Request.Append append, long end) {
+        EventBlock own = append.events();
+        long first = append.expected();
+        if (first > end - own.count()) {
+            call.answer(new Response.WrongPosition(call.id(), end));
+            return;
+        }
+        shard.history.events(replica, first, first + 1, false, 1, stored -> {
+            if (stored.count() == 0) {
+                call.failToRead(replica.record());
+            } else if (stored.idHigh(0) == own.idHigh(0) && stored.idLow(0) == own.idLow(0)) {
+                call.answer(new Response.Appended(call.id(), first, first + own.count()));
+            } else {
+                call.answer(new Response.WrongPosition(call.id(), end));
+            }
+        });
     }
 
     /** Hands back every call, since rounds and uncommitted ends mean nothing under another ballot. */
@@ -67,9 +90,8 @@ final class Reads {
     }
 
     void timeOut(long nowMillis) {
-        while (!pending.isEmpty() && pending.element().call().isOverdue(nowMillis)) {
-            pending.remove().call().timeOut(replica.record());
-        }
+        // Not only the first: a conflict joins the queue after it has waited among the appends.
+        pending.removeIf(each -> each.call().timeOutIfOverdue(nowMillis, replica.record()));
     }
 
     long oldestMillis(long nowMillis) {
