@@ -1,6 +1,7 @@
 package io.streamlift.protocol.client;
 
 import io.streamlift.protocol.wire.Frames;
+import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -15,6 +16,9 @@ import java.util.function.Consumer;
 public final class ClientCodec {
     /** A frame is closed once it holds this much, which leaves room for the largest message below the limit. */
     private static final int FULL_FRAME_BYTES = 256 << 10;
+
+    /** As many of the smallest as fill such a frame. Millions of them would take far more heap than their bytes. */
+    private static final int MAX_REQUESTS_PER_FRAME = FULL_FRAME_BYTES / 2;
 
     private ClientCodec() {}
 
@@ -51,7 +55,10 @@ public final class ClientCodec {
     public static List<Request> decodeRequests(byte[] payload, Consumer<Response.Failure> rejected) {
         WireReader in = new WireReader(payload);
         List<Request> requests = new ArrayList<>();
-        while (in.hasMore()) {
+        for (int count = 0; in.hasMore(); count++) {
+            if (count == MAX_REQUESTS_PER_FRAME) {
+                throw new MalformedException("a frame of more than " + MAX_REQUESTS_PER_FRAME + " messages");
+            }
             try {
                 requests.add(RequestCodec.read(in));
             } catch (RequestCodec.Rejection rejection) {
