@@ -3,6 +3,7 @@ package io.streamlift.storage.disk;
 import io.streamlift.storage.NodeStorage;
 import io.streamlift.storage.engine.EngineSettings;
 import io.streamlift.storage.engine.StorageEngine;
+import io.streamlift.storage.engine.Volume;
 import io.streamlift.storage.engine.Workers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,6 +22,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** A node's storage in a directory, with the threads that serve it. */
 public final class DiskStorage implements AutoCloseable {
@@ -33,6 +35,15 @@ public final class DiskStorage implements AutoCloseable {
     private final AtomicBoolean closed = new AtomicBoolean();
 
     DiskStorage(DiskVolume volume, EngineSettings settings, int readerThreads, Consumer<Throwable> fatal) {
+        this(volume, UnaryOperator.identity(), settings, readerThreads, fatal);
+    }
+
+    private DiskStorage(
+            DiskVolume volume,
+            UnaryOperator<Volume> wrapper,
+            EngineSettings settings,
+            int readerThreads,
+            Consumer<Throwable> fatal) {
         this.volume = volume;
         this.fatal = fatal;
         ScheduledThreadPoolExecutor timer =
@@ -50,7 +61,8 @@ public final class DiskStorage implements AutoCloseable {
                 (delayMillis, task) -> {
                     var _ = timer.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
                 });
-        engine = new StorageEngine(volume, settings, workers, InstantSource.system(), new SecureRandom(), fatal);
+        engine = new StorageEngine(
+                wrapper.apply(volume), settings, workers, InstantSource.system(), new SecureRandom(), fatal);
         var _ = timer.scheduleWithFixedDelay(
                 volume::measure, MEASURE_EVERY_MILLIS, MEASURE_EVERY_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -66,9 +78,19 @@ public final class DiskStorage implements AutoCloseable {
      *     cannot be written
      */
     public static DiskStorage open(Path directory, long memoryBytes, int readerThreads, Consumer<Throwable> fatal) {
+        return open(directory, memoryBytes, readerThreads, UnaryOperator.identity(), fatal);
+    }
+
+    /** The same, with every access to the disk going through a wrapper that may slow it. */
+    public static DiskStorage open(
+            Path directory,
+            long memoryBytes,
+            int readerThreads,
+            UnaryOperator<Volume> wrapper,
+            Consumer<Throwable> fatal) {
         try {
             return new DiskStorage(
-                    new DiskVolume(directory, memoryBytes), EngineSettings.STANDARD, readerThreads, fatal);
+                    new DiskVolume(directory, memoryBytes), wrapper, EngineSettings.STANDARD, readerThreads, fatal);
         } catch (FileSystemException e) {
             throw new UncheckedIOException("cannot use the data directory " + directory + ": " + e, e);
         } catch (IOException e) {
