@@ -1,0 +1,49 @@
+package io.streamlift.server;
+
+import io.streamlift.node.host.Host;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.registry.link.RegistryLink;
+import io.streamlift.server.loop.Loop;
+import io.streamlift.server.loop.WallClock;
+import io.streamlift.server.net.PeerLinks;
+import java.util.function.Consumer;
+
+/** One shard's world, for real. */
+record LoopHost(Loop loop, WallClock clock, PeerLinks peers, RegistryLink registry) implements Host {
+    @Override
+    public void execute(Runnable task) {
+        loop.execute(task);
+    }
+
+    @Override
+    public void schedule(long delayMillis, Runnable task) {
+        loop.schedule(delayMillis, task);
+    }
+
+    @Override
+    public long nanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long wallMillis() {
+        return clock.millis();
+    }
+
+    @Override
+    public void send(NodeInfo peer, byte[] frame) {
+        peers.send(peer, frame);
+    }
+
+    @Override
+    public long backlogBytes(int peer) {
+        return peers.backlogBytes(peer);
+    }
+
+    @Override
+    public void ask(RegistryRequest request, Consumer<RegistryReply> reply) {
+        var _ = registry.ask(request).thenAccept(answer -> loop.execute(() -> reply.accept(answer)));
+    }
+}

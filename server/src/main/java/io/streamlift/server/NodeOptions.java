@@ -1,0 +1,27 @@
+package io.streamlift.server;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a node process is set up. Addresses are {@code host:port}.
+ *
+ * @param advertised where clients and peers reach {@code listen}
+ * @param advertisedHttp the URL at which they reach {@code http}
+ * @param registry addresses of the registry's members
+ * @param cacheBytes what storage may take outside the Java heap
+ * @param faultFile null, except in tests
+ */
+public record NodeOptions(
+        String name,
+        String zone,
+        Path dataDir,
+        String listen,
+        String advertised,
+        String http,
+        String advertisedHttp,
+        List<String> registry,
+        int loops,
+        long cacheBytes,
+        @Nullable Path faultFile) {}

@@ -1,0 +1,182 @@
+package io.streamlift.server;
+
+import io.streamlift.client.ClientOptions;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.node.ClientSession;
+import io.streamlift.node.Node;
+import io.streamlift.node.host.ClientLink;
+import io.streamlift.node.host.Host;
+import io.streamlift.node.host.NodeSettings;
+import io.streamlift.registry.link.RegistryLink;
+import io.streamlift.server.fault.FaultSwitch;
+import io.streamlift.server.http.HttpApi;
+import io.streamlift.server.loop.Halt;
+import io.streamlift.server.loop.Loop;
+import io.streamlift.server.loop.WallClock;
+import io.streamlift.server.net.Addresses;
+import io.streamlift.server.net.Endpoint;
+import io.streamlift.server.net.NativePort;
+import io.streamlift.server.net.PeerLinks;
+import io.streamlift.storage.disk.DiskStorage;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Puts a node together. It is meant to be the whole of its process: whatever goes wrong once it has started, from a
+ * broken invariant to a failed flush, halts the process.
+ */
+public final class NodeServer {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
+    private static final long STOP_SECONDS = 30;
+
+    private final NodeOptions options;
+    private final DiskStorage storage;
+    private final Loop acceptor = new Loop("acceptor");
+    private final List<Loop> loops;
+    private final NativePort port;
+    private final HttpApi http;
+    private final Node node;
+    private final CompletableFuture<Endpoint> serving = new CompletableFuture<>();
+    private volatile boolean stopping;
+    private @Nullable StreamliftClient ownClient;
+
+    /** Takes the data directory and the ports, or throws a sentence for the operator. */
+    public NodeServer(NodeOptions options) {
+        this.options = options;
+        // A third of the heap is the core's to account for; the collector needs the rest to stay ahead without pauses.
+        // Socket buffers are outside the heap, under a limit that is by default as large.
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        Optional<FaultSwitch> faults = Optional.ofNullable(options.faultFile()).map(FaultSwitch::new);
+        faults.ifPresent(switched -> acceptor.repeat(FaultSwitch.REFRESH_MILLIS, switched::refresh));
+        storage = DiskStorage.open(
+                options.dataDir(),
+                options.cacheBytes(),
+                2 + options.loops(),
+                volume -> faults.map(switched -> switched.wrap(volume)).orElse(volume),
+                failure -> Halt.now("storage failed; check the disk under " + options.dataDir(), failure));
+        loops = IntStream.range(0, options.loops())
+                .mapToObj(index -> new Loop("shard-" + index))
+                .toList();
+        port = new NativePort(Addresses.resolve(options.listen()), acceptor, loops, heapBytes / 4);
+
+        WallClock clock = new WallClock(System::nanoTime, System::currentTimeMillis);
+        acceptor.repeat(WallClock.STEER_MILLIS, clock::steer);
+        RegistryLink registry = new RegistryLink(options.registry());
+        List<Host> hosts = new ArrayList<>();
+        for (Loop loop : loops) {
+            PeerLinks peers = new PeerLinks(loop, hosts.size(), serving, heapBytes / 2 / loops.size());
+            Host host = new LoopHost(loop, clock, peers, registry);
+            hosts.add(faults.map(switched -> switched.wrap(host)).orElse(host));
+        }
+        NodeSettings settings = new NodeSettings(
+                options.name(), options.zone(), options.advertised(), options.advertisedHttp(), heapBytes / 3);
+        node = new Node(settings, storage.storage(), hosts, UUID::randomUUID, new Outcome());
+        http = new HttpApi(Addresses.resolve(options.http()), this::ownClient, this::isServing, this::stats);
+    }
+
+    /** Returns at once. The node serves when it has replayed its journal and the registry has answered. */
+    public void start() {
+        LOG.info(
+                "Starting {} on {} with {} loops; it needs the registry at {}",
+                options.name(),
+                options.dataDir(),
+                loops.size(),
+                options.registry());
+        node.start();
+    }
+
+    /** Hands streams over, flushes and takes leave of the registry. If that cannot be done, it is as if it crashed. */
+    public void stop() throws InterruptedException {
+        if (!serving.isDone()) {
+            return;
+        }
+        stopping = true;
+        CountDownLatch stopped = new CountDownLatch(1);
+        node.stop(stopped::countDown);
+        if (!stopped.await(STOP_SECONDS, TimeUnit.SECONDS)) {
+            LOG.warn(
+                    "No clean stop within {} s. Nothing is lost, but the next start is as after a crash", STOP_SECONDS);
+            return;
+        }
+        http.close();
+        acceptor.close();
+        loops.forEach(Loop::close);
+        storage.close();
+        LOG.info("Stopped");
+    }
+
+    private boolean isServing() {
+        return serving.isDone() && !stopping;
+    }
+
+    /** Made on first use, so that a node whose HTTP API is unused keeps no connections for it. */
+    private synchronized StreamliftClient ownClient() {
+        if (ownClient == null) {
+            InetSocketAddress bound = port.address();
+            InetAddress host =
+                    bound.getAddress().isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : bound.getAddress();
+            ownClient = StreamliftClient.connect(ClientOptions.of(host.getHostAddress() + ":" + bound.getPort()));
+        }
+        return ownClient;
+    }
+
+    private Map<String, Long> stats() {
+        Map<String, Long> stats = new TreeMap<>(node.stats().snapshot());
+        stats.put("connections", (long) port.connections());
+        stats.put("client_buffer_bytes", port.clientBytesHeld());
+        stats.put("disk_used_bytes", storage.storage().usedBytes());
+        stats.put("disk_free_bytes", storage.storage().freeBytes());
+        return stats;
+    }
+
+    private final class Outcome implements Node.Listener {
+        @Override
+        public void serving(int id, UUID cluster) {
+            Endpoint endpoint = new Serving(id, cluster, node);
+            port.serve(endpoint);
+            serving.complete(endpoint);
+            LOG.info(
+                    "Serving as node {} of cluster {} at {} and {}",
+                    id,
+                    cluster,
+                    options.advertised(),
+                    options.advertisedHttp());
+        }
+
+        @Override
+        public void failed(String reason) {
+            Halt.now(reason, null);
+        }
+    }
+
+    private record Serving(int id, UUID cluster, Node node) implements Endpoint {
+        @Override
+        public void receive(byte[] peerFrame) {
+            node.receive(peerFrame);
+        }
+
+        @Override
+        public void linkBroke(int peer) {
+            node.linkBroke(peer);
+        }
+
+        @Override
+        public Session connect(ClientLink link) {
+            ClientSession session = node.connect(link);
+            return new Session(session::receive, session::close);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package io.streamlift.server.fault;
+
+import io.streamlift.node.host.Host;
+import io.streamlift.storage.engine.Volume;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Properties;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The faults in force, as a file says. A missing file or key means none.
+ *
+ * <pre>
+ * drop-frames-to=node-2,node-3     or * for every peer
+ * drop-registry-requests=true
+ * drop-registry-replies=true
+ * disk-mib-per-second=5
+ * </pre>
+ */
+public final class FaultSwitch {
+    /** How often {@link #refresh} is to be called. */
+    public static final long REFRESH_MILLIS = 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(FaultSwitch.class);
+
+    private final Path file;
+    private String lastText = "";
+    private volatile InForce inForce = new InForce(Set.of(), false, false, 0);
+
+    record InForce(Set<String> dropFramesTo, boolean dropRequests, boolean dropReplies, double diskBytesPerSecond) {}
+
+    public FaultSwitch(Path file) {
+        this.file = file;
+        LOG.warn("This node injects the faults that {} describes. That is for tests only", file);
+        refresh();
+    }
+
+    public Host wrap(Host host) {
+        return new FaultyHost(host, this);
+    }
+
+    public Volume wrap(Volume volume) {
+        return new SlowVolume(volume, () -> inForce.diskBytesPerSecond);
+    }
+
+    /** One thread at a time. */
+    public void refresh() {
+        try {
+            String text = Files.exists(file) ? Files.readString(file) : "";
+            if (!text.equals(lastText)) {
+                lastText = text;
+                inForce = parse(text);
+                LOG.info("Faults now {}", inForce);
+            }
+        } catch (IOException | IllegalArgumentException e) {
+            LOG.warn("Cannot read {}; the faults stay as they were: {}", file, e.toString());
+        }
+    }
+
+    InForce inForce() {
+        return inForce;
+    }
+
+    private static InForce parse(String text) throws IOException {
+        Properties keys = new Properties();
+        keys.load(new StringReader(text));
+        return new InForce(
+                Set.copyOf(List.of(keys.getProperty("drop-frames-to", "").split(",", -1))),
+                Boolean.parseBoolean(keys.getProperty("drop-registry-requests")),
+                Boolean.parseBoolean(keys.getProperty("drop-registry-replies")),
+                Double.parseDouble(keys.getProperty("disk-mib-per-second", "0")) * (1 << 20));
+    }
+}

@@ -1,0 +1,66 @@
+package io.streamlift.server.fault;
+
+import io.streamlift.node.host.Host;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryRequest;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Loses messages silently, as a dead link does: no connection closes, and the registry's answer only times out. */
+record FaultyHost(Host host, FaultSwitch faults) implements Host {
+    private static final long TIMEOUT_MILLIS = 3000;
+
+    @Override
+    public void send(NodeInfo peer, byte[] frame) {
+        Set<String> unreachable = faults.inForce().dropFramesTo();
+        if (!unreachable.contains(peer.name()) && !unreachable.contains("*")) {
+            host.send(peer, frame);
+        }
+    }
+
+    @Override
+    public void ask(RegistryRequest request, Consumer<RegistryReply> reply) {
+        if (faults.inForce().dropRequests()) {
+            timeOut(reply);
+            return;
+        }
+        host.ask(request, answer -> {
+            if (faults.inForce().dropReplies() && !(answer instanceof RegistryReply.Unavailable)) {
+                timeOut(reply);
+            } else {
+                reply.accept(answer);
+            }
+        });
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        host.execute(task);
+    }
+
+    @Override
+    public void schedule(long delayMillis, Runnable task) {
+        host.schedule(delayMillis, task);
+    }
+
+    @Override
+    public long nanoTime() {
+        return host.nanoTime();
+    }
+
+    @Override
+    public long wallMillis() {
+        return host.wallMillis();
+    }
+
+    @Override
+    public long backlogBytes(int peer) {
+        return host.backlogBytes(peer);
+    }
+
+    private void timeOut(Consumer<RegistryReply> reply) {
+        host.schedule(
+                TIMEOUT_MILLIS, () -> reply.accept(new RegistryReply.Unavailable("cut off by an injected fault")));
+    }
+}

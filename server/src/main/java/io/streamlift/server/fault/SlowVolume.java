@@ -1,0 +1,110 @@
+package io.streamlift.server.fault;
+
+import io.streamlift.storage.engine.Volume;
+import io.streamlift.storage.file.Folder;
+import io.streamlift.storage.file.OpenFile;
+import io.streamlift.storage.kv.KeyValueStore;
+import java.util.List;
+import java.util.function.DoubleSupplier;
+
+/**
+ * Caps the bytes read and the bytes written, by holding up storage's own threads. The store is charged for what goes
+ * in and comes out of it: its cache spares nothing, and its compactions are free.
+ */
+final class SlowVolume implements Volume {
+    private final Volume volume;
+    private final Throttle reads;
+    private final Throttle writes;
+
+    SlowVolume(Volume volume, DoubleSupplier bytesPerSecond) {
+        this.volume = volume;
+        this.reads = new Throttle(bytesPerSecond);
+        this.writes = new Throttle(bytesPerSecond);
+    }
+
+    @Override
+    public Folder folder() {
+        return new SlowFolder(volume.folder(), reads, writes);
+    }
+
+    @Override
+    public KeyValueStore createStore() {
+        return new SlowStore(volume.createStore(), reads, writes);
+    }
+
+    @Override
+    public KeyValueStore openStore() {
+        return new SlowStore(volume.openStore(), reads, writes);
+    }
+
+    @Override
+    public void setAside() {
+        volume.setAside();
+    }
+
+    @Override
+    public long usedBytes() {
+        return volume.usedBytes();
+    }
+
+    @Override
+    public long freeBytes() {
+        return volume.freeBytes();
+    }
+
+    private record SlowFolder(Folder folder, Throttle reads, Throttle writes) implements Folder {
+        @Override
+        public List<String> list() {
+            return folder.list();
+        }
+
+        @Override
+        public OpenFile create(String name) {
+            return new SlowFile(folder.create(name), reads, writes);
+        }
+
+        @Override
+        public OpenFile open(String name) {
+            return new SlowFile(folder.open(name), reads, writes);
+        }
+
+        @Override
+        public void rename(String from, String to) {
+            folder.rename(from, to);
+        }
+
+        @Override
+        public void delete(String name) {
+            folder.delete(name);
+        }
+    }
+
+    private record SlowFile(OpenFile file, Throttle reads, Throttle writes) implements OpenFile {
+        @Override
+        public long size() {
+            return file.size();
+        }
+
+        @Override
+        public byte[] read(long offset, int length) {
+            reads.pass(length);
+            return file.read(offset, length);
+        }
+
+        @Override
+        public void write(long offset, byte[] bytes, int length) {
+            writes.pass(length);
+            file.write(offset, bytes, length);
+        }
+
+        @Override
+        public void flush() {
+            file.flush();
+        }
+
+        @Override
+        public void close() {
+            file.close();
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package io.streamlift.server.loop;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+
+/** The kind of socket that loops use: epoll where there is one, and the JDK's elsewhere. */
+public final class Sockets {
+    private static final boolean EPOLL = Epoll.isAvailable();
+
+    /** After a long partition TCP retries so seldom that a new connection is quicker than the old one. */
+    private static final int UNACKNOWLEDGED_LIMIT_MILLIS = 10_000;
+
+    private Sockets() {}
+
+    public static Class<? extends Channel> connection() {
+        return EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
+    }
+
+    public static Class<? extends ServerChannel> listener() {
+        return EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+    }
+
+    /** Makes a link to a peer close, instead of hanging, when what it sends is not taken. */
+    public static void failWhenStuck(Channel channel) {
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        if (EPOLL) {
+            channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_LIMIT_MILLIS);
+        }
+    }
+
+    static IoHandlerFactory ioHandlers() {
+        return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    }
+}

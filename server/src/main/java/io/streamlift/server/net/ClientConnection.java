@@ -1,0 +1,199 @@
+package io.streamlift.server.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.util.concurrent.FastThreadLocal;
+import io.streamlift.node.host.ClientLink;
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.ClientCodec;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.server.loop.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client. Each shard encodes its own answers, and this connection's loop writes them all out once a turn.
+ *
+ * <p>A client that does not take its answers meets three limits in turn: the core stops sending it events, its requests
+ * stop being read, and at last it is disconnected, which costs it a retry.
+ */
+final class ClientConnection extends Connection implements ClientLink {
+    private static final int UNWRITABLE_BYTES = 2 << 20;
+    private static final int STOP_READING_BYTES = 8 << 20;
+    private static final int DISCONNECT_BYTES = 128 << 20;
+
+    /** What a connection may hold whatever the others do. */
+    private static final int ALLOWANCE_BYTES = 64 << 10;
+
+    /** How long a client may hold memory without finishing a frame, or without taking an answer. */
+    private static final long STALL_MILLIS = 30_000;
+
+    private static final int SCRATCH_KEPT_BYTES = 4 << 20;
+    private static final FastThreadLocal<WireWriter> SCRATCH = new FastThreadLocal<>() {
+        @Override
+        protected WireWriter initialValue() {
+            return new WireWriter(64 << 10);
+        }
+    };
+
+    private final Loop loop;
+    private final Intake intake;
+    private final ClientMemory memory;
+    private final Endpoint node;
+    private final Queue<ByteBuf> outbox = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean writeScheduled = new AtomicBoolean();
+    private final AtomicLong unsentBytes = new AtomicLong();
+    private final Runnable write = this::write;
+    private final Runnable resume = this::updateReading;
+    private volatile boolean closed;
+    private Endpoint.@Nullable Session session;
+    private int unfinishedBytes;
+    private boolean readProgress = true;
+    private boolean writeProgress = true;
+
+    ClientConnection(Channel channel, Endpoint node, Loop loop, Intake intake, ClientMemory memory) {
+        super(channel, Limits.MAX_FRAME_BYTES);
+        this.node = node;
+        this.loop = loop;
+        this.intake = intake;
+        this.memory = memory;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        session = node.connect(this);
+        var watch = channel.eventLoop()
+                .scheduleWithFixedDelay(this::closeIfStalled, STALL_MILLIS, STALL_MILLIS, TimeUnit.MILLISECONDS);
+        var _ = channel.closeFuture().addListener(_ -> watch.cancel(false));
+    }
+
+    @Override
+    void onFrame(byte[] payload) {
+        readProgress = true;
+        List<Response> rejections = new ArrayList<>();
+        List<Request> requests = ClientCodec.decodeRequests(payload, rejections::add);
+        if (!rejections.isEmpty()) {
+            send(rejections);
+        }
+        if (session != null && !requests.isEmpty()) {
+            session.receive().accept(requests);
+            intake.handedOut(payload.length);
+        }
+    }
+
+    @Override
+    void afterRead() {
+        holdUnfinished(closed ? 0 : frames.heldBytes());
+        if (unfinishedBytes > ALLOWANCE_BYTES && memory.isSpent()) {
+            close("this node has no room for another large request");
+        }
+        updateReading();
+    }
+
+    @Override
+    void onMalformed(String reason) {
+        Complaints.closing(channel, reason);
+        write();
+        end();
+        Farewell.say(channel, ClientCodec.encodeResponses(List.of(new Response.Failure(0, ErrorCode.INVALID, reason))));
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        end();
+    }
+
+    @Override
+    public void send(List<Response> responses) {
+        if (closed) {
+            return;
+        }
+        ByteBuf encoded = encode(responses);
+        int bytes = encoded.readableBytes();
+        memory.add(bytes);
+        long earlier = unsentBytes.getAndAdd(bytes);
+        outbox.add(encoded);
+        if (earlier > DISCONNECT_BYTES || (earlier > ALLOWANCE_BYTES && memory.isSpent())) {
+            closed = true;
+            close("the client is " + earlier + " bytes behind with its answers");
+        }
+        if (loop.isCurrent()) {
+            write();
+        } else if (writeScheduled.compareAndSet(false, true)) {
+            loop.execute(write);
+        }
+    }
+
+    @Override
+    public boolean isWritable() {
+        long unsent = unsentBytes.get();
+        return !closed && (unsent < ALLOWANCE_BYTES || (unsent < UNWRITABLE_BYTES && !memory.isTight()));
+    }
+
+    private ByteBuf encode(List<Response> responses) {
+        WireWriter out = SCRATCH.get();
+        out.clear();
+        ClientCodec.writeResponseFrames(responses, out);
+        if (out.array().length > SCRATCH_KEPT_BYTES) {
+            SCRATCH.remove();
+        }
+        return channel.alloc().directBuffer(out.size()).writeBytes(out.array(), 0, out.size());
+    }
+
+    private void write() {
+        writeScheduled.set(false);
+        for (ByteBuf encoded = outbox.poll(); encoded != null; encoded = outbox.poll()) {
+            int bytes = encoded.readableBytes();
+            var _ = channel.write(encoded).addListener(_ -> sent(bytes));
+        }
+        loop.flushSoon(channel);
+        updateReading();
+    }
+
+    private void sent(int bytes) {
+        writeProgress = true;
+        memory.add(-bytes);
+        unsentBytes.addAndGet(-bytes);
+        updateReading();
+    }
+
+    private void updateReading() {
+        if (!closed) {
+            channel.config().setAutoRead(unsentBytes.get() < STOP_READING_BYTES && intake.hasRoom(resume));
+        }
+    }
+
+    private void holdUnfinished(int bytes) {
+        if (bytes != unfinishedBytes) {
+            memory.add(bytes - unfinishedBytes);
+            unfinishedBytes = bytes;
+        }
+    }
+
+    private void closeIfStalled() {
+        if (!readProgress || !writeProgress) {
+            close("the client has stalled for " + STALL_MILLIS / 1000 + " s");
+        }
+        readProgress = unfinishedBytes == 0 || !channel.config().isAutoRead();
+        writeProgress = unsentBytes.get() == 0;
+    }
+
+    private void end() {
+        closed = true;
+        holdUnfinished(0);
+        if (session != null) {
+            session.close().run();
+            session = null;
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package io.streamlift.server.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.server.loop.Halt;
+import java.io.IOException;
+
+/** The reading side of a connection, and the rule for what each kind of exception means. */
+abstract class Connection extends ChannelInboundHandlerAdapter {
+    final Channel channel;
+    final FrameAssembler frames;
+
+    Connection(Channel channel, int maxFrameBytes) {
+        this.channel = channel;
+        this.frames = new FrameAssembler(maxFrameBytes);
+    }
+
+    /** Takes the next frame; throws {@link MalformedException} to end the connection. */
+    abstract void onFrame(byte[] payload);
+
+    /** Follows each piece of input, once its whole frames have been taken. */
+    void afterRead() {}
+
+    void onMalformed(String reason) {
+        close(reason);
+    }
+
+    final void close(String reason) {
+        Complaints.closing(channel, reason);
+        var _ = channel.close();
+    }
+
+    @Override
+    public final void channelRead(ChannelHandlerContext context, Object input) {
+        ByteBuf in = (ByteBuf) input;
+        try {
+            for (byte[] payload = frames.next(in); payload != null; payload = frames.next(in)) {
+                onFrame(payload);
+            }
+            afterRead();
+        } catch (MalformedException bad) {
+            onMalformed(String.valueOf(bad.getMessage()));
+        } finally {
+            in.release();
+        }
+    }
+
+    @Override
+    public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof IOException) {
+            var _ = channel.close();
+        } else {
+            Halt.now("the connection with " + channel.remoteAddress() + " broke an invariant", cause);
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package io.streamlift.server.net;
+
+import io.streamlift.node.host.ClientLink;
+import io.streamlift.protocol.client.Request;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/** A node that serves, as its connections see it. Called from any loop. */
+public interface Endpoint {
+    /** The node's side of one client's connection. */
+    record Session(Consumer<List<Request>> receive, Runnable close) {}
+
+    int id();
+
+    UUID cluster();
+
+    void receive(byte[] peerFrame);
+
+    void linkBroke(int peer);
+
+    Session connect(ClientLink link);
+}

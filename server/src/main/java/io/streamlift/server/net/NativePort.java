@@ -1,0 +1,111 @@
+package io.streamlift.server.net;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.streamlift.server.loop.Loop;
+import io.streamlift.server.loop.Sockets;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** The one port that clients and peers connect to. It turns everyone away until it is given a node to serve. */
+public final class NativePort {
+    /** Leaves room below a usual limit of open files for storage, whose failure to open one would stop the node. */
+    private static final int MAX_CONNECTIONS = 16_000;
+
+    /** A turn reads at most this many times this much from one socket, so that a busy one delays the rest little. */
+    private static final int READS_PER_TURN = 2;
+
+    private static final int READ_BYTES = 256 << 10;
+
+    private final List<Lane> lanes;
+    private final ClientMemory memory;
+    private final AtomicInteger connections = new AtomicInteger();
+    private final Channel listener;
+    private volatile @Nullable Endpoint node;
+    private int nextClientLane;
+
+    /** One loop's share of the port. Clients have an intake of their own, so that they cannot crowd out replication. */
+    record Lane(Loop loop, Intake fromClients, Intake fromPeers) {}
+
+    /** Binds at once. {@code clientBytes} bounds what all client connections together may hold. */
+    public NativePort(InetSocketAddress address, Loop acceptor, List<Loop> loops, long clientBytes) {
+        lanes = loops.stream()
+                .map(loop -> new Lane(loop, new Intake(loop, loops), new Intake(loop, loops)))
+                .toList();
+        memory = new ClientMemory(clientBytes);
+        ChannelFuture bound = new ServerBootstrap()
+                .group(acceptor.eventLoop())
+                .channel(Sockets.listener())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        accept(channel);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new IllegalStateException(
+                    "cannot listen on " + address.getHostString() + ":" + address.getPort() + ": "
+                            + bound.cause().getMessage(),
+                    bound.cause());
+        }
+        listener = bound.channel();
+    }
+
+    public void serve(Endpoint serving) {
+        node = serving;
+    }
+
+    public InetSocketAddress address() {
+        return (InetSocketAddress) listener.localAddress();
+    }
+
+    public int connections() {
+        return connections.get();
+    }
+
+    public long clientBytesHeld() {
+        return memory.heldBytes();
+    }
+
+    @Nullable
+    Endpoint node() {
+        return node;
+    }
+
+    ClientMemory memory() {
+        return memory;
+    }
+
+    Lane laneForPeer(int callingLoop) {
+        return lanes.get(callingLoop % lanes.size());
+    }
+
+    Lane laneForClient() {
+        nextClientLane = (nextClientLane + 1) % lanes.size();
+        return lanes.get(nextClientLane);
+    }
+
+    private void accept(Channel channel) {
+        var _ = channel.closeFuture().addListener(_ -> connections.decrementAndGet());
+        if (connections.incrementAndGet() > MAX_CONNECTIONS) {
+            Complaints.closing(channel, "this node already has " + MAX_CONNECTIONS + " connections");
+            var _ = channel.close();
+            return;
+        }
+        channel.config()
+                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4 << 10, 4 << 10, READ_BYTES)
+                        .maxMessagesPerRead(READS_PER_TURN));
+        channel.pipeline().addLast(new Greeting(this, channel));
+    }
+}

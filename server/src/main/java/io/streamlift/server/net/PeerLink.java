@@ -1,0 +1,191 @@
+package io.streamlift.server.net;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import io.streamlift.protocol.wire.Frames;
+import io.streamlift.protocol.wire.Hello;
+import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.server.loop.Loop;
+import io.streamlift.server.loop.Sockets;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The way from one loop to one peer. It is idle, then dialling (after a pause, if the last attempt failed), then open;
+ * any failure drops what was waiting, tells the core, and makes it idle again. Frames follow the greeting without
+ * waiting for its reply, since a process that is not the peer refuses and reads no further.
+ */
+final class PeerLink {
+    private static final int CONNECT_MILLIS = 2000;
+    private static final long FIRST_PAUSE_MILLIS = 10;
+
+    /** Short, since a restarted peer cannot be proven until it is reached. */
+    private static final long LONGEST_PAUSE_MILLIS = 250;
+
+    /** So high that it is never reached, and the distance to it measures the backlog. */
+    private static final int HIGH_WATER_BYTES = 1 << 30;
+
+    private static final Executor RESOLVER = Thread::startVirtualThread;
+
+    private final Loop loop;
+    private final int loopIndex;
+    private final CompletableFuture<Endpoint> node;
+    private final int peer;
+    private String address = "";
+    private @Nullable Attempt attempt;
+    private long pauseMillis;
+
+    PeerLink(Loop loop, int loopIndex, CompletableFuture<Endpoint> node, int peer) {
+        this.loop = loop;
+        this.loopIndex = loopIndex;
+        this.node = node;
+        this.peer = peer;
+    }
+
+    void send(String currentAddress, byte[] frame) {
+        if (!currentAddress.equals(address)) {
+            reset();
+            address = currentAddress;
+        }
+        if (attempt == null) {
+            attempt = new Attempt();
+            loop.schedule(pauseMillis, attempt::resolve);
+        }
+        attempt.send(frame);
+    }
+
+    long backlogBytes() {
+        return attempt == null ? 0 : attempt.backlogBytes();
+    }
+
+    void reset() {
+        if (attempt != null) {
+            attempt.fail();
+        }
+    }
+
+    /** One connection, from the wish for it to its end. */
+    private final class Attempt {
+        private final List<byte[]> waiting = new ArrayList<>();
+        private long waitingBytes;
+        private @Nullable Channel open;
+        private boolean failed;
+
+        void send(byte[] frame) {
+            if (open == null) {
+                waiting.add(frame);
+                waitingBytes += frame.length;
+            } else {
+                write(open, frame);
+            }
+        }
+
+        long backlogBytes() {
+            return open == null ? waitingBytes : Math.max(0, HIGH_WATER_BYTES + 1L - open.bytesBeforeUnwritable());
+        }
+
+        void resolve() {
+            String target = address;
+            var _ = node.thenApplyAsync(_ -> Addresses.resolve(target), RESOLVER)
+                    .whenComplete((resolved, unknown) -> loop.execute(() -> {
+                        if (unknown == null) {
+                            dial(resolved);
+                        } else {
+                            fail();
+                        }
+                    }));
+        }
+
+        void fail() {
+            if (failed) {
+                return;
+            }
+            failed = true;
+            attempt = null;
+            pauseMillis = Math.clamp(2 * pauseMillis, FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
+            if (open != null) {
+                var _ = open.close();
+            }
+            // Later, since this may be inside the core's own call to send.
+            loop.execute(() -> {
+                if (node.isDone()) {
+                    node.join().linkBroke(peer);
+                }
+            });
+        }
+
+        private void dial(InetSocketAddress resolved) {
+            ChannelFuture dialling = new Bootstrap()
+                    .group(loop.eventLoop())
+                    .channel(Sockets.connection())
+                    .option(ChannelOption.TCP_NODELAY, true)
+                    .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+                    .option(ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(0, HIGH_WATER_BYTES))
+                    .handler(new ChannelInitializer<>() {
+                        @Override
+                        protected void initChannel(Channel channel) {
+                            Sockets.failWhenStuck(channel);
+                            channel.pipeline().addLast(new Replies(channel));
+                        }
+                    })
+                    .connect(resolved);
+            var _ = dialling.addListener(_ -> {
+                if (dialling.isSuccess()) {
+                    connected(dialling.channel());
+                } else {
+                    fail();
+                }
+            });
+        }
+
+        private void connected(Channel channel) {
+            if (failed) {
+                var _ = channel.close();
+                return;
+            }
+            open = channel;
+            Endpoint self = node.join();
+            write(channel, Hello.peer(self.cluster(), self.id(), peer).encode());
+            WireWriter index = new WireWriter();
+            index.varint(loopIndex);
+            write(channel, index.toByteArray());
+            waiting.forEach(frame -> write(channel, frame));
+            waiting.clear();
+            var _ = channel.closeFuture().addListener(_ -> fail());
+        }
+
+        private void write(Channel channel, byte[] frame) {
+            var _ = channel.write(
+                    channel.alloc()
+                            .directBuffer(Frames.HEADER_BYTES + frame.length)
+                            .writeLong(Frames.header(frame, 0, frame.length))
+                            .writeBytes(frame),
+                    channel.voidPromise());
+            loop.flushSoon(channel);
+        }
+    }
+
+    /** All that ever comes back is the reply to the greeting. */
+    private final class Replies extends Connection {
+        Replies(Channel channel) {
+            super(channel, Hello.MAX_BYTES);
+        }
+
+        @Override
+        void onFrame(byte[] payload) {
+            if (Hello.Reply.decode(payload).accepted()) {
+                pauseMillis = 0;
+            } else {
+                var _ = channel.close();
+            }
+        }
+    }
+}

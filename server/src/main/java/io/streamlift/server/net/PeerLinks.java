@@ -1,0 +1,58 @@
+package io.streamlift.server.net;
+
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.server.loop.Loop;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** One loop's links to its peers, each made when first used. Only that loop may call. */
+public final class PeerLinks {
+    /** More than the core lets build up for a peer that is keeping pace, and room for the largest frame. */
+    private static final long LINK_LIMIT_BYTES = 48 << 20;
+
+    /** A link with less waiting than this is never the one that is cut. */
+    private static final long ALLOWANCE_BYTES = 2 << 20;
+
+    private final Loop loop;
+    private final int loopIndex;
+    private final CompletableFuture<Endpoint> node;
+    private final long budgetBytes;
+    private final Map<Integer, PeerLink> links = new HashMap<>();
+
+    /**
+     * Makes no connection yet.
+     *
+     * @param node completes when the node knows who it is; frames wait until then
+     * @param budgetBytes the most that may wait on all these links together
+     */
+    public PeerLinks(Loop loop, int loopIndex, CompletableFuture<Endpoint> node, long budgetBytes) {
+        this.loop = loop;
+        this.loopIndex = loopIndex;
+        this.node = node;
+        this.budgetBytes = budgetBytes;
+    }
+
+    /** Over the limits, the link is broken rather than the frame quietly lost, so that both ends hear of it. */
+    public void send(NodeInfo peer, byte[] frame) {
+        PeerLink link = links.get(peer.id());
+        if (link == null) {
+            link = new PeerLink(loop, loopIndex, node, peer.id());
+            links.put(peer.id(), link);
+        }
+        long backlog = link.backlogBytes();
+        if (backlog > LINK_LIMIT_BYTES || (backlog > ALLOWANCE_BYTES && totalBacklogBytes() > budgetBytes)) {
+            link.reset();
+        }
+        link.send(peer.address(), frame);
+    }
+
+    public long backlogBytes(int peer) {
+        PeerLink link = links.get(peer);
+        return link == null ? 0 : link.backlogBytes();
+    }
+
+    private long totalBacklogBytes() {
+        return links.values().stream().mapToLong(PeerLink::backlogBytes).sum();
+    }
+}

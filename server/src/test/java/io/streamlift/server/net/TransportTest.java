@@ -1,0 +1,204 @@
+package io.streamlift.server.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.node.host.ClientLink;
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.ClientCodec;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.wire.Frames;
+import io.streamlift.protocol.wire.Hello;
+import io.streamlift.server.loop.Loop;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class TransportTest {
+    private static final UUID CLUSTER = UUID.randomUUID();
+
+    private final Loop acceptor = new Loop("acceptor");
+    private final List<Loop> loops = List.of(new Loop("loop-0"), new Loop("loop-1"));
+    private final Loop senderLoop = new Loop("sender");
+    private final Recorder sender = new Recorder(1);
+    private final Recorder receiver = new Recorder(2);
+    private final NativePort port =
+            new NativePort(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), acceptor, loops, 64 << 20);
+    private final PeerLinks links = new PeerLinks(senderLoop, 1, CompletableFuture.completedFuture(sender), 64 << 20);
+
+    @AfterEach
+    void closeLoops() {
+        List.of(acceptor, loops.get(0), loops.get(1), senderLoop).forEach(Loop::close);
+    }
+
+    @Test
+    void framesOfAnySizeArriveInOrderOnTheLoopOfTheSameNumber() throws Exception {
+        port.serve(receiver);
+        List<byte[]> frames = IntStream.of(0, 1, 70_000, 5, Limits.MAX_FRAME_BYTES, 400_000)
+                .mapToObj(TransportTest::noise)
+                .toList();
+        senderLoop.execute(() -> frames.forEach(frame -> links.send(peer(2), frame)));
+        for (byte[] frame : frames) {
+            assertThat(Arrays.equals(receiver.frames.take(), frame)).isTrue();
+        }
+        assertThat(receiver.lastThread).startsWith("loop-1");
+    }
+
+    @Test
+    void aFrameNeverReachesAnotherNodeAtTheSameAddress() throws Exception {
+        port.serve(receiver);
+        senderLoop.execute(() -> links.send(peer(7), noise(10)));
+        assertThat(sender.broken.take()).isEqualTo(7);
+        senderLoop.execute(() -> links.send(peer(2), noise(20)));
+        assertThat(receiver.frames.take()).hasSize(20);
+    }
+
+    @Test
+    void aLinkThatWasRefusedWorksOnceThePeerServesAndReportsItsEnd() throws Exception {
+        senderLoop.execute(() -> links.send(peer(2), noise(10)));
+        assertThat(sender.broken.take()).isEqualTo(2);
+        port.serve(receiver);
+        senderLoop.execute(() -> links.send(peer(2), noise(20)));
+        assertThat(receiver.frames.take()).hasSize(20);
+        loops.get(1).close();
+        assertThat(sender.broken.take()).isEqualTo(2);
+    }
+
+    @Test
+    void aLoopThatIsBehindStopsTheReadingOfOthersAndTheBacklogStaysBounded() throws Exception {
+        port.serve(receiver);
+        CountDownLatch release = new CountDownLatch(1);
+        loops.get(0).execute(() -> awaitQuietly(release));
+        byte[] frame = noise(1 << 20);
+        for (int sent = 0; sender.broken.isEmpty(); sent++) {
+            assertThat(sent).as("MiB sent without the link breaking").isLessThan(200);
+            CompletableFuture.runAsync(() -> links.send(peer(2), frame), senderLoop)
+                    .join();
+        }
+        assertThat(receiver.frames.size()).isLessThan(16);
+        release.countDown();
+    }
+
+    @Test
+    void aClientThatTakesNoAnswersBecomesUnwritableAndIsAtLastDisconnected() throws Exception {
+        port.serve(receiver);
+        try (Socket client = greet()) {
+            ClientLink link = receiver.clients.take();
+            List<Response> answer = List.of(new Response.Failure(1, ErrorCode.REFUSED, "x".repeat(1 << 20)));
+            int sent = 0;
+            for (; link.isWritable(); sent++) {
+                link.send(answer);
+            }
+            for (; sent < 200; sent++) {
+                link.send(answer);
+            }
+            receiver.sessionClosed.await();
+            assertThat(client.getInputStream().readAllBytes().length).isLessThan(64 << 20);
+        }
+        while (port.clientBytesHeld() != 0) {
+            Thread.sleep(10);
+        }
+    }
+
+    @Test
+    void aCorruptFrameIsExplainedAndEndsTheSession() throws Exception {
+        port.serve(receiver);
+        try (Socket client = greet()) {
+            byte[] frame = Frames.wrap(ClientCodec.encodeRequests(List.of(new Request.Ping(1))));
+            frame[frame.length - 1] ^= 1;
+            client.getOutputStream().write(frame);
+            assertThat(ClientCodec.decodeResponses(readFrame(client)).toString())
+                    .contains("checksum");
+            assertThat(client.getInputStream().read()).isEqualTo(-1);
+            receiver.sessionClosed.await();
+        }
+    }
+
+    private Socket greet() throws IOException {
+        Socket client = new Socket(port.address().getAddress(), port.address().getPort());
+        client.getOutputStream().write(Frames.wrap(Hello.client(CLUSTER, 2).encode()));
+        assertThat(Hello.Reply.decode(readFrame(client)).accepted()).isTrue();
+        return client;
+    }
+
+    private NodeInfo peer(int id) {
+        return new NodeInfo(id, "peer", "zone", "localhost:" + port.address().getPort(), "", NodeInfo.State.UP);
+    }
+
+    private static byte[] readFrame(Socket socket) throws IOException {
+        DataInputStream in = new DataInputStream(socket.getInputStream());
+        return in.readNBytes((int) (in.readLong() >>> Integer.SIZE));
+    }
+
+    private static byte[] noise(int length) {
+        byte[] bytes = new byte[length];
+        new SplittableRandom(length).nextBytes(bytes);
+        return bytes;
+    }
+
+    private static void awaitQuietly(CountDownLatch latch) {
+        try {
+            var _ = latch.await(30, TimeUnit.SECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private static final class Recorder implements Endpoint {
+        final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
+        final BlockingQueue<Integer> broken = new LinkedBlockingQueue<>();
+        final BlockingQueue<ClientLink> clients = new LinkedBlockingQueue<>();
+        final CountDownLatch sessionClosed = new CountDownLatch(1);
+        volatile String lastThread = "";
+        private final int id;
+
+        Recorder(int id) {
+            this.id = id;
+        }
+
+        @Override
+        public int id() {
+            return id;
+        }
+
+        @Override
+        public UUID cluster() {
+            return CLUSTER;
+        }
+
+        @Override
+        public void receive(byte[] peerFrame) {
+            lastThread = Thread.currentThread().getName();
+            frames.add(peerFrame);
+        }
+
+        @Override
+        public void linkBroke(int peer) {
+            broken.add(peer);
+        }
+
+        @Override
+        public Session connect(ClientLink link) {
+            clients.add(link);
+            return new Session(_ -> {}, sessionClosed::countDown);
+        }
+    }
+}
