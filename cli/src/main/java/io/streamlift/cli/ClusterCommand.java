@@ -104,7 +104,8 @@ final class ClusterCommand {
     @Command(
             header = "Start stopped processes at their old addresses.",
             description = "Each starts on whatever its data directory now holds. A node whose directory is empty or"
-                    + " old joins as a new node, and its streams are repaired from their other replicas.")
+                    + " old joins as a new node, and its streams are repaired from their other replicas. While the"
+                    + " registry is down it returns without waiting for them to serve.")
     void start(
             @Parameters(paramLabel = "NAME", arity = "1..*") List<String> names,
             @Mixin Directory dir,

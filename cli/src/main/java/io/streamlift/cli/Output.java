@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -16,6 +17,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Gives a command {@code --json}, and prints each result for a person or as one line of JSON. */
 final class Output {
+    private static final String CLEAR_LINE = "\r\033[K";
     private static final JsonMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .build();
@@ -26,10 +28,22 @@ final class Output {
     @Spec(Spec.Target.MIXEE)
     CommandSpec command;
 
+    private boolean progressShown;
+
     void print(Object value, String text) {
         PrintWriter out = command.commandLine().getOut();
-        out.println(json ? JSON.writeValueAsString(value) : text);
+        out.println(json ? JSON.writeValueAsString(value) : (progressShown ? CLEAR_LINE : "") + text);
         out.flush();
+    }
+
+    /** Prints a line that, on a terminal, the next one replaces. */
+    void progress(Object value, String text) {
+        if (json || !CommandLine.Help.Ansi.AUTO.enabled()) {
+            print(value, text);
+            return;
+        }
+        progressShown = true;
+        command.commandLine().getOut().append(CLEAR_LINE).append(text).flush();
     }
 
     /** Whether whoever read the output has gone, as {@code head} does. */
@@ -53,6 +67,17 @@ final class Output {
                         .collect(Collectors.joining("  "))
                         .stripTrailing())
                 .collect(Collectors.joining("\n"));
+    }
+
+    static String word(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+
+    static String duration(long seconds) {
+        if (seconds < 120) {
+            return seconds + " s";
+        }
+        return seconds < 7200 ? seconds / 60 + " min" : seconds / 3600 + " h " + seconds % 3600 / 60 + " min";
     }
 
     static String bytes(long count) {

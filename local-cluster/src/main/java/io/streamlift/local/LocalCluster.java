@@ -123,10 +123,11 @@ public final class LocalCluster implements AutoCloseable {
         return added;
     }
 
-    /** Starts those of the processes that are not running, all at once, and returns when all serve. */
+    /** Starts those of the processes that are not running, all at once, and returns when all serve. While
+     * the registry lacks the members it needs, none can; then it returns when they have started and are waiting. */
     public void start(List<LocalProcess> some) {
         some.stream().filter(process -> !process.isRunning()).forEach(LocalProcess::launch);
-        some.forEach(LocalProcess::awaitServing);
+        some.forEach(registryCanServe() ? LocalProcess::awaitServing : LocalProcess::awaitListening);
     }
 
     /** Sends SIGKILL to all of them before waiting for any. */
@@ -169,6 +170,13 @@ public final class LocalCluster implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException("cannot start " + entry.name() + ": " + e.getMessage(), e);
         }
+    }
+
+    /** A majority that votes will elect a leader. Without one, a registry starts only when every member is there. */
+    private boolean registryCanServe() {
+        List<LocalProcess> members = registry();
+        return members.stream().allMatch(member -> member.isRunning() && !member.isPaused())
+                || members.stream().filter(LocalProcess::isServing).count() > members.size() / 2;
     }
 
     private synchronized List<LocalProcess> extend(int count) {

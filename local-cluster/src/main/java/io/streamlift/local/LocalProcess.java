@@ -1,7 +1,6 @@
 package io.streamlift.local;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node or a registry member of a {@link LocalCluster}, across all of its starts. */
@@ -28,6 +28,8 @@ public final class LocalProcess {
     private volatile @Nullable ProcessHandle handle;
     private double earlierCpuSeconds;
     private double currentCpuSeconds;
+
+    private record Health(boolean serving, boolean leader) {}
 
     LocalProcess(LocalCluster cluster, Layout.Entry entry) {
         this.cluster = cluster;
@@ -81,19 +83,17 @@ public final class LocalProcess {
     }
 
     public boolean isServing() {
-        return health().isPresent();
+        return health().filter(Health::serving).isPresent();
     }
 
     /** Whether it is a registry member that answers, and says that it leads. */
     public boolean isLeader() {
-        return isRegistryMember()
-                && health().filter(body -> body.contains("\"leader\":true")).isPresent();
+        return health().filter(Health::leader).isPresent();
     }
 
-    /** Starts it at its old address on whatever its data directory holds, and returns once it serves. */
+    /** Starts it at its old address on whatever its data directory holds; see {@link LocalCluster#start(List)}. */
     public void start() {
-        launch();
-        awaitServing();
+        cluster.start(List.of(this));
     }
 
     /** As {@link #start}, without waiting. */
@@ -103,11 +103,7 @@ public final class LocalProcess {
 
     /** Throws, with the end of its log, if it exits or takes minutes. */
     public void awaitServing() {
-        boolean inTime = Os.await(START_LIMIT, () -> !isRunning() || isServing());
-        if (!inTime || !isRunning()) {
-            String what = inTime ? " exited" : " is not serving after " + START_LIMIT.toSeconds() + " s";
-            throw new IllegalStateException(name() + what + ". The end of " + log() + ":\n" + endOfLog());
-        }
+        await(this::isServing);
     }
 
     /** Sends SIGKILL, and returns once it has ended. What it wrote without a flush survives in the page cache. */
@@ -177,6 +173,10 @@ public final class LocalProcess {
         FileTrees.replace(home.resolve("pid"), process.pid() + "\n");
     }
 
+    void awaitListening() {
+        await(() -> health().isPresent());
+    }
+
     void signalKill() {
         cpuSeconds();
         running().ifPresent(ProcessHandle::destroyForcibly);
@@ -207,8 +207,8 @@ public final class LocalProcess {
         }
     }
 
-    /** The body of a good answer from /healthz. */
-    private Optional<String> health() {
+    /** Empty if /healthz does not answer. */
+    private Optional<Health> health() {
         if (!isRunning() || isPaused()) {
             return Optional.empty();
         }
@@ -217,13 +217,24 @@ public final class LocalProcess {
                     (HttpURLConnection) URI.create(http() + "/healthz").toURL().openConnection(Proxy.NO_PROXY);
             request.setConnectTimeout(PROBE_MILLIS);
             request.setReadTimeout(PROBE_MILLIS);
-            try (InputStream body = request.getInputStream()) {
-                return Optional.of(new String(body.readAllBytes(), StandardCharsets.UTF_8));
+            try {
+                boolean serving = request.getResponseCode() == HttpURLConnection.HTTP_OK;
+                String body =
+                        serving ? new String(request.getInputStream().readAllBytes(), StandardCharsets.UTF_8) : "";
+                return Optional.of(new Health(serving, body.contains("\"leader\":true")));
             } finally {
                 request.disconnect();
             }
-        } catch (IOException notServing) {
+        } catch (IOException silent) {
             return Optional.empty();
+        }
+    }
+
+    private void await(BooleanSupplier ready) {
+        boolean inTime = Os.await(START_LIMIT, () -> !isRunning() || ready.getAsBoolean());
+        if (!inTime || !isRunning()) {
+            String what = inTime ? " exited" : " is not serving after " + START_LIMIT.toSeconds() + " s";
+            throw new IllegalStateException(name() + what + ". The end of " + log() + ":\n" + endOfLog());
         }
     }
 

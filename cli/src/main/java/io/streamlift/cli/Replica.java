@@ -1,0 +1,92 @@
+package io.streamlift.cli;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.StreamEntry;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's copy of a stream, as that node tells it. The last five are null if it was not asked or did not answer.
+ *
+ * @param state {@code up}, {@code down}, {@code retired} or {@code unreachable}
+ * @param waitsFor who must vouch for the copy, after a crash, before its vote counts
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+record Replica(
+        String node,
+        String role,
+        String state,
+        @Nullable Integer epoch,
+        @Nullable Long committedEnd,
+        @Nullable Long end,
+        @Nullable List<String> waitsFor,
+        @JsonIgnore byte @Nullable [] rank) {
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+    /** Asks each node of the record that is up, all at once. */
+    static CompletableFuture<List<Replica>> inspectAll(Session session, ClusterStatus status, StreamEntry stream) {
+        List<CompletableFuture<Replica>> replicas = stream.record().nodes().stream()
+                .mapToObj(node -> inspect(session, status, stream, node))
+                .toList();
+        return CompletableFuture.allOf(replicas.toArray(new CompletableFuture<?>[0]))
+                .thenApply(_ -> replicas.stream().map(CompletableFuture::join).toList());
+    }
+
+    static List<String> names(ClusterStatus status, NodeList nodes) {
+        return nodes.stream().mapToObj(id -> infoOf(status, id).name()).toList();
+    }
+
+    static NodeInfo infoOf(ClusterStatus status, int id) {
+        return id <= status.nodes().size()
+                ? status.nodes().get(id - 1).info()
+                : new NodeInfo(id, "#" + id, "", "", "", NodeInfo.State.DOWN);
+    }
+
+    boolean votes() {
+        return !role.equals("sync") && waitsFor != null && waitsFor.isEmpty();
+    }
+
+    List<?> cells() {
+        return List.of(
+                node,
+                role,
+                state,
+                Objects.toString(epoch, "-"),
+                Objects.toString(committedEnd, "-"),
+                Objects.toString(end, "-"),
+                waitsFor == null || waitsFor.isEmpty() ? "-" : String.join(",", waitsFor));
+    }
+
+    private static CompletableFuture<Replica> inspect(
+            Session session, ClusterStatus status, StreamEntry stream, int id) {
+        NodeInfo node = infoOf(status, id);
+        String role = stream.record().quorum().contains(id) ? "member" : "sync";
+        if (node.state() != NodeInfo.State.UP) {
+            return CompletableFuture.completedFuture(silent(node, role, Output.word(node.state())));
+        }
+        return session.client()
+                .withDeadline(PATIENCE)
+                .inspect(node.name(), stream.stream().toString())
+                .thenApply(copy -> new Replica(
+                        node.name(),
+                        copy.leading() ? "leader" : role,
+                        "up",
+                        copy.record().epoch(),
+                        copy.committedEnd(),
+                        copy.end(),
+                        names(status, copy.waitsFor()),
+                        copy.rank()))
+                .exceptionally(_ -> silent(node, role, "unreachable"));
+    }
+
+    private static Replica silent(NodeInfo node, String role, String state) {
+        return new Replica(node.name(), role, state, null, null, null, null, null);
+    }
+}

@@ -1,0 +1,95 @@
+package io.streamlift.cli;
+
+import io.streamlift.server.NodeOptions;
+import io.streamlift.server.NodeServer;
+import io.streamlift.server.net.Addresses;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "run",
+        header = "Run a storage node in the foreground.",
+        description = "An empty directory joins the cluster as a new node, and retires any stopped node of the same"
+                + " name. SIGTERM hands leadership over and stops cleanly. STREAMLIFT_JAVA_OPTS adds JVM flags.",
+        footer = {
+            "%nExample:",
+            "  streamlift node run --name n1 --zone a --data-dir /var/lib/streamlift --listen 10.0.0.11:7400 \\",
+            "    --registry 10.0.0.1:7300,10.0.0.2:7300,10.0.0.3:7300"
+        })
+final class RunNodeCommand implements Callable<Integer> {
+    private static final int MAX_LOOPS = 64;
+
+    @Option(names = "--name", required = true, paramLabel = "NAME", description = "Unique in the cluster.")
+    String name;
+
+    @Option(
+            names = "--zone",
+            paramLabel = "ZONE",
+            description = "Nodes that may fail together. Replicas go to different zones.")
+    String zone = "default";
+
+    @Option(names = "--data-dir", required = true, paramLabel = "DIR", description = "For this node alone.")
+    Path dataDir;
+
+    @Option(
+            names = "--registry",
+            required = true,
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "The registry's members.")
+    List<String> registry;
+
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST:PORT",
+            description = "For clients and peers. Default: ${DEFAULT-VALUE}.")
+    String listen = "127.0.0.1:7400";
+
+    @Option(names = "--advertise", paramLabel = "HOST:PORT", description = "Where others reach it. Default: --listen.")
+    @Nullable
+    String advertise;
+
+    @Option(
+            names = "--http",
+            paramLabel = "HOST:PORT",
+            description = "For the HTTP API. Default: the port after --listen.")
+    @Nullable
+    String http;
+
+    @Option(names = "--loops", paramLabel = "N", description = "Event loops. Default: half the cores, and at most 16.")
+    int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 16);
+
+    @Option(
+            names = "--cache-mib",
+            paramLabel = "MIB",
+            description = "Storage's memory, beside the heap. Default: a quarter of the heap.")
+    long cacheMib = Math.max(64, (Runtime.getRuntime().maxMemory() >> 20) / 4);
+
+    @Option(
+            names = "--fault-file",
+            paramLabel = "FILE",
+            description = "For tests: lose messages and slow the disk as it says.")
+    @Nullable
+    Path faultFile;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        if (loops < 1 || loops > MAX_LOOPS || cacheMib < 16) {
+            throw new IllegalArgumentException("a node needs 1 to " + MAX_LOOPS + " loops and 16 MiB of cache or more");
+        }
+        String advertised = Listening.advertised(listen, advertise);
+        String httpListen = http != null ? http : Listening.hostOf(listen) + ":" + (Listening.portOf(listen) + 1);
+        boolean anyHost = Addresses.resolve(httpListen).getAddress().isAnyLocalAddress();
+        String url =
+                "http://" + Listening.hostOf(anyHost ? advertised : httpListen) + ":" + Listening.portOf(httpListen);
+        NodeServer server = new NodeServer(new NodeOptions(
+                name, zone, dataDir, listen, advertised, httpListen, url, registry, loops, cacheMib << 20, faultFile));
+        server.start();
+        Listening.untilSignalled(server::stop);
+        return 0;
+    }
+}

@@ -1,0 +1,47 @@
+package io.streamlift.cli;
+
+import io.streamlift.client.ClientOptions;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.local.LocalCluster;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Gives a command the options that say which cluster it talks to. */
+final class Target {
+    @Option(names = "--dir", paramLabel = "DIR", description = "The cluster that 'cluster up' made there.")
+    @Nullable
+    Path dir;
+
+    @Option(
+            names = "--connect",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            defaultValue = "${env:STREAMLIFT_CONNECT}",
+            description = "Any of a cluster's nodes. Default: $$STREAMLIFT_CONNECT.")
+    @Nullable
+    List<String> seeds;
+
+    @Option(names = "--timeout", paramLabel = "S", description = "How long to retry a request. Default: 15 s.")
+    double timeoutSeconds = 15;
+
+    Session connect() {
+        List<String> addresses = dir != null ? LocalCluster.open(dir).addresses() : seeds;
+        if (addresses == null || addresses.isEmpty()) {
+            throw new IllegalArgumentException("say which cluster, with --dir DIR or --connect HOST:PORT");
+        }
+        Duration deadline = Duration.ofMillis(Math.round(timeoutSeconds * 1000));
+        return new Session(StreamliftClient.connect(ClientOptions.of(addresses).withDeadline(deadline)));
+    }
+
+    /** Connects for one request to the registry. */
+    <R extends RegistryReply> R ask(AdminRequest request, Class<R> replyType) {
+        try (Session session = connect()) {
+            return session.ask(request, replyType);
+        }
+    }
+}
