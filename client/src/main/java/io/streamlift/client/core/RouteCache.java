@@ -13,11 +13,12 @@ import org.jspecify.annotations.Nullable;
  * a reference to a route that is shared, since streams move slot by slot. Losing an entry costs one redirect, and so
  * would mistaking one name for another.
  *
- * <p>A name may sit in any of the eight places of one bucket. A full bucket doubles its segment or, once that is at
- * its bound, loses a random entry. Segments grow one at a time, so a wave never stops the client to rehash millions.
+ * <p>A name may sit in either of two buckets of eight places, and takes the emptier. When both are full the segment
+ * doubles or, once it is at its bound, loses a random entry. Segments grow one at a time, so a wave never stops the
+ * client to rehash millions. journal/route-cache.md has the sizes that led here.
  */
 final class RouteCache {
-    private static final int SEGMENT_BITS = 6;
+    private static final int SEGMENT_BITS = 8;
     private static final int WAYS = 8;
     private static final int MAX_SHARED_ROUTES = 1 << 16;
 
@@ -42,14 +43,14 @@ final class RouteCache {
         }
         long key = keyOf(stream);
         Segment segment = segments[segmentOf(key)];
-        int place = segment.find(key, key);
+        int place = segment.find(key);
         return place < 0 ? null : segment.routes[place];
     }
 
     void put(StreamName stream, Route route) {
         long key = keyOf(stream);
         int index = segmentOf(key);
-        int place = segments[index].find(key, key);
+        int place = segments[index].find(key);
         if (place < 0) {
             place = makeRoom(index, key);
         }
@@ -62,7 +63,7 @@ final class RouteCache {
     void remove(StreamName stream) {
         long key = keyOf(stream);
         Segment segment = segments[segmentOf(key)];
-        int place = segment.find(key, key);
+        int place = segment.find(key);
         if (place >= 0) {
             segment.set(place, Segment.FREE, null);
             size--;
@@ -76,7 +77,7 @@ final class RouteCache {
     private int makeRoom(int index, long key) {
         while (true) {
             Segment segment = segments[index];
-            int place = segment.find(key, Segment.FREE);
+            int place = segment.freePlace(key);
             if (place >= 0) {
                 size++;
                 return place;
@@ -117,9 +118,24 @@ final class RouteCache {
             return (int) key & (keys.length - WAYS);
         }
 
-        /** The place in the key's bucket that holds {@code content}, or -1. */
-        int find(long key, long content) {
-            int bucket = bucketOf(key);
+        int otherBucketOf(long key) {
+            return bucketOf(key >>> 28);
+        }
+
+        /** The place that holds the key, or -1. */
+        int find(long key) {
+            int place = placeOf(key, bucketOf(key));
+            return place >= 0 ? place : placeOf(key, otherBucketOf(key));
+        }
+
+        /** A free place in the emptier of the key's buckets, or -1. */
+        int freePlace(long key) {
+            int first = bucketOf(key);
+            int second = otherBucketOf(key);
+            return placeOf(FREE, freeIn(first) >= freeIn(second) ? first : second);
+        }
+
+        private int placeOf(long content, int bucket) {
             for (int place = bucket; place < bucket + WAYS; place++) {
                 if (keys[place] == content) {
                     return place;
@@ -128,16 +144,28 @@ final class RouteCache {
             return -1;
         }
 
+        private int freeIn(int bucket) {
+            int free = 0;
+            for (int place = bucket; place < bucket + WAYS; place++) {
+                free += keys[place] == FREE ? 1 : 0;
+            }
+            return free;
+        }
+
         void set(int place, long key, @Nullable Route route) {
             keys[place] = key;
             routes[place] = route;
         }
 
+        /** Each bucket splits in two and every entry keeps its choice, so there is always room. */
         Segment doubled() {
             Segment larger = new Segment(2 * keys.length);
             for (int place = 0; place < keys.length; place++) {
-                if (keys[place] != FREE) {
-                    larger.set(larger.find(keys[place], FREE), keys[place], routes[place]);
+                long key = keys[place];
+                if (key != FREE) {
+                    boolean inFirst = bucketOf(key) == place - place % WAYS;
+                    int bucket = inFirst ? larger.bucketOf(key) : larger.otherBucketOf(key);
+                    larger.set(bucket + place % WAYS, key, routes[place]);
                 }
             }
             return larger;

@@ -6,6 +6,7 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.StreamRecord;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -111,6 +112,20 @@ class OutcomeTest {
 
         assertThat(codeOf(cluster.await(answers))).isEqualTo(ErrorCode.REFUSED);
         cluster.run(100);
+        assertThat(cluster.seen).isEmpty();
+    }
+
+    @Test
+    void aDeadlineThatPassesBetweenRoutingAndSendingStopsTheSending() {
+        cluster.node(1).appends();
+        cluster.append();
+        cluster.seen.clear();
+
+        List<Response> answers = new ArrayList<>();
+        cluster.client.append(ScriptedCluster.STREAM, 0, ScriptedCluster.events(1), 1, answers::add);
+        cluster.freezeClient(2);
+
+        assertThat(codeOf(cluster.await(answers))).isEqualTo(ErrorCode.REFUSED);
         assertThat(cluster.seen).isEmpty();
     }
 
