@@ -11,6 +11,7 @@ import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.EventBlock;
+import java.util.function.Consumer;
 
 /** Answers reads from what a replica knows to be committed. */
 public final class Pages {
@@ -24,8 +25,7 @@ public final class Pages {
 
     public static void serve(ShardContext shard, Replica replica, Call call, Request.Read read) {
         shard.stats.count(Stat.READS);
-        StreamLog log = replica.log();
-        long committed = log.committed().position();
+        long committed = replica.log().committed().position();
         if (committed == 0) {
             call.fail(ErrorCode.NO_SUCH_STREAM, "the stream " + read.stream() + " has no events");
             return;
@@ -37,13 +37,34 @@ public final class Pages {
             call.answer(new Response.Page(call.id(), committed, EventBlock.EMPTY));
             return;
         }
-        shard.history.events(replica, low, high, read.backward(), Limits.PAGE_BYTES, events -> {
+        fetch(
+                shard,
+                replica,
+                call,
+                low,
+                high,
+                read.backward(),
+                events -> call.answer(
+                        new Response.Page(call.id(), read.backward() ? high - events.count() : low, events)));
+    }
+
+    /** Reads at least one committed event of a range for a call, or else answers the call with the reason. */
+    static void fetch(
+            ShardContext shard,
+            Replica replica,
+            Call call,
+            long from,
+            long toExclusive,
+            boolean backward,
+            Consumer<EventBlock> found) {
+        StreamLog log = replica.log();
+        shard.history.events(replica, from, toExclusive, backward, Limits.PAGE_BYTES, events -> {
             if (!log.equals(replica.log())) {
                 call.redirect(replica.record(), NodeList.NOBODY);
             } else if (events.count() == 0) {
                 call.failToRead(replica.record());
             } else {
-                call.answer(new Response.Page(call.id(), read.backward() ? high - events.count() : low, events));
+                found.accept(events);
             }
         });
     }

@@ -69,10 +69,8 @@ final class Reads {
             call.answer(new Response.WrongPosition(call.id(), end));
             return;
         }
-        shard.history.events(replica, first, first + 1, false, 1, stored -> {
-            if (stored.count() == 0) {
-                call.failToRead(replica.record());
-            } else if (stored.idHigh(0) == own.idHigh(0) && stored.idLow(0) == own.idLow(0)) {
+        Pages.fetch(shard, replica, call, first, first + 1, false, stored -> {
+            if (stored.idHigh(0) == own.idHigh(0) && stored.idLow(0) == own.idLow(0)) {
                 call.answer(new Response.Appended(call.id(), first, first + own.count()));
             } else {
                 call.answer(new Response.WrongPosition(call.id(), end));
