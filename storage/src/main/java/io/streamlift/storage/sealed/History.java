@@ -103,27 +103,32 @@ public final class History {
         }
     }
 
-    /** Continues downward from the one chunk that is in the list. */
+    /**
+     * Continues downward from the one chunk that is in the list. It seeks each chunk instead of stepping back: on keys
+     * that damage has put out of order, RocksDB's step back can loop until memory runs out.
+     */
     private void readDown(StreamName stream, long from, int maxBytes, List<Chunk> chunks) {
-        long wantedEnd = chunks.getFirst().firstPosition();
         long taken = chunks.getFirst().events().sizeBytes();
-        if (wantedEnd <= from || taken >= maxBytes) {
-            return;
-        }
-        byte[] lowest = HistoryFormat.endKey(stream, from + 1);
-        try (Cursor cursor = store.backward(Families.CHUNKS, lowest, HistoryFormat.endKey(stream, wantedEnd + 1))) {
-            while (wantedEnd > from && taken < maxBytes && cursor.next()) {
-                Chunk chunk = HistoryFormat.decodeChunk(stream, cursor.key(), cursor.value());
-                if (chunk == null || chunk.endPosition() > wantedEnd) {
-                    continue;
-                }
-                if (chunk.endPosition() < wantedEnd) {
-                    return;
-                }
-                chunks.add(chunk);
-                wantedEnd = chunk.firstPosition();
-                taken += chunk.events().sizeBytes();
+        while (chunks.getLast().firstPosition() > from && taken < maxBytes) {
+            Chunk chunk = endingAt(stream, chunks.getLast().firstPosition());
+            if (chunk == null) {
+                return;
             }
+            chunks.add(chunk);
+            taken += chunk.events().sizeBytes();
+        }
+    }
+
+    private @Nullable Chunk endingAt(StreamName stream, long end) {
+        byte[] start = HistoryFormat.endKey(stream, end);
+        try (Cursor cursor = store.forward(Families.CHUNKS, start, HistoryFormat.endKey(stream, end + 1))) {
+            while (cursor.next()) {
+                Chunk chunk = HistoryFormat.decodeChunk(stream, cursor.key(), cursor.value());
+                if (chunk != null && chunk.endPosition() == end) {
+                    return chunk;
+                }
+            }
+            return null;
         }
     }
 

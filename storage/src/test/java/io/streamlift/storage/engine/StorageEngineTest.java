@@ -1,0 +1,232 @@
+package io.streamlift.storage.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.storage.DamagedException;
+import io.streamlift.storage.NodeStorage;
+import io.streamlift.storage.Samples;
+import io.streamlift.storage.Seal;
+import io.streamlift.storage.SealedState;
+import io.streamlift.storage.ShardStorage;
+import io.streamlift.storage.ShuffledTasks;
+import io.streamlift.storage.memory.MemoryDisk;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class StorageEngineTest {
+    private static final StreamName ORDERS = StreamName.of("orders");
+    private static final int SEGMENT = EngineSettings.TINY.geometry().segmentBytes();
+
+    private final Random random = new Random(1);
+    private final ShuffledTasks tasks = new ShuffledTasks(random);
+    private final List<Throwable> failures = new ArrayList<>();
+    private MemoryDisk disk = new MemoryDisk();
+    private NodeStorage storage = restart();
+
+    @Test
+    void anIdleNodeEndsUpWithNothingToReplayAndTwoSegments() {
+        ShardStorage busy = begin();
+        storage.openShard(tasks.newLoop());
+        journal(busy, 100, 3000);
+        assertThat(segments()).hasSizeGreaterThan(15);
+
+        busy.seal(List.of(), 100, () -> {});
+        tasks.idle();
+
+        assertThat(segments()).hasSize(2);
+        assertThat(replayAfterCrash()).isEmpty();
+    }
+
+    @Test
+    void aBusyJournalStaysSmallWithoutAnyTimer() {
+        ShardStorage shard = begin();
+        for (int round = 1; round <= 200; round++) {
+            journal(shard, 2, 3000);
+            shard.seal(List.of(), 2L * round, () -> {});
+            tasks.drain();
+            assertThat(segments()).hasSizeLessThan(8);
+        }
+        assertThat(replayAfterCrash()).hasSizeLessThan(10);
+    }
+
+    @Test
+    void oneShardsUnsealedBatchHoldsTheJournalBack() {
+        ShardStorage busy = begin();
+        storage.openShard(tasks.newLoop()).journal(new byte[] {42}, _ -> {});
+        journal(busy, 100, 3000);
+        busy.seal(List.of(), 100, () -> {});
+        tasks.idle();
+
+        assertThat(replayAfterCrash().getFirst()).containsExactly(42);
+    }
+
+    @Test
+    void restartsDoNotMoveThePositionSoAnOldDiskStaysBehind() {
+        journal(begin(), 3, 100);
+        long position = restart().replay(_ -> {});
+        for (int i = 0; i < 3; i++) {
+            storage.finishReplay();
+            storage.openShard(tasks.newLoop());
+            tasks.idle();
+            assertThat(restart().replay(_ -> {})).isEqualTo(position);
+        }
+    }
+
+    @Test
+    void aMissingStoreIsDamage() {
+        journal(begin(), 3, 100);
+        disk.loseStore();
+        assertDamaged("store is missing");
+    }
+
+    @Test
+    void aStoreOlderThanTheJournalIsDamage() {
+        ShardStorage shard = begin();
+        MemoryDisk old = disk.copy();
+        journal(shard, 3, SEGMENT);
+        shard.seal(List.of(), 3, () -> {});
+        tasks.idle();
+
+        copyFiles(disk, old);
+        disk = old;
+        assertDamaged("store is older than the journal");
+    }
+
+    @Test
+    void aJournalOlderThanTheStoreIsDamage() {
+        ShardStorage shard = begin();
+        MemoryDisk old = disk.copy();
+        journal(shard, 3, 100);
+        shard.seal(List.of(Samples.adding(ORDERS, List.of())), 0, () -> {});
+        tasks.idle();
+
+        copyFiles(old, disk);
+        assertDamaged("the store covers it up to");
+    }
+
+    @Test
+    void dataWithNoIdentityIsDamage() {
+        begin();
+        disk.folder().delete("identity");
+        assertThatThrownBy(restart()::identity).isInstanceOf(DamagedException.class);
+    }
+
+    @Test
+    void aDamagedStateStopsTheNodeAndIsRememberedUntilTheDirectoryIsSetAside() {
+        ShardStorage shard = begin();
+        shard.seal(List.of(Samples.adding(ORDERS, List.of())), 0, () -> {});
+        tasks.idle();
+        disk.damageState(random);
+
+        List<String> callbacks = new ArrayList<>();
+        shard.load(List.of(ORDERS), _ -> callbacks.add("loaded"));
+        tasks.drain();
+        shard.journal(new byte[1], _ -> callbacks.add("durable"));
+        tasks.drain();
+        assertThat(callbacks).isEmpty();
+        assertThat(failures).singleElement().isInstanceOf(DamagedException.class);
+        assertDamaged("found damaged earlier");
+
+        storage.setAside();
+        assertThat(storage.identity()).isNull();
+        assertThat(storage.loadNow(ORDERS)).isNull();
+        assertThat(disk.setAsideDisks()).hasSize(1);
+        journal(begin(), 1, 10);
+        assertThat(replayAfterCrash()).hasSize(1);
+    }
+
+    @Test
+    void aFullDiskStopsTheNodeButIsNotDamage() {
+        ShardStorage shard = begin();
+        journal(shard, 2, 100);
+        disk.folder().failAfter(1);
+        List<Long> confirmed = new ArrayList<>();
+        shard.journal(new byte[1], confirmed::add);
+        tasks.idle();
+
+        assertThat(confirmed).isEmpty();
+        assertThat(failures).singleElement().isInstanceOf(UncheckedIOException.class);
+        disk.folder().stopFailing();
+        assertThat(replayAfterCrash()).hasSizeBetween(2, 3);
+    }
+
+    @Test
+    void scansPageInNameOrderAndFollowTheUnsettledFlag() {
+        ShardStorage shard = begin();
+        List<Seal> seals = new ArrayList<>();
+        for (String name : List.of("b", "a/1", "a", "é", "c")) {
+            seals.add(new Seal(StreamName.of(name), new byte[1], false, List.of(), !name.equals("b"), false));
+        }
+        seals.add(new Seal(StreamName.of("c"), new byte[1], false, List.of(), false, true));
+        shard.seal(seals, 0, () -> {});
+        tasks.drain();
+
+        assertThat(names(done -> shard.scanStates(null, 2, done))).containsExactly("a", "a/1");
+        assertThat(names(done -> shard.scanStates(StreamName.of("a"), 9, done))).containsExactly("a/1", "b", "c", "é");
+        assertThat(names(done -> shard.scanUnsettled(null, 9, done))).containsExactly("a", "a/1", "é");
+        assertThat(names(done -> shard.scanUnsettled(StreamName.of("a"), 1, done)))
+                .containsExactly("a/1");
+    }
+
+    private List<String> names(Consumer<Consumer<List<SealedState>>> scan) {
+        List<String> names = new ArrayList<>();
+        scan.accept(states -> states.forEach(state -> names.add(state.stream().toString())));
+        tasks.drain();
+        return names;
+    }
+
+    private NodeStorage restart() {
+        disk.crash(random);
+        storage = disk.open(
+                tasks.workers(), InstantSource.fixed(Instant.ofEpochMilli(Samples.NOW_MILLIS)), random, failures::add);
+        return storage;
+    }
+
+    private ShardStorage begin() {
+        storage.save(Samples.identity(1));
+        ShardStorage shard = storage.openShard(tasks.newLoop());
+        tasks.drain();
+        return shard;
+    }
+
+    private void journal(ShardStorage shard, int batches, int bytes) {
+        for (int i = 0; i < batches; i++) {
+            shard.journal(new byte[bytes], _ -> {});
+            tasks.drain();
+        }
+    }
+
+    private List<byte[]> replayAfterCrash() {
+        List<byte[]> batches = new ArrayList<>();
+        restart().replay(batches::add);
+        return batches;
+    }
+
+    private List<String> segments() {
+        return disk.folder().list().stream()
+                .filter(name -> name.startsWith("journal"))
+                .toList();
+    }
+
+    private void assertDamaged(String reason) {
+        assertThat(restart().identity()).isEqualTo(Samples.identity(1));
+        assertThatThrownBy(() -> storage.replay(_ -> {}))
+                .isInstanceOf(DamagedException.class)
+                .hasMessageContaining(reason);
+    }
+
+    private static void copyFiles(MemoryDisk from, MemoryDisk to) {
+        to.folder().list().forEach(to.folder()::delete);
+        from.folder()
+                .list()
+                .forEach(name -> to.folder().replace(name, from.folder().read(name, SEGMENT)));
+    }
+}

@@ -1,0 +1,150 @@
+package io.streamlift.storage.journal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.storage.ShuffledTasks;
+import io.streamlift.storage.file.Folder;
+import io.streamlift.storage.memory.MemoryFolder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class JournalTest {
+    private static final Geometry GEOMETRY = new Geometry(64, 256, 512, 2);
+    private static final long SALT = 0x5a17;
+
+    private final Random random = new Random(1);
+    private final ShuffledTasks tasks = new ShuffledTasks(random);
+    private final MemoryFolder folder = new MemoryFolder();
+
+    JournalTest() {
+        Journal.format(folder, GEOMETRY);
+    }
+
+    @Test
+    void batchesThatWaitTogetherShareOneFlush() {
+        Journal journal = resume();
+        List<Long> positions = new ArrayList<>();
+        for (int i = 0; i < 10; i++) {
+            journal.append(new byte[i], positions::add);
+        }
+        tasks.drain();
+        assertThat(positions).hasSize(10).containsOnly(128L);
+        assertThat(replay(folder, 0)).extracting(batch -> batch.length).containsExactly(0, 1, 2, 3, 4, 5, 6, 7, 8, 9);
+    }
+
+    @Test
+    void everyFlippedBitIsHarmlessOrReportedOrCostsOnlyTheLastFrame() {
+        Journal journal = resume();
+        List<byte[]> written = new ArrayList<>();
+        for (int size : new int[] {10, 700, 32, 100, 300, 5}) {
+            written.add(append(journal, size));
+        }
+        long lastFrame = journal.durablePosition() - GEOMETRY.blockBytes();
+        int reported = 0;
+        for (long bit = 0; bit < 8 * folder.sizeBytes(); bit++) {
+            MemoryFolder rotten = folder.copy();
+            rotten.flipBit(Segments.name(GEOMETRY.segmentOf(bit / 8)), bit % (8L * GEOMETRY.segmentBytes()));
+            Recovery recovery = Recovery.scan(rotten, GEOMETRY, SALT, 0);
+            if (recovery.damage() != null) {
+                assertThat(bit / 8).isLessThan(lastFrame);
+                reported++;
+            } else {
+                List<byte[]> found = replay(rotten, 0);
+                assertThat(found).hasSizeGreaterThanOrEqualTo(bit / 8 < lastFrame ? 6 : 5);
+                assertThat(found).containsExactlyElementsOf(written.subList(0, found.size()));
+            }
+        }
+        assertThat(reported).isGreaterThan(8 * (10 + 700 + 32 + 100 + 300));
+    }
+
+    @Test
+    void anyMissingOrShortenedSegmentInUseIsDamage() {
+        Journal journal = resume();
+        append(journal, 1200);
+        for (long segment = 0; segment <= GEOMETRY.segmentOf(journal.durablePosition()); segment++) {
+            MemoryFolder shortened = folder.copy();
+            shortened.replace(Segments.name(segment), folder.read(Segments.name(segment), 448));
+            assertThat(Recovery.scan(shortened, GEOMETRY, SALT, 0).damage()).contains("448 bytes");
+
+            MemoryFolder cut = folder.copy();
+            Segments.list(cut).tailSet(segment).forEach(later -> cut.delete(Segments.name(later)));
+            assertThat(Recovery.scan(cut, GEOMETRY, SALT, 0).damage()).contains("is missing");
+        }
+    }
+
+    @Test
+    void aZeroedSegmentIsNotMistakenForTheEnd() {
+        append(resume(), 2000);
+        folder.replace(Segments.name(1), new byte[GEOMETRY.segmentBytes()]);
+        folder.replace(Segments.name(2), new byte[GEOMETRY.segmentBytes()]);
+        assertThat(Recovery.scan(folder, GEOMETRY, SALT, 0).damage()).contains("goes on at 1536");
+    }
+
+    @Test
+    void framesLeftInARecycledSegmentAreNotReplayed() {
+        Journal journal = resume();
+        for (int i = 0; i < 43; i++) {
+            journal.release(journal.durablePosition());
+            append(journal, 10);
+        }
+        assertThat(Segments.list(folder)).hasSizeLessThanOrEqualTo(3).doesNotContain(0L);
+        assertThat(replay(folder, 40 * 64)).hasSize(3);
+    }
+
+    @Test
+    void anEventThatImitatesAFrameIsNotReplayedFromATornTail() {
+        byte[] forged = new byte[64];
+        Frames.putHeader(forged, Frames.putPiece(forged, Frames.HEADER_BYTES, new byte[] {66}, 0, 1), SALT + 1, 64);
+        byte[] batch = new byte[96];
+        System.arraycopy(forged, 0, batch, 32, 64);
+        resume().append(batch, _ -> {});
+        tasks.drain();
+        folder.flipBit(Segments.name(0), 0);
+
+        byte[] honest = append(resume(), 10);
+
+        assertThat(replay(folder, 0)).containsExactly(honest);
+    }
+
+    @Test
+    void aTornFrameCannotBeCompletedByALaterTornWrite() {
+        append(resume(), 90);
+        folder.flipBit(Segments.name(0), 8 * 100);
+        assertThat(replay(folder, 0)).isEmpty();
+
+        resume();
+        folder.flipBit(Segments.name(0), 8 * 100);
+
+        assertThat(replay(folder, 0)).isEmpty();
+    }
+
+    @Test
+    void theEndOfABatchThatBeganBeforeTheStartIsSkipped() {
+        Journal journal = resume();
+        append(journal, 300);
+        byte[] next = append(journal, 10);
+        assertThat(replay(folder, GEOMETRY.frameBytes())).containsExactly(next);
+    }
+
+    private Journal resume() {
+        return new Journal(folder, Recovery.scan(folder, GEOMETRY, SALT, 0), tasks, tasks);
+    }
+
+    private byte[] append(Journal journal, int size) {
+        byte[] batch = new byte[size];
+        random.nextBytes(batch);
+        journal.append(batch, _ -> {});
+        tasks.drain();
+        return batch;
+    }
+
+    private static List<byte[]> replay(Folder folder, long start) {
+        Recovery recovery = Recovery.scan(folder, GEOMETRY, SALT, start);
+        recovery.requireIntact();
+        List<byte[]> batches = new ArrayList<>();
+        recovery.replay(batches::add);
+        return batches;
+    }
+}
