@@ -110,7 +110,7 @@ final class Dispatcher {
     void unanswered(Call call, int node) {
         counters.count(Counters.Of.UNANSWERED_ATTEMPTS);
         passOver(call, node);
-        retry(call, "node " + node + " did not answer");
+        retry(call, links.nameOf(node) + " did not answer");
     }
 
     /** Tries again: at once the first times, since the next node is usually the right one. */
@@ -238,7 +238,7 @@ final class Dispatcher {
         if (Router.isStale(call, redirect)) {
             counters.count(Counters.Of.STALE_REDIRECTS);
             Router.passOver(call, from);
-            retry(call, "node " + from + " knows only an old epoch");
+            retry(call, links.nameOf(from) + " knows only an old epoch");
             return;
         }
         ClusterView view = requireNonNull(links.view());
@@ -249,7 +249,12 @@ final class Dispatcher {
         if (router.follow(call, from, redirect, view)) {
             dispatch(call);
         } else {
-            retry(call, "no leader was reached among nodes " + redirect.record().quorum());
+            retry(
+                    call,
+                    "no leader was reached among "
+                            + redirect.record().quorum().stream()
+                                    .mapToObj(links::nameOf)
+                                    .toList());
         }
     }
 

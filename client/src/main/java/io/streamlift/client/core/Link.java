@@ -133,7 +133,7 @@ final class Link {
             // The calls look elsewhere, but the attempt goes on: a node that is merely slow must be reachable.
             down = true;
             dispatcher.counters().count(Counters.Of.SILENT_NODES);
-            evict("node " + node + " has not answered the greeting");
+            evict(links.nameOf(node) + " has not answered the greeting");
         }
         expire(nowMillis);
     }
@@ -141,7 +141,7 @@ final class Link {
     /** Closes the connection, thinks the node down, and sends everything elsewhere. */
     void giveUp(String reason) {
         down = true;
-        cut("node " + node + ": " + reason);
+        cut(links.nameOf(node) + ": " + reason);
     }
 
     /** Closes the connection with no judgement of the node, and hands back every call and tail. */

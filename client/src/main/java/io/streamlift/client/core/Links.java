@@ -79,6 +79,12 @@ final class Links {
         return unconnected;
     }
 
+    /** For messages: people know nodes by name, and node 1 need not be the one named "node-1". */
+    String nameOf(int node) {
+        NodeInfo info = view == null ? null : view.node(node);
+        return info == null ? "#" + node : info.name();
+    }
+
     /** The link to a usable node. */
     Link to(int node) {
         Link link = existing(node);

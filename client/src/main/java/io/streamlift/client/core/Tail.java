@@ -79,7 +79,7 @@ public final class Tail extends StreamCall {
             dispatcher.counters().count(Counters.Of.MISPLACED_DELIVERIES);
             interrupted(dispatcher.earliestSendMillis());
             detached(true);
-            dispatcher.retryAfterPause(this, "node " + on.node + " did not continue at " + nextPosition);
+            dispatcher.retryAfterPause(this, "a node did not continue the tail at " + nextPosition);
         }
     }
 
