@@ -103,7 +103,7 @@ final class Convergence {
         for (SimStream stream : cluster.streams()) {
             // Lost streams are asked about too, so that a node finds any damage to their states now.
             Map<SimNode, CompletableFuture<Response.Inspected>> asked = new LinkedHashMap<>();
-            cluster.nodes().forEach(node -> asked.put(node, Inspector.ask(node, stream.name())));
+            cluster.nodes().forEach(node -> asked.put(node, node.door().inspect(stream.name())));
             if (isOwed(stream)) {
                 copies.put(stream, asked);
             }

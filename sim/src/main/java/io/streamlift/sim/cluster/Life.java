@@ -116,16 +116,16 @@ final class Life implements Node.Listener {
 
     /** Sends word from that machine that the connection to that peer is no more. */
     void refusedBy(SimNode other, int peer) {
-        other.endpoint()
-                .to(machine.endpoint())
-                .carry(
-                        0,
-                        () -> input.execute(() -> {
-                            if (isServing() && peer != 0) {
-                                world.note(machine, Trace.NO_STREAM, "link to " + peer + " broke");
-                                node.linkBroke(peer);
-                            }
-                        }));
+        other.endpoint().to(machine.endpoint()).carry(0, () -> linkBroke(peer));
+    }
+
+    void linkBroke(int peer) {
+        input.execute(() -> {
+            if (isServing() && peer != 0) {
+                world.note(machine, Trace.NO_STREAM, "link to " + peer + " broke");
+                node.linkBroke(peer);
+            }
+        });
     }
 
     void receive(SimNode from, byte[] frame) {

@@ -40,7 +40,7 @@ final class Narrator {
         }
     }
 
-    static void client(World world, SimNode node, String arrow, SimClient client, StreamName stream, Object message) {
+    static void client(World world, SimNode node, String arrow, Object client, StreamName stream, Object message) {
         if (world.isTracing()) {
             world.note(node, stream, arrow + client + " " + describe(message));
         }

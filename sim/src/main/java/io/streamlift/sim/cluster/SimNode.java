@@ -61,6 +61,10 @@ public final class SimNode {
         return disk;
     }
 
+    public Door door() {
+        return new Door(this);
+    }
+
     public boolean isServing() {
         return life != null && life.isServing() && !life.isStopping();
     }
@@ -124,6 +128,13 @@ public final class SimNode {
         if (life != null) {
             world.note(this, "has its connections reset");
             life.resetConnections();
+        }
+    }
+
+    /** Tells the node that its connection to that peer has closed, and tells the peer nothing. */
+    public void loseLinkTo(SimNode peer) {
+        if (life != null && !equals(peer)) {
+            life.linkBroke(peer.id);
         }
     }
 

@@ -131,7 +131,7 @@ public final class SimStream {
 
     /** What that machine says it holds. Asked at its very door, so it works across any cut. */
     public Response.Inspected inspectOn(String node) {
-        return cluster.await(Inspector.ask(cluster.node(node), name));
+        return cluster.await(cluster.node(node).door().inspect(name));
     }
 
     @Override

@@ -6,6 +6,8 @@ enum DiskLoss {
     ROLLBACK,
     /** To a moment so recent that the registry may not be able to tell. */
     SHORT_ROLLBACK,
+    /** To when it was cut off from the registry, which therefore cannot tell. */
+    UNWITNESSED_ROLLBACK,
     /** Damage can lie unnoticed, so no other loss may follow it. */
     BIT_FLIP,
     RETIREMENT

@@ -10,6 +10,8 @@ enum Fault {
     CLEAN_STOP,
     PAUSE,
     ISOLATION,
+    /** Peers see their connections close and replace the node at once, while it still believes in them. */
+    DESERTION,
     PARTITION,
     ONE_WAY_PARTITION,
     BAD_LINK,

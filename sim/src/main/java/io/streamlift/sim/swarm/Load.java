@@ -66,10 +66,9 @@ final class Load {
 
     void beginStorm() {
         storming = true;
-        burstsLeft = 10 + mix.operationsPerStorm() / 10;
+        burstsLeft = 10 + mix.operationsPerStorm() / 10 + 4 * mix.faultsPerStorm();
         for (int i = 0; i < mix.operationsPerStorm(); i++) {
-            // The first stream is hot.
-            SimStream stream = dice.chance(0.3) ? busy.getFirst() : dice.pick(busy);
+            SimStream stream = pickStream();
             later(mix.moment(dice), () -> operate(stream));
         }
     }
@@ -78,10 +77,16 @@ final class Load {
         storming = false;
     }
 
-    private void burst(SimStream stream) {
+    /** One of the busy streams, of which the first is hot. */
+    SimStream pickStream() {
+        return dice.chance(0.3) ? busy.getFirst() : dice.pick(busy);
+    }
+
+    /** Begins a few operations on the stream within the next moments. */
+    void burst(SimStream stream) {
         if (storming && burstsLeft > 0 && busy.contains(stream) && dice.chance(0.7)) {
             burstsLeft--;
-            for (int i = dice.between(1, 10); i > 0; i--) {
+            for (int i = dice.between(1, mix.maxEventBytes() > 100_000 ? 1 : 6); i > 0; i--) {
                 later(dice.spread(Duration.ofNanos(300_000), Duration.ofMillis(200)), () -> operate(stream));
             }
         }
@@ -120,7 +125,15 @@ final class Load {
             Arrays.fill(data, (byte) dice.anyLong());
             events.add(new Event(dice.uuid(), dice.chance(0.5) ? "" : "t", new byte[dice.between(0, 2)], data, false));
         }
-        call(stream, stream.history().prepare(events, expected), MAX_RETRIES);
+        Append append = stream.history().prepare(events, expected);
+        if (storming && dice.chance(mix.doorShare())) {
+            dice.pick(cluster.nodes()).door().append(stream, append, dice.chance(0.5));
+            if (dice.chance(0.3)) {
+                later(dice.spread(Duration.ofNanos(100_000), Duration.ofSeconds(1)), () -> call(stream, append, 0));
+            }
+        } else {
+            call(stream, append, MAX_RETRIES);
+        }
     }
 
     /** An application retries what failed. Now and then it also repeats what worked, as after a crash of its own. */
@@ -132,6 +145,11 @@ final class Load {
             }
             if (outcome == SimClient.Outcome.STORED && dice.chance(0.1)) {
                 later(Duration.ZERO, () -> read(stream));
+            }
+            if (outcome == SimClient.Outcome.STORED && dice.chance(mix.doorShare())) {
+                later(
+                        Duration.ZERO,
+                        () -> cluster.nodes().forEach(node -> node.door().readLast(stream, dice.chance(0.1))));
             }
         });
     }

@@ -1,52 +1,62 @@
 package io.streamlift.sim.swarm;
 
+import io.streamlift.node.log.Ballot;
+import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
-import io.streamlift.sim.check.StreamHistory;
-import io.streamlift.sim.cluster.Backup;
-import io.streamlift.sim.cluster.SimDisk;
+import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.cluster.SimNode;
-import io.streamlift.sim.cluster.SimRegistry;
+import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Dice;
-import io.streamlift.sim.world.Network;
-import io.streamlift.sim.world.Weather;
-import io.streamlift.sim.world.Wire;
-import io.streamlift.sim.world.World;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Brings a mix's faults down on a cluster: at random moments, and in ambush on the steps of a move. */
+/**
+ * Decides which of a mix's faults strike, where and when. Faults at random moments on random nodes mostly hit nothing
+ * that matters, so it also aims at the replicas of busy streams, lies in ambush for moves and elections, and sees to it
+ * that requests are in flight when a fault begins and ends.
+ */
 final class Nemesis {
-    private static final Duration INSTANT = Duration.ofNanos(10_000);
+    private static final List<Fault> WAYS_TO_SILENCE =
+            List.of(Fault.DESERTION, Fault.ISOLATION, Fault.KILL, Fault.PAUSE);
 
     private final SimulatedCluster cluster;
-    private final World world;
     private final Mix mix;
+    private final Load load;
     private final Dice dice;
+    private final Saboteur saboteur;
     private boolean storming;
     private int ambushesLeft;
     private @Nullable DiskLoss pendingLoss;
     private boolean damageMayLinger;
 
-    Nemesis(SimulatedCluster cluster, Mix mix) {
+    Nemesis(SimulatedCluster cluster, Mix mix, Load load) {
         this.cluster = cluster;
-        this.world = cluster.world();
         this.mix = mix;
-        this.dice = world.forkDice();
-        cluster.registry().onChange((_, record) -> ambush(record));
+        this.load = load;
+        this.dice = cluster.world().forkDice();
+        this.saboteur = new Saboteur(cluster, mix, this::inStorm);
+        cluster.registry()
+                .onChange((name, record) -> ambush(mix.moveAmbush(), name, record.nodes(), Duration.ofMillis(100)));
+        if (mix.electionAmbush() > 0) {
+            cluster.onSentTo(this::watchForElections);
+        }
     }
 
     void beginStorm() {
         storming = true;
-        ambushesLeft = mix.faultsPerStorm();
+        ambushesLeft = 2 * mix.faultsPerStorm();
         for (int i = 0; i < mix.faultsPerStorm(); i++) {
-            inStorm(mix.moment(dice), () -> strike(dice.pick(cluster.nodes())));
+            inStorm(mix.moment(dice), this::strike);
         }
         if (!mix.diskLosses().isEmpty() && !damageMayLinger) {
             pendingLoss = dice.pick(mix.diskLosses());
-            inStorm(mix.moment(dice), () -> loseDisk(dice.pick(cluster.nodes())));
+            inStorm(mix.moment(dice), () -> {
+                SimStream stream = load.pickStream();
+                loseDisk(aimAt(stream), stream);
+            });
         }
     }
 
@@ -54,176 +64,101 @@ final class Nemesis {
         storming = false;
     }
 
-    private void ambush(StreamRecord record) {
-        if (!storming || ambushesLeft == 0 || !dice.chance(mix.ambush())) {
+    private void watchForElections(SimNode voter, StreamMessage message) {
+        if (message.body() instanceof StreamMessage.Prepare(Ballot ballot)) {
+            NodeList victim = NodeList.of(dice.chance(0.7) ? ballot.node() : voter.id());
+            ambush(mix.electionAmbush(), message.stream(), victim, Duration.ofMillis(20));
+        }
+    }
+
+    private void ambush(double chance, StreamName name, NodeList nodes, Duration within) {
+        if (!storming || ambushesLeft == 0 || !dice.chance(chance)) {
             return;
         }
         ambushesLeft--;
-        SimNode victim = cluster.machineOf(
-                record.nodes().get(dice.between(0, record.nodes().size() - 1)));
-        Runnable attack = pendingLoss != null && dice.chance(0.5) ? () -> loseDisk(victim) : () -> strike(victim);
-        inStorm(dice.spread(Duration.ofNanos(200_000), Duration.ofMillis(100)), attack);
+        SimStream stream = cluster.stream(name);
+        SimNode victim = oneOf(nodes);
+        Runnable attack = pendingLoss != null && dice.chance(0.2)
+                ? () -> loseDisk(victim, stream)
+                : () -> inflictForAWhile(dice.pick(mix.faults()), victim, stream);
+        inStorm(dice.spread(Duration.ofNanos(200_000), within), attack);
     }
 
-    private void strike(SimNode victim) {
-        Fault fault = dice.pick(mix.faults());
-        Duration length = length();
-        world.note("nemesis", "%s around %s for %d ms".formatted(fault, victim, length.toMillis()));
-        inStorm(length, inflict(fault, victim));
+    private void strike() {
+        SimStream stream = load.pickStream();
+        load.burst(stream);
+        inStorm(blink(), () -> inflictForAWhile(dice.pick(mix.faults()), aimAt(stream), stream));
     }
 
-    /** Returns what ends the fault. Where faults overlap it may end another early, which does no harm. */
-    private Runnable inflict(Fault fault, SimNode victim) {
-        Network.Endpoint at = victim.endpoint();
-        SimRegistry registry = cluster.registry();
-        return switch (fault) {
-            case POWER_CUT -> until(victim::crash, victim::start);
-            case KILL -> until(victim::kill, victim::start);
-            case POWER_CUT_OF_MANY -> blackOut();
-            case CLEAN_STOP -> until(victim::stop, victim::start);
-            case PAUSE -> until(victim::pause, victim::resume);
-            case ISOLATION -> cut(List.of(at), allBut(List.of(at), dice.chance(0.5)), true);
-            case PARTITION, ONE_WAY_PARTITION -> {
-                List<Network.Endpoint> all = cluster.network().endpoints();
-                List<Network.Endpoint> side = dice.some(dice.between(1, all.size() - 1), all);
-                yield cut(side, allBut(side, true), fault == Fault.PARTITION);
-            }
-            case BAD_LINK -> cut(List.of(at), dice.some(1, allBut(List.of(at), false)), dice.chance(0.5));
-            case BAD_WEATHER ->
-                until(
-                        () -> cluster.network().setWeather(weather()),
-                        () -> cluster.network().setWeather(Weather.FAIR));
-            case CUT_FROM_REGISTRY ->
-                dice.chance(0.3)
-                        ? cut(List.of(registry.endpoint()), List.of(at), false)
-                        : cut(List.of(at), List.of(registry.endpoint()), dice.chance(0.7));
-            case REGISTRY_OUTAGE -> until(registry::stop, registry::start);
-            case REGISTRY_LAG -> until(() -> registry.lagBy(length()), () -> registry.lagBy(Duration.ZERO));
-            case BROKEN_CONNECTIONS -> until(victim::resetConnections, victim::resetConnections);
-            case SLOW_DISK -> {
-                Duration latency = dice.spread(Duration.ofMillis(5), Duration.ofMillis(500));
-                yield until(() -> victim.disk().slowTo(latency), victim.disk()::recover);
-            }
-            case STALLED_DISK -> until(victim.disk()::stall, victim.disk()::recover);
-            case FAILING_DISK -> failDisk(victim);
-            case CLOCK_SKEW -> skew(victim, StreamHistory.CLOCK_AGREEMENT.dividedBy(2));
-            case CLOCK_JUMP -> skew(victim, Duration.ofDays(3));
-        };
+    private void inflictForAWhile(Fault fault, SimNode victim, SimStream stream) {
+        Runnable end = saboteur.inflict(fault, victim);
+        load.burst(stream);
+        Duration length = mix.faultLength(dice);
+        inStorm(length.multipliedBy(9).dividedBy(10), () -> load.burst(stream));
+        inStorm(length, () -> {
+            end.run();
+            load.burst(stream);
+        });
     }
 
-    private static Runnable until(Runnable begin, Runnable end) {
-        begin.run();
-        return end;
-    }
-
-    private Runnable failDisk(SimNode victim) {
-        victim.disk().failAfter(dice.between(0, 12));
-        return () -> {
-            victim.crash();
-            victim.disk().recover();
-            victim.start();
-        };
-    }
-
-    private Runnable blackOut() {
-        List<SimNode> all = cluster.nodes();
-        List<SimNode> victims = dice.chance(0.5) ? all : dice.some(dice.between(2, all.size()), all);
-        victims.forEach(SimNode::crash);
-        Runnable registryBack =
-                dice.chance(0.3) ? until(cluster.registry()::stop, cluster.registry()::start) : () -> {};
-        return () -> {
-            registryBack.run();
-            victims.forEach(victim -> inStorm(length(), victim::start));
-        };
-    }
-
-    private Runnable cut(List<Network.Endpoint> senders, List<Network.Endpoint> receivers, boolean bothWays) {
-        Wire.Cut kind = dice.pick(List.of(Wire.Cut.values()));
-        String cut = senders + (bothWays ? " <-/-> " : " -/-> ") + receivers;
-        world.note("network", "cut " + cut + ", which " + kind);
-        List<Wire> wires = new ArrayList<>();
-        for (Network.Endpoint sender : senders) {
-            for (Network.Endpoint receiver : receivers) {
-                wires.add(sender.to(receiver));
-                if (bothWays) {
-                    wires.add(receiver.to(sender));
-                }
-            }
-        }
-        wires.forEach(wire -> wire.cut(kind));
-        return () -> {
-            world.note("network", "mended " + cut);
-            wires.forEach(Wire::mend);
-        };
-    }
-
-    /** A node that clients can still reach, but its peers cannot, is the one most tempted to answer wrongly. */
-    private List<Network.Endpoint> allBut(List<Network.Endpoint> side, boolean clientsToo) {
-        List<Network.Endpoint> others = new ArrayList<>(cluster.network().endpoints());
-        others.removeAll(side);
-        if (!clientsToo) {
-            cluster.clients().forEach(client -> others.remove(client.endpoint()));
-        }
-        return others;
-    }
-
-    private Weather weather() {
-        List<Double> rates = List.of(0.0, 0.01, 0.05, 0.3);
-        Weather weather = new Weather(dice.pick(rates), dice.pick(rates), dice.pick(rates), length());
-        world.note("network", weather.toString());
-        return weather;
-    }
-
-    private Runnable skew(SimNode victim, Duration limit) {
-        Duration skew = dice.spread(Duration.ofSeconds(1), limit).multipliedBy(dice.chance(0.5) ? 1 : -1);
-        return until(() -> victim.skewClock(skew), () -> victim.skewClock(Duration.ZERO));
-    }
-
-    private void loseDisk(SimNode victim) {
+    /**
+     * A lost disk matters most when a second replica has missed what it held, and the third is away once it is back.
+     * Chance alone seldom arranges that, so half the time this does.
+     */
+    private void loseDisk(SimNode victim, SimStream stream) {
         DiskLoss loss = pendingLoss;
         if (loss == null) {
             return;
         }
         pendingLoss = null;
-        world.note("nemesis", loss + " of " + victim);
-        switch (loss) {
-            case WIPE -> whileDown(victim, victim::wipeDisk);
-            case ROLLBACK -> rollBack(victim, dice.spread(Duration.ofMillis(500), mix.storm()));
-            case SHORT_ROLLBACK -> rollBack(victim, dice.spread(Duration.ofMillis(1), Duration.ofMillis(500)));
-            case BIT_FLIP -> {
-                damageMayLinger = true;
-                whileDown(victim, () -> victim.flipBit(dice.pick(List.of(SimDisk.Part.values()))));
-            }
-            case RETIREMENT -> {
-                if (dice.chance(0.5)) {
-                    whileDown(victim, () -> {});
-                }
-                inStorm(dice.spread(INSTANT, Duration.ofSeconds(2)), victim::retire);
-            }
+        damageMayLinger = loss == DiskLoss.BIT_FLIP;
+        List<SimNode> others = stream.record().nodes().stream()
+                .mapToObj(cluster::machineOf)
+                .filter(node -> !node.equals(victim))
+                .toList();
+        List<SimNode> accomplices = dice.chance(0.5) ? dice.some(others.size(), others) : List.of();
+        List<SimNode> behind = accomplices.subList(0, accomplices.size() / 2);
+        List<SimNode> away = accomplices.subList(behind.size(), accomplices.size());
+        List<Runnable> returns = behind.stream()
+                .map(node -> saboteur.inflict(dice.pick(WAYS_TO_SILENCE), node))
+                .toList();
+        Runnable harm = saboteur.prepare(loss, victim);
+        load.burst(stream);
+        inStorm(age(loss), () -> {
+            harm.run();
+            away.forEach(node -> inflictForAWhile(dice.pick(WAYS_TO_SILENCE), node, stream));
+            inStorm(blink(), () -> returns.forEach(Runnable::run));
+            inStorm(dice.chance(0.5) ? blink() : mix.faultLength(dice), victim::start);
+        });
+    }
+
+    private Duration age(DiskLoss loss) {
+        return loss == DiskLoss.ROLLBACK
+                ? dice.spread(Duration.ofMillis(500), mix.storm())
+                : dice.spread(Duration.ofMillis(2), Duration.ofMillis(loss == DiskLoss.SHORT_ROLLBACK ? 500 : 2_000));
+    }
+
+    /** The stream's preferred leader, another of its nodes, or any node at all. */
+    private SimNode aimAt(SimStream stream) {
+        StreamRecord record = stream.record();
+        if (!record.exists() || dice.chance(0.3)) {
+            return dice.pick(cluster.nodes());
         }
+        return dice.chance(0.3) ? cluster.machineOf(record.quorum().get(0)) : oneOf(record.nodes());
     }
 
-    private void rollBack(SimNode victim, Duration age) {
-        Backup backup = victim.backUp();
-        inStorm(age, () -> whileDown(victim, () -> victim.restore(backup)));
+    private SimNode oneOf(NodeList nodes) {
+        return cluster.machineOf(nodes.get(dice.between(0, nodes.size() - 1)));
     }
 
-    private void whileDown(SimNode victim, Runnable harm) {
-        victim.crash();
-        harm.run();
-        inStorm(length(), victim::start);
+    /** About as long as an append takes. */
+    private Duration blink() {
+        return dice.spread(Duration.ofNanos(300_000), Duration.ofMillis(10));
     }
 
-    /** Half are spread down to a blink, and half are long enough for timeouts to fire. */
-    private Duration length() {
-        Duration longest = mix.longestFault();
-        return dice.spread(dice.chance(0.5) ? Duration.ofMillis(5) : longest.dividedBy(5), longest);
-    }
-
-    /** Runs the action later, unless this storm has ended by then. */
     private void inStorm(Duration delay, Runnable action) {
         int heals = cluster.heals();
-        world.after(delay, () -> {
+        cluster.world().after(delay, () -> {
             if (storming && cluster.heals() == heals) {
                 action.run();
             }

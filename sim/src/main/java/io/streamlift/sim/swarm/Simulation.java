@@ -53,7 +53,7 @@ public final class Simulation {
         }
         Operator operator = new Operator(cluster, mix);
         Load load = new Load(cluster, mix);
-        Nemesis nemesis = new Nemesis(cluster, mix);
+        Nemesis nemesis = new Nemesis(cluster, mix, load);
         load.preload();
         for (int storm = 1; storm <= mix.storms(); storm++) {
             cluster.world().note("seed", "storm " + storm);
@@ -73,7 +73,7 @@ public final class Simulation {
         int shards = dice.between(1, mix.maxShards());
         // However tiny, a node has room for a few of the largest appends that it will be sent.
         long memoryBytes = mix.tinyMemory()
-                ? shards * Math.max(dice.spread(64 << 10, 1 << 20), 32L * mix.maxEventBytes())
+                ? shards * Math.max(dice.spread(64 << 10, 512 << 10), 32L * mix.maxEventBytes())
                 : Hardware.ordinary(zone, shards).memoryBytes();
         return new Hardware(zone, shards, memoryBytes, mix.maxEventBytes() <= 1_000 && dice.chance(0.8));
     }

@@ -1,0 +1,119 @@
+package io.streamlift.sim.cluster;
+
+import io.streamlift.node.ClientSession;
+import io.streamlift.node.host.ClientLink;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.sim.check.Append;
+import io.streamlift.sim.check.StreamHistory;
+import io.streamlift.sim.world.Violation;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Puts one request to one node, with no network and no client core in between. A good client soon leaves a stale or
+ * paused leader alone, and so hides what that leader would have said; this asks it anyway, and never retries.
+ */
+public final class Door {
+    private static final long ID = 1;
+
+    private final SimNode machine;
+
+    Door(SimNode machine) {
+        this.machine = machine;
+    }
+
+    /** Reads the last event. Any answer but a redirect or an error must be right. */
+    public void readLast(SimStream stream, boolean insist) {
+        StreamHistory history = stream.history();
+        long endBefore = history.knownEnd();
+        ask(new Request.Read(ID, stream.name(), 0, insist, Request.END, 1, true), response -> {
+            if (response instanceof Response.Page page) {
+                machine.cluster.durability().shown(stream, page.firstPosition(), page.events());
+                history.read(endBefore, Request.END, 1, true, page.events().toEvents(page.firstPosition()));
+            } else if (response instanceof Response.Failure failure && failure.code() == ErrorCode.NO_SUCH_STREAM) {
+                history.notFound(endBefore);
+            }
+        });
+    }
+
+    /** Makes a single attempt, so that "this attempt stored nothing" is held to its word. */
+    public void append(SimStream stream, Append append, boolean insist) {
+        StreamHistory history = stream.history();
+        long endBefore = history.knownEnd();
+        EventBlock events = EventBlock.of(append.events());
+        history.called(append);
+        ask(new Request.Append(ID, stream.name(), 0, insist, append.expected(), events), response -> {
+            switch (response) {
+                case Response.Appended stored -> {
+                    machine.cluster.durability().shown(stream, stored.firstPosition(), events);
+                    history.acknowledged(append, stored.firstPosition(), stored.nextPosition());
+                }
+                case Response.WrongPosition conflict -> history.conflicted(append, endBefore, conflict.nextPosition());
+                case Response.Redirect redirect when redirect.maybeStored() -> {}
+                case Response.Failure failure when failure.code() == ErrorCode.UNKNOWN -> {}
+                default -> history.refused(append);
+            }
+        });
+    }
+
+    CompletableFuture<Response.Inspected> inspect(StreamName stream) {
+        CompletableFuture<Response.Inspected> answer = new CompletableFuture<>();
+        ask(new Request.Inspect(ID, stream), response -> {
+            if (!(response instanceof Response.Inspected inspected)) {
+                throw new Violation("answers", machine + " answered an inspection with " + response);
+            }
+            answer.complete(inspected);
+        });
+        return answer;
+    }
+
+    /** A node that does not serve, or dies first, never answers. */
+    private void ask(Request.ForStream request, Consumer<Response> answered) {
+        Life life = machine.life();
+        if (life != null && life.isServing()) {
+            Visit visit = new Visit(life, request, answered);
+            life.input.execute(visit::begin);
+        }
+    }
+
+    /** A connection for one request. */
+    private static final class Visit implements ClientLink {
+        private final Life life;
+        private final Request.ForStream request;
+        private final Consumer<Response> answered;
+        private final ClientSession session;
+
+        Visit(Life life, Request.ForStream request, Consumer<Response> answered) {
+            this.life = life;
+            this.request = request;
+            this.answered = answered;
+            this.session = life.node.connect(this);
+        }
+
+        void begin() {
+            narrate("<- ", request);
+            session.receive(List.of(request));
+        }
+
+        @Override
+        public void send(List<Response> responses) {
+            narrate("-> ", responses.getFirst());
+            answered.accept(responses.getFirst());
+            life.input.execute(session::close);
+        }
+
+        @Override
+        public boolean isWritable() {
+            return true;
+        }
+
+        private void narrate(String arrow, Object message) {
+            Narrator.client(life.machine.cluster.world(), life.machine, arrow, "door", request.stream(), message);
+        }
+    }
+}

@@ -1,0 +1,156 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.sim.cluster.Backup;
+import io.streamlift.sim.cluster.SimClient;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import org.junit.jupiter.api.Test;
+
+/** P5: disks that come back empty, old or damaged. */
+class DisksTest {
+    private static final long SEED = 4;
+
+    private final SimulatedCluster cluster = SimulatedCluster.of(SEED, "a", "b", "c");
+    private final SimNode a = cluster.node("a");
+    private final SimNode b = cluster.node("b");
+    private final SimNode c = cluster.node("c");
+    private final SimStream stream = cluster.createStreamOn("a");
+
+    @Test
+    void anEmptyDiskDoesNotMakeAMajorityWithAReplicaThatIsBehind() {
+        growToAll();
+        cluster.isolate("c");
+        stream.appendAndAwaitAck("only on a and b");
+        int oldId = b.id();
+
+        a.crash();
+        b.wipeDisk();
+        cluster.network().heal();
+        b.start();
+        cluster.runUntil(b::isServing);
+
+        assertThat(b.id()).isNotEqualTo(oldId);
+        assertThat(stream.tryReadAll()).isEmpty();
+        cluster.healAndVerify();
+        assertThat(stream.isSettledOn("a", "b", "c")).isTrue();
+        assertThat(stream.readAll()).contains("only on a and b");
+    }
+
+    @Test
+    void anOldDiskIsRetiredAndItsMachineJoinsAsANewNode() {
+        growToAll();
+        Backup backup = b.backUp();
+        stream.appendAndAwaitAck("later");
+        cluster.runFor(ofSeconds(3));
+        int oldId = b.id();
+
+        b.restore(backup);
+        cluster.healAndVerify();
+
+        assertThat(cluster.registry().view().isRetired(oldId)).isTrue();
+        assertThat(stream.isSettledOn("a", "b", "c")).isTrue();
+    }
+
+    @Test
+    void aRollbackThatTheRegistryCannotSeeStillCastsNoVote() {
+        growToAll();
+        cluster.isolate("c");
+        cluster.cut(b.endpoint(), cluster.registry().endpoint());
+        Backup backup = b.backUp();
+        stream.appendAndAwaitAck("only on a and b");
+        int oldId = b.id();
+
+        a.crash();
+        b.restore(backup);
+        cluster.network().heal();
+        b.start();
+        cluster.runUntil(b::isServing);
+
+        assertThat(b.id()).isEqualTo(oldId);
+        assertThat(stream.tryReadAll()).isEmpty();
+        assertThat(stream.inspectOn("b").waitsFor().contains(a.id())).isTrue();
+        cluster.healAndVerify();
+        assertThat(stream.readAll()).contains("only on a and b");
+    }
+
+    @Test
+    void theOnlyCopyOnAnEmptyDiskIsLostRatherThanEmpty() {
+        stream.appendAndAwaitAck("first");
+
+        a.wipeDisk();
+        cluster.healAndVerify();
+
+        assertThat(cluster.await(stream.append("second"))).isEqualTo(SimClient.Outcome.LOST);
+        assertThat(stream.tryReadAll()).isEmpty();
+    }
+
+    @Test
+    void theOnlyCopyOnAnOldDiskIsLostRatherThanShorter() {
+        stream.appendAndAwaitAck("first");
+        Backup backup = a.backUp();
+        stream.appendAndAwaitAck("second");
+        cluster.runFor(ofSeconds(3));
+
+        a.restore(backup);
+        cluster.healAndVerify();
+
+        assertThat(stream.isLost()).isTrue();
+        assertThat(stream.tryReadAll()).isEmpty();
+    }
+
+    @Test
+    void aNodeThatCrashesWhileAPeerHasLongBeenDownDoesNotWaitForIt() {
+        growToAll();
+        c.crash();
+        stream.appendAndAwaitAck("without c");
+        cluster.runFor(ofSeconds(90));
+
+        b.crash();
+        cluster.runFor(ofMillis(100));
+        b.start();
+        cluster.runUntil(b::isServing);
+
+        stream.appendAndAwaitAck("still without c");
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aCleanStopNeedsNoProofAfterwards() {
+        growToAll();
+        b.stop();
+        cluster.runUntil(() -> !b.isRunning());
+        stream.appendAndAwaitAck("without b");
+
+        a.crash();
+        b.start();
+
+        stream.appendAndAwaitAck("without a");
+        assertThat(stream.readAll()).endsWith("without b", "without a");
+    }
+
+    @Test
+    void retiringADeadMemberEndsTheWaitForIt() {
+        growToAll();
+        a.crash();
+        b.crash();
+        b.start();
+        cluster.runUntil(b::isServing);
+        assertThat(stream.tryReadAll()).isEmpty();
+
+        a.retire();
+
+        stream.appendAndAwaitAck("on b and c");
+        cluster.healAndVerify();
+    }
+
+    private void growToAll() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        stream.appendAndAwaitAck("on all");
+        cluster.runFor(ofSeconds(2));
+    }
+}

@@ -1,0 +1,52 @@
+package io.streamlift.sim.swarm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.sim.world.Trace;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class SeedsTest {
+    @Test
+    void theFirstSeedsKeepEveryPromiseAndReachWhatMatters() {
+        List<String> failures = new ArrayList<>();
+
+        Swarm.Summary summary =
+                Swarm.run(1, 300, Math.min(8, Runtime.getRuntime().availableProcessors()), result -> {
+                    if (result.failure() != null) {
+                        failures.add("seed " + result.seed() + ": " + result.failure());
+                    }
+                });
+
+        assertThat(failures).isEmpty();
+        // A simulator that had stopped injecting faults, or stopped moving streams, would pass too.
+        assertThat(List.of(
+                        "moves_promoted",
+                        "moves_aborted",
+                        "logs_cut",
+                        "appends_repeated",
+                        "replicas_evicted",
+                        "pieces_from_history",
+                        "disks_set_aside"))
+                .allSatisfy(branch -> assertThat(summary.seedsReaching().get(branch + "_total"))
+                        .as(branch)
+                        .isPositive());
+    }
+
+    @Test
+    void aSeedReplaysExactlyWhetherOrNotItIsTraced() {
+        Set<Long> fingerprints = new HashSet<>();
+        for (long seed = 1; seed <= 12; seed++) {
+            Simulation.Result quiet = Simulation.run(seed, Trace.OFF);
+            Simulation.Result traced = Simulation.run(seed, new Trace(_ -> {}, null));
+
+            assertThat(traced.fingerprint()).as("seed %d", seed).isEqualTo(quiet.fingerprint());
+            assertThat(traced.counters()).as("seed %d", seed).isEqualTo(quiet.counters());
+            fingerprints.add(quiet.fingerprint());
+        }
+        assertThat(fingerprints).hasSize(12);
+    }
+}
