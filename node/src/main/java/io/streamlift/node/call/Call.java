@@ -37,6 +37,10 @@ public sealed class Call permits Subscription {
         return nowMillis - arrivedMillis;
     }
 
+    public boolean isWritable() {
+        return caller.client.isWritable();
+    }
+
     /** Notes that the append is in a log, so that no failure can be called a refusal from now on. */
     public void markWritten() {
         maybeStored = true;

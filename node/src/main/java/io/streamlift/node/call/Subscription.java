@@ -52,10 +52,6 @@ public final class Subscription extends Call {
         return ended || reading ? 0 : Math.max(0, creditBytes);
     }
 
-    public boolean isWritable() {
-        return caller.client.isWritable();
-    }
-
     public void setReading(boolean reading) {
         this.reading = reading;
     }

@@ -58,14 +58,24 @@ public final class Pages {
             boolean backward,
             Consumer<EventBlock> found) {
         StreamLog log = replica.log();
-        shard.history.events(replica, from, toExclusive, backward, Limits.PAGE_BYTES, events -> {
-            if (!log.equals(replica.log())) {
-                call.redirect(replica.record(), NodeList.NOBODY);
-            } else if (events.count() == 0) {
-                call.failToRead(replica.record());
-            } else {
-                found.accept(events);
-            }
-        });
+        shard.history.events(
+                replica, from, toExclusive, backward, Limits.PAGE_BYTES, () -> isTakingAnswers(call), events -> {
+                    if (!log.equals(replica.log())) {
+                        call.redirect(replica.record(), NodeList.NOBODY);
+                    } else if (events.count() == 0) {
+                        call.failToRead(replica.record());
+                    } else {
+                        found.accept(events);
+                    }
+                });
+    }
+
+    /** Refuses the call if not. */
+    private static boolean isTakingAnswers(Call call) {
+        boolean writable = call.isWritable();
+        if (!writable) {
+            call.fail(ErrorCode.REFUSED, "this client has not taken the answers it was already sent");
+        }
+        return writable;
     }
 }

@@ -88,32 +88,45 @@ final class Tails implements Subscription.Source {
         }
     }
 
+    /** If its client is not taking what it was sent, the subscription is left for a later tick. */
+    private boolean canTake(Subscription subscription) {
+        if (subscription.isEnded()) {
+            return false;
+        }
+        boolean writable = subscription.isWritable();
+        if (!writable) {
+            subscription.setReading(false);
+            blocked = true;
+            needsTicks.run();
+        }
+        return writable;
+    }
+
     private void pump(Subscription subscription) {
         long committed = replica.log().committed().position();
         if (subscription.next() >= committed || subscription.roomBytes() == 0) {
             return;
         }
-        if (!subscription.isWritable()) {
-            blocked = true;
-            needsTicks.run();
+        if (!canTake(subscription)) {
             return;
         }
         int maxBytes = (int) Math.min(DELIVERY_BYTES, subscription.roomBytes());
         subscription.setReading(true);
-        shard.history.events(replica, subscription.next(), committed, false, maxBytes, events -> {
-            subscription.setReading(false);
-            if (subscription.isEnded()) {
-                return;
-            }
-            if (events.count() == 0) {
-                subscription.failToRead(replica.record());
-                return;
-            }
-            subscription.deliver(events);
-            if (subscription.next() < replica.log().committed().position()) {
-                // In a later turn, by when the connection has had its say about what it was just given.
-                shard.host.execute(() -> pump(subscription));
-            }
-        });
+        shard.history.events(
+                replica, subscription.next(), committed, false, maxBytes, () -> canTake(subscription), events -> {
+                    subscription.setReading(false);
+                    if (subscription.isEnded()) {
+                        return;
+                    }
+                    if (events.count() == 0) {
+                        subscription.failToRead(replica.record());
+                        return;
+                    }
+                    subscription.deliver(events);
+                    if (subscription.next() < replica.log().committed().position()) {
+                        // In a later turn, by when the connection has had its say about what it was just given.
+                        shard.host.execute(() -> pump(subscription));
+                    }
+                });
     }
 }

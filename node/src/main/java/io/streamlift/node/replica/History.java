@@ -16,6 +16,7 @@ import io.streamlift.storage.Chunk;
 import io.streamlift.storage.ShardStorage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,20 @@ public final class History {
     private final Sealer sealer;
     private final Stats stats;
 
-    public History(ShardStorage storage, Membership membership, Peers peers, Sealer sealer, Stats stats) {
+    // Two, so that a live tail never waits behind the disk.
+    private final ReadBudget fromMemory;
+    private final ReadBudget fromDisk;
+
+    History(
+            ShardStorage storage,
+            Membership membership,
+            Peers peers,
+            Sealer sealer,
+            Stats stats,
+            ReadBudget fromMemory,
+            ReadBudget fromDisk) {
+        this.fromMemory = fromMemory;
+        this.fromDisk = fromDisk;
         this.storage = storage;
         this.membership = membership;
         this.peers = peers;
@@ -41,8 +55,48 @@ public final class History {
     /**
      * Reads events of a committed range that is not empty. Size may cut the result short, at the high end or, if
      * {@code backward}, at the low. It is empty only if the history is damaged or the copy has been dropped.
+     *
+     * @param stillWanted asked only if the read had to wait for room; if it says no, {@code done} is never called
      */
     public void events(
+            Replica replica,
+            long from,
+            long toExclusive,
+            boolean backward,
+            int maxBytes,
+            BooleanSupplier stillWanted,
+            Consumer<EventBlock> done) {
+        StreamLog log = replica.log();
+        ReadBudget budget = from < log.memoryStart() ? fromDisk : fromMemory;
+        Runnable read = () -> {
+            budget.reserve(maxBytes);
+            readEvents(replica, from, toExclusive, backward, maxBytes, events -> {
+                budget.settle(maxBytes, events.sizeBytes());
+                done.accept(events);
+            });
+        };
+        if (budget.hasRoom()) {
+            read.run();
+            return;
+        }
+        replica.pins++;
+        budget.await(() -> {
+            replica.pins--;
+            if (log != replica.log()) {
+                done.accept(EventBlock.EMPTY);
+            } else if (stillWanted.getAsBoolean()) {
+                read.run();
+            }
+        });
+    }
+
+    /** Follows the sending of a turn's answers. */
+    void flush() {
+        fromMemory.flush();
+        fromDisk.flush();
+    }
+
+    private void readEvents(
             Replica replica, long from, long toExclusive, boolean backward, int maxBytes, Consumer<EventBlock> done) {
         StreamLog log = replica.log();
         long split = Math.clamp(log.memoryStart(), from, toExclusive);

@@ -66,11 +66,19 @@ public final class ShardContext {
         cache = new ReplicaCache(storage, turn, stats, memoryBytes / 2);
         sealer = new Sealer(storage, journal, cache, turn, stats, memoryBytes / 5);
         replicas = new Replicas(membership, journal, cache, sealer, stats);
-        history = new History(storage, membership, peers, sealer, stats);
+        history = new History(
+                storage,
+                membership,
+                peers,
+                sealer,
+                stats,
+                new ReadBudget(host, turn, memoryBytes / 16),
+                new ReadBudget(host, turn, memoryBytes / 4));
 
         turn.atEveryEnd(journal::submit);
         turn.atEveryEnd(peers::flush);
         turn.atEveryEnd(replies::flush);
+        turn.atEveryEnd(history::flush);
         turn.atEveryEnd(registrar::flush);
         turn.atEveryEnd(sealer::flush);
         turn.atEveryEnd(cache::flush);
