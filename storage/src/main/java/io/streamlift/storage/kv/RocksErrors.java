@@ -11,6 +11,9 @@ import org.rocksdb.Status;
 final class RocksErrors {
     private static final List<String> MISSING = List.of("No such file", "does not exist", "Column family not found");
 
+    /** Kinds of entry that only a flipped bit can produce here, and that RocksDB takes for a wrong option. */
+    private static final List<String> NEVER_WRITTEN = List.of("merge_operator", "blob index");
+
     private RocksErrors() {}
 
     /**
@@ -27,7 +30,8 @@ final class RocksErrors {
     static RuntimeException translate(String action, RocksDBException cause) {
         String message = "cannot " + action + " the key-value store: " + cause.getMessage();
         Status status = cause.getStatus();
-        return status != null && status.getCode() == Status.Code.Corruption
+        boolean corrupt = status != null && status.getCode() == Status.Code.Corruption;
+        return corrupt || NEVER_WRITTEN.stream().anyMatch(message::contains)
                 ? new DamagedException(message, cause)
                 : new UncheckedIOException(message, new IOException(cause));
     }

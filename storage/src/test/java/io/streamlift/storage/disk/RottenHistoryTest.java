@@ -66,11 +66,11 @@ class RottenHistoryTest {
         assertThat(outcomes.get(Outcome.MENDED)).isGreaterThan(FLIPS * 8 / 10);
     }
 
-    /** These two bits lie in keys. Reading backward over them used to loop inside RocksDB. */
+    /** The first two bits used to make a backward read loop, and the third to pass for a failing disk. */
     @ParameterizedTest
-    @ValueSource(longs = {125_556, 250_979})
+    @ValueSource(longs = {125_556, 250_979, 3_689_177})
     @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    void aKeyThatIsOutOfOrderIsReported(long bit) throws IOException {
+    void aDamagedKeyIsReported(long bit) throws IOException {
         Path store = sealEverything();
         RealFiles.flipBit(RealFiles.tablesOf(store, Families.CHUNKS).getFirst(), bit);
         assertThat(mendAndCompact(store)).isEqualTo(Outcome.REPORTED);
