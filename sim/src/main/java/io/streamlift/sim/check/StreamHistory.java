@@ -93,13 +93,9 @@ public final class StreamHistory {
         require(end != append.expected, "P3", "%s met a conflict at the very position that it expected", append);
         requireFresh("P3", "a conflict", endBefore, end);
         saw(end);
-        boolean passed = end > append.expected;
-        // Once P6 no longer holds, a retry may lose the race to its own first attempt.
-        if (!passed || isRemembered(append)) {
-            append.lostItsRace |= passed;
-            requireFirstAnswer(append);
-            refused(append);
-        }
+        append.lostItsRace |= end > append.expected && isRemembered(append);
+        requireFirstAnswer(append);
+        refused(append);
     }
 
     /** A read was answered with these events, in rising order: fewer than the limit only if there were no more. */

@@ -16,6 +16,7 @@ import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.state.Command;
 import io.streamlift.registry.state.Registry;
+import io.streamlift.sim.check.Witnesses;
 import io.streamlift.sim.world.Clock;
 import io.streamlift.sim.world.Dice;
 import io.streamlift.sim.world.Network;
@@ -54,6 +55,7 @@ public final class SimRegistry {
     private final List<BiConsumer<StreamName, StreamRecord>> listeners = new ArrayList<>();
     private final List<Consumer<RecordChange>> eavesdroppers = new ArrayList<>();
     private final ArrayDeque<Runnable> uncommitted = new ArrayDeque<>();
+    private final Witnesses witnesses = new Witnesses();
     private Registry state = new Registry(store);
     private boolean running = true;
     private long lagNanos;
@@ -212,9 +214,14 @@ public final class SimRegistry {
     private void observe(RegistryRequest request, RegistryReply reply) {
         if (request instanceof NodeRequest.Boot boot && reply instanceof RegistryReply.Booted booted) {
             cluster.node(boot.name()).wasGivenId(booted.node());
-            cluster.excuses().booted(booted.node());
+            if (witnesses.admitted(booted.node(), booted.boot(), boot.position())) {
+                cluster.excuses().booted(booted.node());
+            }
+        } else if (request instanceof NodeRequest.Heartbeat beat && reply instanceof RegistryReply.Pulse) {
+            witnesses.committed(beat.disk());
         } else if (request instanceof NodeRequest.Change change
                 && reply instanceof RegistryReply.Records(var records)) {
+            witnesses.committed(change.sender());
             for (int i = 0; i < records.size(); i++) {
                 observe(cluster.stream(change.changes().get(i).stream()), records.get(i));
             }
