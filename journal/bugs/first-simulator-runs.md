@@ -13,3 +13,5 @@ Seed numbers are left out: they change meaning with every change to the code.
 | One busy stream's recent ids outgrew a tiny memory budget, and subscriptions were refused until they expired. | 1 seed in 3,000 (P7). | Admission must count only what the admitted thing pins. |
 | Any broken connection to a sync node aborted the move, and the next plan copied everything again: 14.6 MB for an 8 MB stream. | The scenario for nats-server 4695. | Nobody waits for a sync node, so there is no hurry to give up on it. |
 | The fix for the second row took a copy that had just been dropped for a damaged one, and answered "lost". | 2 seeds in the next 15,000. | It had repeated the read path instead of calling it. There is now one. |
+| At factor 4 a member that was behind canvassed for ever: two voters named the old leader, which was alive but had evicted the stream and said so. | 1 seed in 20,000. | A node's own word that it does not lead outranks hearsay that it does. |
+| The only replica that knew some events to be committed had damaged them. The others held them, but would not vouch for them, and no election could finish without reading them. | 1 seed in 6,000, once faults were aimed. | A request to mend now carries the commit point. |

@@ -24,41 +24,37 @@ public final class Canvass {
     private final ShardContext shard;
     private final Replica replica;
     private final Listener listener;
-    private NodeList agreed;
-    private NodeList answered;
+
+    /** For each member that has answered, the leader it believes to be alive, or nobody. */
+    private final Map<Integer, Integer> opinions = new HashMap<>(4);
+
     private Ballot highest = Ballot.NONE;
-    private int rival = NodeList.NOBODY;
+    
     private long askedMillis;
 
     public Canvass(ShardContext shard, Replica replica, Listener listener) {
         this.shard = shard;
         this.replica = replica;
         this.listener = listener;
-        this.agreed = NodeList.of(shard.self());
-        this.answered = agreed;
+        opinions.put(shard.self(), NodeList.NOBODY);
     }
 
     public void ask() {
         askedMillis = shard.nowMillis();
         replica.record().quorum().stream()
-                .filter(node -> !agreed.contains(node))
+                .filter(node -> !agrees(node))
                 .forEach(node -> shard.send(node, replica, new StreamMessage.Canvass()));
         decide();
     }
 
     public void heard(int from, StreamMessage.Opinion opinion) {
         highest = highest.max(opinion.promised());
-        answered = answered.union(NodeList.of(from));
+        opinions.put(from, opinion.leader());
         if (opinion.leader() == from) {
             listener.discouraged(from);
-            return;
-        }
-        if (opinion.leader() == NodeList.NOBODY) {
-            agreed = agreed.union(NodeList.of(from));
         } else {
-            rival = opinion.leader();
+            decide();
         }
-        decide();
     }
 
     public void tick() {
@@ -69,13 +65,20 @@ public final class Canvass {
 
     private void decide() {
         NodeList quorum = replica.record().quorum();
-        if (quorum.majority(agreed::contains)) {
+        if (quorum.majority(this::agrees)) {
             listener.encouraged(highest);
-        } else if (rival != NodeList.NOBODY
-                && shard.peers.isAlive(rival)
-                && quorum.all(node -> answered.contains(node) || !shard.peers.isAlive(node))) {
+        } else if (quorum.all(node -> opinions.containsKey(node) || !shard.peers.isAlive(node))) {
             // If the rival seems dead from here, the others may just not have noticed yet, so we go on asking.
-            listener.discouraged(rival);
+            int rival = quorum.first(node -> opinions.containsValue(node) && !agrees(node) && shard.peers.isAlive(node));
+            if (rival != NodeList.NOBODY) {
+                listener.discouraged(rival);
+            }
         }
+    }
+
+    /** A member also agrees if the node it names has itself said that it does not lead. */
+    private boolean agrees(int node) {
+        Integer named = opinions.get(node);
+        return named != null && (named == NodeList.NOBODY || opinions.getOrDefault(named, named) == NodeList.NOBODY);
     }
 }

@@ -120,7 +120,7 @@ public record PeerFrame(List<PeerMessage> messages, Sender sender) {
             case 10 -> new Handover(ballot);
             case 11 -> new Notice();
             case 12 -> new Nudge();
-            case 13 -> new Mend(in.varlong());
+            case 13 -> new Mend(in.varlong(), Point.read(in, ballot));
             case 14 -> new Mended(Piece.read(in, ballot));
             default -> throw new MalformedException("unknown stream message " + tag);
         };
@@ -171,9 +171,7 @@ public record PeerFrame(List<PeerMessage> messages, Sender sender) {
             case Handover(var ballot) -> begin(10, ballot, out);
             case Notice() -> begin(11, Ballot.NONE, out);
             case Nudge() -> begin(12, Ballot.NONE, out);
-            case Mend(var position) -> {
-                begin(13, Ballot.NONE, out);
-                out.varint(position);
+            case Mend(var position, var committed) -> { begin(13, Ballot.NONE, out); out.varint(position); committed.write(out, Ballot.NONE);
             }
             case Mended(var piece) -> {
                 begin(14, Ballot.NONE, out);

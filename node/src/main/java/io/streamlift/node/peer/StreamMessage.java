@@ -63,7 +63,7 @@ public record StreamMessage(StreamName stream, StreamRecord record, Body body) i
     public record Mismatch(Ballot ballot, long round, Point last, Point committed, NodeList needs) implements Answer {}
 
     /** Asks for committed events from a position on, because the sender's copy of them is damaged. */
-    public record Mend(long position) implements Body {}
+    public record Mend(long position, Point committed) implements Body {}
 
     public record Mended(Piece piece) implements Body {}
 }

@@ -55,7 +55,7 @@ class DecodersTest {
                         new StreamMessage.Replicate(JOINT, 7, PIECE, 1),
                         new StreamMessage.Ack(JOINT, 7, POINT, NEEDS),
                         new StreamMessage.Mismatch(JOINT, 7, POINT, Point.START, NEEDS),
-                        new StreamMessage.Mend(1),
+                        new StreamMessage.Mend(1, POINT),
                         new StreamMessage.Mended(PIECE))
                 .forEach(body -> messages.add(new StreamMessage(STREAM, RECORD, body)));
         PeerMessage.Compare compare = new PeerMessage.Compare(2, STREAM);

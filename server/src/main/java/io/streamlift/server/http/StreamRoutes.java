@@ -11,8 +11,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Appending to, reading and describing one stream. */
 record StreamRoutes(StreamliftClient client, ApiRequest request) {
-    /** Long enough to ride out a failover, and short enough that a caller hears from us before it gives up. */
-    private static final Duration DEADLINE = Duration.ofSeconds(4);
+    /** Long enough to ride out a failover, and short enough that a caller hears from us within the 2 s of P4. */
+    private static final Duration DEADLINE = Duration.ofMillis(1_800);
 
     private static final Duration TAIL_DEADLINE = Duration.ofSeconds(10);
     private static final int DEFAULT_LIMIT = 1_000;
