@@ -5,6 +5,8 @@ import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.cluster.NodeList;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Asks the quorum whether to take over, before any promise is made. Without it, one node with a bad link would depose
@@ -29,7 +31,7 @@ public final class Canvass {
     private final Map<Integer, Integer> opinions = new HashMap<>(4);
 
     private Ballot highest = Ballot.NONE;
-    
+
     private long askedMillis;
 
     public Canvass(ShardContext shard, Replica replica, Listener listener) {
@@ -69,7 +71,8 @@ public final class Canvass {
             listener.encouraged(highest);
         } else if (quorum.all(node -> opinions.containsKey(node) || !shard.peers.isAlive(node))) {
             // If the rival seems dead from here, the others may just not have noticed yet, so we go on asking.
-            int rival = quorum.first(node -> opinions.containsValue(node) && !agrees(node) && shard.peers.isAlive(node));
+            int rival =
+                    quorum.first(node -> opinions.containsValue(node) && !agrees(node) && shard.peers.isAlive(node));
             if (rival != NodeList.NOBODY) {
                 listener.discouraged(rival);
             }

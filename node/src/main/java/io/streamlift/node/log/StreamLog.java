@@ -102,8 +102,8 @@ public final class StreamLog {
     /** Where to start sending to a replica whose log ends, and is committed, at these points. */
     public Point commonPoint(Point theirLast, Point theirCommitted) {
         // Below our commit point all ballots but the last are merged away, so we cannot tell if their tail is ours.
- boolean ours = committed.isAfter(theirLast) ? committed.ballot().equals(theirLast.ballot()) : holds(theirLast);
- return ours ? theirLast : theirCommitted;
+        boolean ours = committed.isAfter(theirLast) ? committed.ballot().equals(theirLast.ballot()) : holds(theirLast);
+        return ours ? theirLast : theirCommitted;
     }
 
     /**

@@ -171,7 +171,10 @@ public record PeerFrame(List<PeerMessage> messages, Sender sender) {
             case Handover(var ballot) -> begin(10, ballot, out);
             case Notice() -> begin(11, Ballot.NONE, out);
             case Nudge() -> begin(12, Ballot.NONE, out);
-            case Mend(var position, var committed) -> { begin(13, Ballot.NONE, out); out.varint(position); committed.write(out, Ballot.NONE);
+            case Mend(var position, var committed) -> {
+                begin(13, Ballot.NONE, out);
+                out.varint(position);
+                committed.write(out, Ballot.NONE);
             }
             case Mended(var piece) -> {
                 begin(14, Ballot.NONE, out);

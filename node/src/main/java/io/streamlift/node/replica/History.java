@@ -218,7 +218,10 @@ public final class History {
 
     private void askToMend(Replica replica, long position) {
         stats.count(Stat.HISTORY_DAMAGED);
-        StreamMessage mend = new StreamMessage(replica.stream(), replica.record(), new StreamMessage.Mend(position, replica.log().committed()));
+        StreamMessage mend = new StreamMessage(
+                replica.stream(),
+                replica.record(),
+                new StreamMessage.Mend(position, replica.log().committed()));
         replica.record().quorum().stream()
                 .filter(node -> node != membership.self())
                 .forEach(node -> peers.send(node, mend));

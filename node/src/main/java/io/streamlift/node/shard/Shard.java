@@ -125,9 +125,12 @@ public final class Shard {
                 }
             }
             case StreamMessage.Mend(var position, var committed) -> {
- // The asker may be the only one to know that these events are committed. A majority holds them.
- if (replica.log().holds(committed)) { context.replicas.commit(replica, committed); }
- context.history.offerMend(replica, from, position); }
+                // The asker may be the only one to know that these events are committed. A majority holds them.
+                if (replica.log().holds(committed)) {
+                    context.replicas.commit(replica, committed);
+                }
+                context.history.offerMend(replica, from, position);
+            }
             case StreamMessage.Mended(var piece) -> context.history.mend(replica, piece);
             case StreamMessage.Notice() -> {}
         }
