@@ -74,6 +74,13 @@ public final class Display {
         return String.format(Locale.ROOT, "%-10s %s%s %3d%%  %s", label, full, empty, (int) (100 * done), detail);
     }
 
+    /** A line of status that lines up with the bars, for something whose end is not known. */
+    public String text(String label, String detail) {
+        return terminal
+                ? String.format(Locale.ROOT, "%-10s %s       %s", label, " ".repeat(BAR_CELLS), detail)
+                : label + ", " + detail;
+    }
+
     /** A line of status that shows the last latencies, from 0.5 ms at the bottom to 64 ms and over at the top. */
     public String history(String label, List<Double> millis, String detail) {
         if (!terminal) {

@@ -67,7 +67,9 @@ final class Dashboard implements AutoCloseable {
             double rate = (appends.count() - appends.failed()) / RunClock.seconds(now - lastLook);
             lastLook = now;
             String failed = recent.failed() == 0 ? "" : ", " + Words.count(recent.failed()) + " failed";
-            status.addFirst(display.bar(phase.name(), share, Words.count(rate) + " appends/s" + failed));
+            String traffic = Words.count(rate) + " appends/s" + failed;
+            boolean held = window.end() - window.start() > RunClock.nanos(phase.seconds());
+            status.addFirst(held ? display.text(phase.name(), traffic) : display.bar(phase.name(), share, traffic));
             status.add(latency(appends));
             return status;
         });

@@ -53,7 +53,7 @@ public record MainJob(int streams, int nodes, double rate, double hotRate, doubl
     }
 
     private List<Phase> phases() {
-        return List.of(phase("warmup", seconds), phase(BEFORE, seconds), phase("wave", 1), phase(AFTER, seconds));
+        return List.of(phase("warmup", seconds), phase(BEFORE, seconds), phase("during", 1), phase(AFTER, seconds));
     }
 
     private Phase phase(String name, double length) {

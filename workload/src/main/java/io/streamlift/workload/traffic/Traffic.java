@@ -20,13 +20,18 @@ import org.jspecify.annotations.Nullable;
 public final class Traffic implements Arrivals {
     private static final int PAGE_EVENTS = 50;
 
+    /**
+     * Clients take turns by time, not by request. Waking a client's thread costs this one several appends' worth of
+     * CPU, and at a high rate every request would otherwise find its client asleep.
+     */
+    private static final long TURN_NANOS = 200_000;
+
     private final Stage stage;
     private final Checker checker;
     private final Connections connections;
     private final Subscribers subscribers;
     private final LongAdder begun = new LongAdder();
     private final LongAdder ended = new LongAdder();
-    private int turn;
 
     public Traffic(Stage stage, Connections connections, Subscribers subscribers) {
         this.stage = stage;
@@ -43,17 +48,17 @@ public final class Traffic implements Arrivals {
     @Override
     public void append(long at, int stream) {
         if (stage.share().owns(stream)) {
-            send(at, stream, Checker.ANY_POSITION, awaitTurn(at, stream));
+            send(at, stream, Checker.ANY_POSITION, turnAt(at), awaitDue(at, stream));
         }
     }
 
     @Override
     public void race(long at, int stream, int racers) {
         if (stage.share().owns(stream)) {
-            boolean inTime = awaitTurn(at, stream);
+            boolean inTime = awaitDue(at, stream);
             int expected = checker.streams().end(stream);
             for (int i = 0; i < racers; i++) {
-                send(at, stream, expected, inTime);
+                send(at, stream, expected, turnAt(at) + i, inTime);
             }
         }
     }
@@ -63,11 +68,11 @@ public final class Traffic implements Arrivals {
         if (!stage.share().owns(stream)) {
             return;
         }
-        if (awaitTurn(at, stream)) {
+        if (awaitDue(at, stream)) {
             long from = start == TAIL
                     ? StreamliftClient.END
                     : (long) (start * checker.streams().end(stream));
-            page(Sample.FIRST_PAGE, at, stream, from, pages, turn++);
+            page(Sample.FIRST_PAGE, at, stream, from, pages, turnAt(at));
         } else {
             stage.failed(Sample.FIRST_PAGE, stream, at, "the runner was too far behind to send it");
         }
@@ -76,7 +81,7 @@ public final class Traffic implements Arrivals {
     @Override
     public void subscribe(long at, int stream, int group) {
         if (stage.share().owns(stream)) {
-            awaitTurn(at, stream);
+            awaitDue(at, stream);
             subscribers.open(stream, group);
         }
     }
@@ -84,25 +89,28 @@ public final class Traffic implements Arrivals {
     @Override
     public void unsubscribe(long at, int stream, int group) {
         if (stage.share().owns(stream)) {
-            awaitTurn(at, stream);
+            awaitDue(at, stream);
             subscribers.closeNewest(group);
         }
     }
 
+    private static int turnAt(long time) {
+        return (int) (time / TURN_NANOS);
+    }
+
     /** Waits until the arrival is due. Returns false if it has failed already, by the runner being that far behind. */
-    private boolean awaitTurn(long at, int stream) {
+    private boolean awaitDue(long at, int stream) {
         long now = stage.clock().sleepUntil(at);
         stage.recorder().answered(Sample.LAG, stream, at, now);
         return !stage.isOverdue(at, now);
     }
 
-    private void send(long at, int stream, int expected, boolean inTime) {
+    private void send(long at, int stream, int expected, int writer, boolean inTime) {
         if (!inTime) {
             stage.failed(Sample.APPEND, stream, at, "the runner was too far behind to send it");
             return;
         }
         int ticket = checker.sending(stream, expected, at);
-        int writer = turn++;
         EventBlock event = EventBlock.of(List.of(checker.eventOf(ticket)));
         track(connections.writer(writer).append(stage.population().name(stream), expected, event), (result, error) -> {
             long now = stage.clock().now();
