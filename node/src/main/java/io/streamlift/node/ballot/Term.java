@@ -304,6 +304,11 @@ public final class Term {
         return members.stream().anyMatch(member -> member.node == node && member.caughtUp);
     }
 
+    /** Whether the member's latest answer was that of a proven replica. */
+    public boolean isProven(int node) {
+        return voters.vouchesFor(0, node);
+    }
+
     /** Whether the members that hold the mark, in their present boots, carry the ballot. */
     public boolean isMarkHeld() {
         return hasCommitted(0) && voters.carries(holding(0));

@@ -100,7 +100,7 @@ final class Move {
             // The lag only decides when to try. Safety comes from the joint ballot.
             return plan.next().all(node -> term.isSynced(node) && shard.peers.isAlive(node));
         }
-        if (phase == Phase.JOINT && term.isMarkHeld() && plan.next().all(term::isCaughtUp)) {
+        if (phase == Phase.JOINT && term.isMarkHeld() && plan.next().all(term::isCaughtUp) && canStandAlone(term)) {
             term.holdCommits(false);
             decide(Phase.PROMOTING, new RecordChange.Promote(replica.stream(), plan.epoch(), term.witnesses()));
         }
@@ -145,6 +145,11 @@ final class Move {
             decide(Phase.ABORTING, new RecordChange.Abort(replica.stream(), plan.epoch()));
             ask();
         }
+    }
+
+    /** The only member of a quorum has nobody left to vouch for it, so it must be proven while it still has. */
+    private boolean canStandAlone(Term term) {
+        return plan.next().size() > 1 || term.isProven(plan.next().get(0));
     }
 
     private void decide(Phase next, RecordChange change) {
