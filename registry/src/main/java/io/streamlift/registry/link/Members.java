@@ -29,6 +29,8 @@ final class Members {
 
     private static final long DEAD_MILLIS = 1_000;
     private static final long SEARCH_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** How often connections to followers are renewed while all is well. */
     private static final long REFRESH_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final EventLoop loop;
@@ -92,7 +94,15 @@ final class Members {
         }
     }
 
-    /** Asks every member whether it leads: often while none does, and otherwise just to learn of new members. */
+    /** Fetches the leader's list of members if it is not the one we have. */
+    void compare(Connection answering, int membersHash) {
+        String address = leader;
+        if (address != null && answering.equals(connections.get(address)) && membersHash != learnt.hashCode()) {
+            locate(address);
+        }
+    }
+
+    /** Asks every member whether it leads: often while none does, and otherwise rarely. */
     void search() {
         if (System.nanoTime() - searchedNanos < (leader() == null ? SEARCH_GAP_NANOS : REFRESH_GAP_NANOS)) {
             return;

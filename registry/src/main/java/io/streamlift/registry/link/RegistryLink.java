@@ -117,7 +117,8 @@ public final class RegistryLink implements AutoCloseable {
             return;
         }
         connection.call(new Call.Ask(members.cluster(), question.request), answer -> {
-            if (answer instanceof Answer.Reply(RegistryReply reply)) {
+            if (answer instanceof Answer.Reply(RegistryReply reply, int membersHash)) {
+                members.compare(connection, membersHash);
                 if (reply instanceof RegistryReply.Booted booted) {
                     members.belongTo(booted.view().cluster());
                 }

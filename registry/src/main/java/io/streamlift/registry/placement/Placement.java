@@ -115,7 +115,7 @@ public final class Placement {
         return sharing;
     }
 
-    /** Homes are dealt by the slot's remainder, so other choices must not follow it too. */
+    /** A first node may be picked by the slot's remainder, so the other choices must not follow that too. */
     private static int scramble(int slot) {
         return (slot * 0x9E3779B1) >>> 12;
     }

@@ -18,9 +18,6 @@ import java.util.function.Predicate;
 public final class SlotTables {
     public static final List<NodeList> EMPTY = Collections.nCopies(StreamName.SLOTS, NodeList.EMPTY);
 
-    /** The rows that share a home differ in so many ways, so that its failure is borne by as many neighbours. */
-    private static final int VARIANTS = Ring.WINDOW;
-
     private SlotTables() {}
 
     /** Gives each accepting node an equal share of the slots. Moves few homes, and keeps replicas where it can. */
@@ -29,20 +26,19 @@ public final class SlotTables {
         if (nodes.isEmpty()) {
             return old;
         }
+        List<Home> homes = new ArrayList<>();
+        dealHomes(old, nodes).forEach((id, slots) -> homes.add(new Home(id, slots, placement)));
         NodeList[] rows = new NodeList[StreamName.SLOTS];
-        dealHomes(old, nodes).forEach((home, slots) -> {
-            NodeList[] variants = new NodeList[VARIANTS];
-            int[] room = new int[VARIANTS];
-            for (int variant = 0; variant < VARIANTS; variant++) {
-                variants[variant] = placement.grow(NodeList.of(home), Limits.MAX_FACTOR, NodeList.EMPTY, variant);
-                room[variant] = share(slots.size(), VARIANTS, variant);
+        int[] replicas = new int[nodes.stream().max().orElseThrow() + 1];
+        // Homes take turns, so that each sees the load that its neighbours have placed so far.
+        for (int round = 0; round < Math.ceilDiv(StreamName.SLOTS, nodes.size()); round++) {
+            for (Home home : homes) {
+                if (round < home.slots().size()) {
+                    int slot = home.slots().get(round);
+                    rows[slot] = home.takeRow(old.get(slot), replicas);
+                }
             }
-            for (int slot : slots) {
-                int variant = mostAlike(old.get(slot), variants, room);
-                room[variant]--;
-                rows[slot] = variants[variant];
-            }
-        });
+        }
         return List.of(rows);
     }
 
@@ -110,29 +106,5 @@ public final class SlotTables {
 
     private static int share(int total, int parts, int part) {
         return total / parts + (part < total % parts ? 1 : 0);
-    }
-
-    /** The variant with room whose first three nodes, the usual quorum, overlap most with those of the old row. */
-    private static int mostAlike(NodeList old, NodeList[] variants, int[] room) {
-        int best = 0;
-        int most = -1;
-        for (int variant = 0; variant < variants.length; variant++) {
-            int overlap = room[variant] > 0 ? overlap(old, variants[variant]) : -1;
-            if (overlap > most) {
-                most = overlap;
-                best = variant;
-            }
-        }
-        return best;
-    }
-
-    private static int overlap(NodeList first, NodeList second) {
-        int overlap = 0;
-        for (int i = 0; i < Math.min(3, first.size()); i++) {
-            for (int j = 0; j < Math.min(3, second.size()); j++) {
-                overlap += first.get(i) == second.get(j) ? 1 : 0;
-            }
-        }
-        return overlap;
     }
 }

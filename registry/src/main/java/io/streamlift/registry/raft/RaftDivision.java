@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -34,10 +35,12 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.LifeCycle;
 
 /** One Ratis server under one id, in our terms. Its futures fail if it cannot serve, most often as it does not lead. */
 public final class RaftDivision implements AutoCloseable {
     private static final long READ_TIMEOUT_MILLIS = 1_000;
+    private static final long CLOSE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** A follower that has not answered the leader for this long counts as down. */
     private static final long SILENT_MILLIS = 2_000;
@@ -77,7 +80,7 @@ public final class RaftDivision implements AutoCloseable {
             server.start();
             division = server.getDivision(group);
         } catch (IOException | RuntimeException e) {
-            close();
+            stopServer();
             throw e;
         }
     }
@@ -167,6 +170,15 @@ public final class RaftDivision implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        stopServer();
+        // If Ratis had begun to close by itself, it may not have let go of the directory yet.
+        long deadline = System.nanoTime() + CLOSE_NANOS;
+        while (division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING && System.nanoTime() - deadline < 0) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+        }
+    }
+
+    private void stopServer() throws IOException {
         try {
             server.close();
         } finally {

@@ -59,8 +59,8 @@ final class Neighbours {
     }
 
     RegistryReply join(String leader, Call.Join request) {
-        return call(leader, request, JOIN_MILLIS).join().orElse(null) instanceof Answer.Reply(RegistryReply reply)
-                ? reply
+        return call(leader, request, JOIN_MILLIS).join().orElse(null) instanceof Answer.Reply answer
+                ? answer.reply()
                 : new RegistryReply.Unavailable("the leader at " + leader + " did not answer");
     }
 

@@ -35,13 +35,12 @@ final class Service {
                 CompletableFuture.completedFuture(Objects.requireNonNullElse(member.standing(), NOT_HERE));
             case Call.Locate(UUID cluster)
             when run != null && serves(run, cluster) ->
-                CompletableFuture.completedFuture(new Answer.Directions(
-                        run.raft().isLeader(),
-                        run.raft().voters().stream().map(Peer::address).toList()));
+                CompletableFuture.completedFuture(
+                        new Answer.Directions(run.raft().isLeader(), addresses(run)));
             case Call.Ask(UUID cluster, RegistryRequest request)
-            when run != null && serves(run, cluster) && canServe(run, request) -> wrap(ask(run, request));
+            when run != null && serves(run, cluster) && canServe(run, request) -> wrap(run, ask(run, request));
             case Call.Join join
-            when run != null && run.raft().isLeader() -> wrap(run.changes().join(join));
+            when run != null && run.raft().isLeader() -> wrap(run, run.changes().join(join));
             default -> CompletableFuture.completedFuture(NOT_HERE);
         };
     }
@@ -75,7 +74,12 @@ final class Service {
                         : reply);
     }
 
-    private static CompletableFuture<Answer> wrap(CompletableFuture<RegistryReply> reply) {
-        return reply.handle((value, failure) -> failure == null ? new Answer.Reply(value) : NOT_HERE);
+    private static List<String> addresses(Member.Run run) {
+        return run.raft().voters().stream().map(Peer::address).toList();
+    }
+
+    private static CompletableFuture<Answer> wrap(Member.Run run, CompletableFuture<RegistryReply> reply) {
+        return reply.handle((value, failure) ->
+                failure == null ? new Answer.Reply(value, addresses(run).hashCode()) : NOT_HERE);
     }
 }

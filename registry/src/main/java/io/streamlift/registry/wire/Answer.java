@@ -9,7 +9,12 @@ import java.util.List;
 
 /** What a member says to a {@link Call}. */
 public sealed interface Answer permits Answer.Reply, Answer.Directions, Standing {
-    record Reply(RegistryReply reply) implements Answer {}
+    /** {@code members} is the hash of the list that {@link Directions} would give, or 0, so that a change is noticed at once. */
+    record Reply(RegistryReply reply, int members) implements Answer {
+        public Reply(RegistryReply reply) {
+            this(reply, 0);
+        }
+    }
 
     /** Whether this member leads, and the addresses of the members it knows. */
     record Directions(boolean leads, List<String> members) implements Answer {}
@@ -17,7 +22,7 @@ public sealed interface Answer permits Answer.Reply, Answer.Directions, Standing
     static Answer read(WireReader in) {
         int code = in.u8();
         return switch (code) {
-            case 1 -> new Reply(RegistryCodec.readReply(in));
+            case 1 -> new Reply(RegistryCodec.readReply(in), in.fixed32());
             case 2 -> new Directions(in.bool(), in.list(WireReader::string));
             case 3 -> Standing.readFields(in);
             default -> throw new MalformedException("unknown answer " + code);
@@ -26,9 +31,10 @@ public sealed interface Answer permits Answer.Reply, Answer.Directions, Standing
 
     default void write(WireWriter out) {
         switch (this) {
-            case Reply(RegistryReply reply) -> {
+            case Reply(RegistryReply reply, int members) -> {
                 out.u8(1);
                 RegistryCodec.writeReply(reply, out);
+                out.fixed32(members);
             }
             case Directions(boolean leads, List<String> members) -> {
                 out.u8(2);
