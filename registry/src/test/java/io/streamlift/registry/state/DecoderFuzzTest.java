@@ -1,0 +1,200 @@
+package io.streamlift.registry.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.AdminRequest.AddMember;
+import io.streamlift.protocol.registry.AdminRequest.CancelWave;
+import io.streamlift.protocol.registry.AdminRequest.CheckRestart;
+import io.streamlift.protocol.registry.AdminRequest.Describe;
+import io.streamlift.protocol.registry.AdminRequest.Drain;
+import io.streamlift.protocol.registry.AdminRequest.DryRun;
+import io.streamlift.protocol.registry.AdminRequest.GetWave;
+import io.streamlift.protocol.registry.AdminRequest.ListStreams;
+import io.streamlift.protocol.registry.AdminRequest.ListWaves;
+import io.streamlift.protocol.registry.AdminRequest.PauseWave;
+import io.streamlift.protocol.registry.AdminRequest.Rebalance;
+import io.streamlift.protocol.registry.AdminRequest.Recover;
+import io.streamlift.protocol.registry.AdminRequest.RemoveMember;
+import io.streamlift.protocol.registry.AdminRequest.ResumeWave;
+import io.streamlift.protocol.registry.AdminRequest.Retire;
+import io.streamlift.protocol.registry.AdminRequest.SetDefaultFactor;
+import io.streamlift.protocol.registry.AdminRequest.SetGracePeriod;
+import io.streamlift.protocol.registry.AdminRequest.SetWaveCap;
+import io.streamlift.protocol.registry.AdminRequest.StartWave;
+import io.streamlift.protocol.registry.AdminRequest.Status;
+import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.NodeRequest.Change;
+import io.streamlift.protocol.registry.NodeRequest.FindWork;
+import io.streamlift.protocol.registry.NodeRequest.Lookup;
+import io.streamlift.protocol.registry.RecordChange.Abort;
+import io.streamlift.protocol.registry.RecordChange.Create;
+import io.streamlift.protocol.registry.RecordChange.Dropped;
+import io.streamlift.protocol.registry.RecordChange.Plan;
+import io.streamlift.protocol.registry.RecordChange.Promote;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryReply.Unavailable;
+import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.StreamCondition;
+import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.registry.wire.Answer;
+import io.streamlift.registry.wire.Call;
+import io.streamlift.registry.wire.Peer;
+import io.streamlift.registry.wire.Standing;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class DecoderFuzzTest {
+    private static final StreamName STREAM = StreamName.of("s");
+
+    private final Scene scene = new Scene(4);
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    /** One of every request, in an order in which each gets a real answer. */
+    private List<RegistryRequest> requests() {
+        Scene.Node node = scene.node(1);
+        WaveSpec spec =
+                new WaveSpec(new Selection("s", STREAM, StreamName.of("t"), "n1"), 2, List.of("n1", "n2"), 5, false);
+        return List.of(
+                new Change(
+                        node.disk(),
+                        List.of(
+                                new Create(STREAM),
+                                new Plan(STREAM, 1, NodeList.of(2)),
+                                new Abort(STREAM, 9),
+                                new Promote(STREAM, 9, List.of(node.disk())),
+                                new Dropped(STREAM, 1))),
+                new DryRun(spec, StreamName.of("a")),
+                new StartWave(scene.token(), spec),
+                new Drain(scene.token(), "n1", 0),
+                scene.heartbeatOf(node, NodeList.of(3), false, true),
+                new FindWork(1, 1, StreamName.of("a"), 10),
+                new Lookup(List.of(STREAM), true),
+                new Describe(STREAM),
+                new Status(),
+                new SetDefaultFactor(-1),
+                new SetGracePeriod(5),
+                new GetWave(9),
+                new ListWaves(),
+                new PauseWave(1),
+                new ResumeWave(1),
+                new SetWaveCap(1, 7),
+                new CancelWave(1),
+                new Rebalance(scene.token(), 0),
+                new CheckRestart("n1"),
+                new AdminRequest.ListStreamsOn(1, null, 5),
+                new ListStreams(StreamCondition.MOVING, null, 5),
+                new Recover(STREAM, 2, "n2"),
+                new AddMember("m"),
+                new RemoveMember("m"),
+                scene.bootOf(scene.node(2)),
+                new Retire("n4", true),
+                scene.bootOf(scene.node(4)));
+    }
+
+    private List<Call> calls() {
+        Stream<Call> others = Stream.of(
+                new Call.Locate(Scene.CLUSTER),
+                new Call.Probe(),
+                new Call.Join(Scene.CLUSTER, new Peer("a@1", "a:1"), true));
+        return Stream.concat(requests().stream().map(request -> new Call.Ask(Scene.CLUSTER, request)), others)
+                .toList();
+    }
+
+    private List<Answer> answers() {
+        Peer peer = new Peer("a@1", "a:1");
+        Stream<Answer> others = Stream.of(
+                new Answer.Reply(new Unavailable("no")),
+                new Answer.Directions(true, List.of("a:1")),
+                new Standing(peer, Standing.Phase.WAITING, Scene.CLUSTER, 2, 3, List.of(peer), List.of()));
+        return Stream.concat(requests().stream().map(request -> new Answer.Reply(scene.ask(request))), others)
+                .toList();
+    }
+
+    @Test
+    void everyMessageComesBackAsItWent() {
+        assertThat(requests().stream().<Class<?>>map(Object::getClass))
+                .contains(NodeRequest.class.getPermittedSubclasses())
+                .contains(AdminRequest.class.getPermittedSubclasses());
+        assertThat(calls())
+                .allSatisfy(call -> assertThat(Call.read(new WireReader(encode(call::write))))
+                        .isEqualTo(call));
+        List<Answer> answers = answers();
+        assertThat(answers.stream()
+                        .<Class<?>>map(answer -> answer instanceof Answer.Reply reply
+                                ? reply.reply().getClass()
+                                : Answer.class))
+                .contains(RegistryReply.class.getPermittedSubclasses());
+        assertThat(answers)
+                .allSatisfy(answer -> assertThat(Answer.read(new WireReader(encode(answer::write))))
+                        .isEqualTo(answer));
+    }
+
+    @Test
+    void mutatedAnswersDecodeOrAreMalformed() {
+        for (Answer answer : answers()) {
+            byte[] bytes = encode(answer::write);
+            for (int i = 0; i < 500; i++) {
+                assertThat(decode(mutate(bytes), Answer::read)).isNotNull();
+            }
+        }
+    }
+
+    /** A request that made the state machine throw would stop every member, at every replay. */
+    @Test
+    void whateverDecodesAsARequestIsAnsweredWithSomethingThatEncodes() {
+        int answered = 0;
+        for (Call call : calls()) {
+            byte[] bytes = encode(call::write);
+            Scene victim = new Scene(4);
+            victim.create(1, "s");
+            victim.startWave(WaveSpec.of(Selection.EVERYTHING, 2));
+            for (int i = 0; i < 400 && victim.registry.failure() == null; i++) {
+                if (decode(mutate(bytes), Call::read).orElse(null) instanceof Call.Ask ask) {
+                    assertThat(encode(new Answer.Reply(victim.ask(ask.request()))::write))
+                            .isNotEmpty();
+                    victim.tick();
+                    answered++;
+                }
+            }
+        }
+        assertThat(answered).isGreaterThan(1000);
+    }
+
+    private byte[] mutate(byte[] original) {
+        byte[] bytes = random.nextInt(8) == 0
+                ? Arrays.copyOf(original, 1 + random.nextInt(original.length + 8))
+                : original.clone();
+        for (int flips = random.nextInt(1, 4); flips > 0; flips--) {
+            int at = random.nextInt(random.nextBoolean() ? bytes.length : Math.min(bytes.length, 100));
+            bytes[at] = (byte) (random.nextBoolean() ? random.nextInt(256) : bytes[at] ^ (1 << random.nextInt(8)));
+        }
+        return bytes;
+    }
+
+    private static <T> Optional<T> decode(byte[] bytes, Function<WireReader, T> reader) {
+        try {
+            return Optional.of(reader.apply(new WireReader(bytes)));
+        } catch (MalformedException expected) {
+            return Optional.empty();
+        }
+    }
+
+    private static byte[] encode(Consumer<WireWriter> writer) {
+        WireWriter out = new WireWriter();
+        writer.accept(out);
+        return out.toByteArray();
+    }
+}

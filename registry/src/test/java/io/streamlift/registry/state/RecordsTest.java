@@ -1,0 +1,178 @@
+package io.streamlift.registry.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.AdminRequest.CheckRestart;
+import io.streamlift.protocol.registry.AdminRequest.ListStreams;
+import io.streamlift.protocol.registry.AdminRequest.Recover;
+import io.streamlift.protocol.registry.AdminRequest.Retire;
+import io.streamlift.protocol.registry.AdminRequest.SetDefaultFactor;
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.Job;
+import io.streamlift.protocol.registry.RecordChange.Abort;
+import io.streamlift.protocol.registry.RecordChange.Dropped;
+import io.streamlift.protocol.registry.RecordChange.Plan;
+import io.streamlift.protocol.registry.RegistryReply.Records;
+import io.streamlift.protocol.registry.RegistryReply.RestartSafety;
+import io.streamlift.protocol.registry.RegistryReply.Streams;
+import io.streamlift.protocol.registry.StreamCondition;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RecordsTest {
+    private static final StreamName STREAM = StreamName.of("s");
+
+    private final Scene scene = new Scene(6);
+
+    @Test
+    void onlyTheFirstOfRacingChangesApplies() {
+        StreamRecord created = scene.create(1, "s");
+        assertThat(scene.create(2, "s")).isEqualTo(created);
+        StreamRecord planned = new StreamRecord(2, NodeList.of(1), NodeList.of(2));
+        StreamRecord aborted = new StreamRecord(3, NodeList.of(1), NodeList.EMPTY);
+        assertThat(scene.change(
+                        1,
+                        new Plan(STREAM, 1, NodeList.of(2)),
+                        new Plan(STREAM, 1, NodeList.of(3)),
+                        new Abort(STREAM, 2),
+                        scene.promotion(STREAM, planned)))
+                .containsExactly(planned, planned, aborted, aborted);
+    }
+
+    @Test
+    void aPlanThatIsNoQuorumChangesNothing() {
+        StreamRecord created = scene.create(1, "s");
+        scene.retire(6);
+        for (NodeList next :
+                List.of(NodeList.EMPTY, NodeList.of(2, 2), NodeList.of(99), NodeList.of(0), NodeList.of(1, 6))) {
+            assertThat(scene.change(1, new Plan(STREAM, 1, next))).containsExactly(created);
+        }
+    }
+
+    @Test
+    void aNewStreamNeverHasFewerNodesThanTheDefaultFactor() {
+        Scene three = new Scene(3);
+        three.ask(new SetDefaultFactor(3));
+        three.kill(3);
+        assertThat(three.create(2, "a").quorum()).isEqualTo(NodeList.of(2, 1, 3));
+        three.retire(3);
+        assertThat(three.create(2, "b").exists()).isFalse();
+    }
+
+    @Test
+    void aLateDroppedDoesNotCoverACopyMadeSince() {
+        scene.create(1, "s");
+        int firstLeftOut = scene.move(STREAM, 2).epoch();
+        assertThat(scene.jobKinds(1)).containsExactly(Job.Kind.DROP);
+        scene.move(STREAM, 1);
+        assertThat(scene.jobKinds(1)).isEmpty();
+        int leftOutAgain = scene.move(STREAM, 3).epoch();
+
+        scene.change(1, new Dropped(STREAM, firstLeftOut));
+        assertThat(scene.jobKinds(1)).containsExactly(Job.Kind.DROP);
+        scene.change(1, new Dropped(STREAM, leftOutAgain));
+        assertThat(scene.jobKinds(1)).isEmpty();
+    }
+
+    @Test
+    void repairWaitsForTheGracePeriodAndReplacesOnlyTheDeadMember() {
+        scene.ask(new SetDefaultFactor(3));
+        List<StreamName> streams = scene.createAtHome("s", 300);
+        List<NodeList> before = scene.quorums(streams);
+        scene.kill(2);
+        scene.settle();
+        assertThat(scene.quorums(streams)).isEqualTo(before);
+        assertThat(scene.status().degraded())
+                .isEqualTo(before.stream().filter(quorum -> quorum.contains(2)).count());
+
+        scene.pass(60_000);
+        scene.settle();
+        List<NodeList> after = scene.quorums(streams);
+        for (int i = 0; i < streams.size(); i++) {
+            assertThat(after.get(i).stream().map(id -> id % 3).distinct()).hasSize(3);
+            assertThat(before.get(i).filter(id -> id != 2).all(after.get(i)::contains))
+                    .isTrue();
+        }
+        assertThat(scene.status().degraded()).isZero();
+    }
+
+    @Test
+    void noRepairIsListedUntilThereIsANodeToRepairOnto() {
+        Scene three = new Scene(3);
+        three.ask(new SetDefaultFactor(3));
+        three.create(1, "s");
+        three.retire(3);
+        assertThat(three.jobKinds(1)).isEmpty();
+        three.add();
+        assertThat(three.jobKinds(1)).containsExactly(Job.Kind.REPAIR);
+        assertThat(three.jobKinds(2)).isEmpty();
+    }
+
+    @Test
+    void theFirstNodesBackFromAnOutageOfAllDoNotRepairTheRest() {
+        scene.ask(new SetDefaultFactor(3));
+        scene.createAtHome("s", 100);
+        scene.nodes.forEach(node -> node.running = false);
+        scene.pass(120_000);
+        List.of(1, 2, 3, 4, 5).forEach(id -> scene.start(scene.node(id)));
+        assertThat(IntStream.rangeClosed(1, 5).mapToObj(scene::jobKinds)).allMatch(List::isEmpty);
+    }
+
+    @Test
+    void syncingDegradedWaitingAndLostAreCountedApart() {
+        List.of("syncing", "degraded").forEach(name -> scene.create(1, name));
+        scene.create(5, "waiting");
+        scene.create(6, "lost");
+        scene.move(StreamName.of("degraded"), 1, 2, 5);
+        scene.change(1, new Plan(StreamName.of("syncing"), 1, NodeList.of(1, 2, 3)));
+        scene.kill(5);
+        scene.retire(6);
+
+        ClusterStatus status = scene.status();
+        assertThat(List.of(status.syncing(), status.degraded(), status.waiting(), status.lost()))
+                .containsOnly(1L);
+        assertThat(status.streamsByFactor()).containsExactly(3L, 0L, 1L, 0L, 0L);
+        assertThat(Arrays.stream(StreamCondition.values())
+                        .flatMap(condition ->
+                                ((Streams) scene.ask(new ListStreams(condition, null, 10))).streams().stream())
+                        .map(entry -> entry.stream().toString()))
+                .containsExactly("degraded", "waiting", "lost", "syncing");
+    }
+
+    @Test
+    void onlyALostStreamCanBeForcedOntoANode() {
+        scene.create(1, "s");
+        int epoch = scene.move(STREAM, 1, 2, 3).epoch();
+        scene.retire(1);
+        scene.kill(2);
+        assertThat(scene.rejection(new Recover(STREAM, epoch, "n3"))).contains("not lost");
+        assertThat(scene.rejection(new Retire("n2", false))).contains("1 streams would be lost");
+        scene.retire(2);
+        assertThat(scene.rejection(new Recover(STREAM, epoch - 1, "n3"))).contains("is at epoch");
+
+        Records recovered = new Records(List.of(new StreamRecord(epoch + 1, NodeList.of(3), NodeList.EMPTY)));
+        assertThat(scene.ask(new Recover(STREAM, epoch, "n3"))).isEqualTo(recovered);
+        assertThat(scene.ask(new Recover(STREAM, epoch, "n3"))).isEqualTo(recovered);
+        assertThat(scene.status().lost()).isZero();
+    }
+
+    @Test
+    void aRestartIsSafeOnlyWhileTheOtherMembersAreUpAndProven() {
+        scene.create(1, "s");
+        assertThat(isSafeToRestart("n1")).isFalse();
+        scene.move(STREAM, 1, 2, 3);
+        assertThat(isSafeToRestart("n1")).isTrue();
+        scene.ask(scene.heartbeatOf(scene.node(2), NodeList.EMPTY, false, false));
+        assertThat(isSafeToRestart("n1")).isFalse();
+        assertThat(isSafeToRestart("n2")).isTrue();
+    }
+
+    private boolean isSafeToRestart(String node) {
+        return ((RestartSafety) scene.ask(new CheckRestart(node))).safe();
+    }
+}

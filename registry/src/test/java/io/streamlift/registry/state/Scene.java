@@ -1,0 +1,303 @@
+package io.streamlift.registry.state;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.AdminRequest.Describe;
+import io.streamlift.protocol.registry.AdminRequest.GetWave;
+import io.streamlift.protocol.registry.AdminRequest.Retire;
+import io.streamlift.protocol.registry.AdminRequest.StartWave;
+import io.streamlift.protocol.registry.AdminRequest.Status;
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.Job;
+import io.streamlift.protocol.registry.NodeRequest.Boot;
+import io.streamlift.protocol.registry.NodeRequest.Change;
+import io.streamlift.protocol.registry.NodeRequest.FindWork;
+import io.streamlift.protocol.registry.NodeRequest.Heartbeat;
+import io.streamlift.protocol.registry.RecordChange;
+import io.streamlift.protocol.registry.RecordChange.Abort;
+import io.streamlift.protocol.registry.RecordChange.Create;
+import io.streamlift.protocol.registry.RecordChange.Dropped;
+import io.streamlift.protocol.registry.RecordChange.Plan;
+import io.streamlift.protocol.registry.RecordChange.Promote;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryReply.Booted;
+import io.streamlift.protocol.registry.RegistryReply.Cluster;
+import io.streamlift.protocol.registry.RegistryReply.Done;
+import io.streamlift.protocol.registry.RegistryReply.Pulse;
+import io.streamlift.protocol.registry.RegistryReply.Records;
+import io.streamlift.protocol.registry.RegistryReply.Rejected;
+import io.streamlift.protocol.registry.RegistryReply.Wave;
+import io.streamlift.protocol.registry.RegistryReply.Work;
+import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.protocol.registry.WaveStatus;
+import io.streamlift.protocol.registry.Witness;
+import io.streamlift.protocol.registry.WorkItem;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.storage.memory.MemoryStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A registry on an in-memory store, and pretend nodes that send heartbeats and do their jobs. */
+final class Scene {
+    static final UUID CLUSTER = new UUID(7, 7);
+
+    /** A data directory, and the process on it. */
+    static final class Node {
+        final UUID token;
+        final String name;
+        final String zone;
+        int id;
+        int boot;
+        long position;
+        long sequence;
+        long freeBytes = 1000;
+        boolean running;
+
+        Node(UUID token, String name, String zone) {
+            this.token = token;
+            this.name = name;
+            this.zone = zone;
+        }
+
+        Witness disk() {
+            return new Witness(id, boot, position);
+        }
+    }
+
+    final MemoryStore store = new MemoryStore();
+    final List<Node> nodes = new ArrayList<>();
+    final List<Command> log = new ArrayList<>();
+    Registry registry = new Registry(store);
+    long wallMillis = 1_000_000;
+    private long tokens;
+
+    /** Nodes n1, n2... with ids 1, 2..., in three zones. */
+    Scene(int count) {
+        for (int i = 0; i < count; i++) {
+            add();
+        }
+    }
+
+    UUID token() {
+        return new UUID(1, ++tokens);
+    }
+
+    Node node(int id) {
+        return nodes.get(id - 1);
+    }
+
+    Node add() {
+        return add("n" + (nodes.size() + 1), "z" + nodes.size() % 3);
+    }
+
+    Node add(String name, String zone) {
+        Node node = new Node(token(), name, zone);
+        nodes.add(node);
+        start(node);
+        return node;
+    }
+
+    Boot bootOf(Node node) {
+        return new Boot(
+                node.token,
+                token(),
+                node.boot == 0 ? null : CLUSTER,
+                node.name,
+                node.zone,
+                node.name + ":1",
+                "",
+                node.boot,
+                node.position,
+                false,
+                0);
+    }
+
+    Booted start(Node node) {
+        Booted booted = (Booted) ask(bootOf(node));
+        node.id = booted.node();
+        node.boot = booted.boot();
+        node.sequence = 0;
+        node.running = true;
+        beat(node);
+        return booted;
+    }
+
+    Heartbeat heartbeatOf(Node node, NodeList shunned, boolean farewell, boolean proven) {
+        return new Heartbeat(node.disk(), ++node.sequence, shunned, farewell, proven, 0, 0, 1000, node.freeBytes);
+    }
+
+    Pulse beat(Node node) {
+        return (Pulse) ask(heartbeatOf(node, NodeList.EMPTY, false, true));
+    }
+
+    ClusterView view() {
+        return requireNonNull(beat(running().getFirst()).view());
+    }
+
+    List<Node> running() {
+        return nodes.stream().filter(node -> node.running).toList();
+    }
+
+    RegistryReply ask(RegistryRequest request) {
+        return Registry.isQuery(request)
+                ? registry.query(request)
+                : apply(List.of(request)).getFirst();
+    }
+
+    String rejection(RegistryRequest request) {
+        return ((Rejected) ask(request)).reason();
+    }
+
+    void tick() {
+        apply(List.of());
+    }
+
+    /** Lets time pass, with heartbeats from the nodes that run. */
+    void pass(long millis) {
+        for (long passed = 0; passed < millis; passed += 500) {
+            wallMillis += 500;
+            running().forEach(this::beat);
+            tick();
+        }
+    }
+
+    void kill(int id) {
+        node(id).running = false;
+        pass(5_500);
+    }
+
+    void retire(int id) {
+        node(id).running = false;
+        assertThat(ask(new Retire(node(id).name, true))).isInstanceOf(Done.class);
+    }
+
+    List<StreamRecord> change(int sender, RecordChange... changes) {
+        return ((Records) ask(new Change(node(sender).disk(), List.of(changes)))).records();
+    }
+
+    StreamRecord create(int sender, String stream) {
+        return change(sender, new Create(StreamName.of(stream))).getFirst();
+    }
+
+    /** Creates streams where a client would: on their slots' homes. */
+    List<StreamName> createAtHome(String prefix, int count) {
+        ClusterView view = view();
+        List<StreamName> streams = IntStream.range(0, count)
+                .mapToObj(i -> StreamName.of(prefix + (100_000 + i)))
+                .toList();
+        streams.stream()
+                .collect(Collectors.groupingBy(stream -> view.slotOf(stream).get(0), TreeMap::new, Collectors.toList()))
+                .forEach((home, some) ->
+                        change(home, some.stream().map(Create::new).toArray(RecordChange[]::new)));
+        return streams;
+    }
+
+    StreamRecord record(StreamName stream) {
+        return ((Records) ask(new Describe(stream))).records().getFirst();
+    }
+
+    List<NodeList> quorums(List<StreamName> streams) {
+        return streams.stream().map(stream -> record(stream).quorum()).toList();
+    }
+
+    Promote promotion(StreamName stream, StreamRecord moving) {
+        return new Promote(
+                stream,
+                moving.epoch(),
+                moving.next().stream().mapToObj(id -> node(id).disk()).toList());
+    }
+
+    StreamRecord move(StreamName stream, int... next) {
+        StreamRecord record = record(stream);
+        int sender = running().getFirst().id;
+        StreamRecord moving = change(sender, new Plan(stream, record.epoch(), NodeList.of(next)))
+                .getFirst();
+        return change(sender, promotion(stream, moving)).getFirst();
+    }
+
+    long startWave(WaveSpec spec) {
+        return idOf(new StartWave(token(), spec));
+    }
+
+    long idOf(AdminRequest start) {
+        return ((Wave) ask(start)).status().id();
+    }
+
+    WaveStatus wave(long id) {
+        return ((Wave) ask(new GetWave(id))).status();
+    }
+
+    ClusterStatus status() {
+        return ((Cluster) ask(new Status())).status();
+    }
+
+    List<Job.Kind> jobKinds(int id) {
+        tick();
+        return beat(node(id)).jobs().stream().map(Job::kind).toList();
+    }
+
+    /** One whole pass over a job. */
+    List<WorkItem> work(Node node, Job job) {
+        List<WorkItem> items = new ArrayList<>();
+        StreamName after = null;
+        do {
+            Work page = (Work) ask(new FindWork(node.id, job.id(), after, 100));
+            items.addAll(page.items());
+            after = page.resumeAfter();
+        } while (after != null);
+        return items;
+    }
+
+    /** The next thing a node would do for an item. */
+    RecordChange step(Job job, WorkItem item) {
+        StreamRecord record = item.record();
+        if (job.kind() == Job.Kind.DROP) {
+            return new Dropped(item.stream(), record.epoch());
+        }
+        if (!record.isMoving()) {
+            return new Plan(item.stream(), record.epoch(), item.target());
+        }
+        return record.next().all(id -> node(id).running)
+                ? promotion(item.stream(), record)
+                : new Abort(item.stream(), record.epoch());
+    }
+
+    /** Has the nodes work until none has a job. */
+    void settle() {
+        for (int round = 0; round < 40; round++) {
+            do {
+                tick();
+            } while (registry.tickDelayMillis() < 10);
+            boolean idle = true;
+            for (Node node : running()) {
+                for (Job job : beat(node).jobs()) {
+                    idle = false;
+                    change(
+                            node.id,
+                            work(node, job).stream()
+                                    .map(item -> step(job, item))
+                                    .toArray(RecordChange[]::new));
+                }
+            }
+            if (idle) {
+                return;
+            }
+        }
+        throw new AssertionError("the nodes are given jobs for ever");
+    }
+
+    private List<RegistryReply> apply(List<RegistryRequest> requests) {
+        log.add(new Command(CLUSTER, wallMillis, requests));
+        return registry.apply(log.size(), log.getLast());
+    }
+}

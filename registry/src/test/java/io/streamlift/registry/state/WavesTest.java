@@ -1,0 +1,253 @@
+package io.streamlift.registry.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.AdminRequest.CancelWave;
+import io.streamlift.protocol.registry.AdminRequest.Drain;
+import io.streamlift.protocol.registry.AdminRequest.DryRun;
+import io.streamlift.protocol.registry.AdminRequest.GetWave;
+import io.streamlift.protocol.registry.AdminRequest.ListWaves;
+import io.streamlift.protocol.registry.AdminRequest.PauseWave;
+import io.streamlift.protocol.registry.AdminRequest.Rebalance;
+import io.streamlift.protocol.registry.AdminRequest.ResumeWave;
+import io.streamlift.protocol.registry.AdminRequest.Retire;
+import io.streamlift.protocol.registry.AdminRequest.StartWave;
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.Job;
+import io.streamlift.protocol.registry.RecordChange.Create;
+import io.streamlift.protocol.registry.RecordChange.Plan;
+import io.streamlift.protocol.registry.RegistryReply.Done;
+import io.streamlift.protocol.registry.RegistryReply.Estimate;
+import io.streamlift.protocol.registry.RegistryReply.NotFound;
+import io.streamlift.protocol.registry.RegistryReply.Waves;
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.WaveEstimate;
+import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.protocol.registry.WaveStatus;
+import io.streamlift.protocol.registry.WaveStatus.State;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.table.RecordTable;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class WavesTest {
+    private final Scene scene = new Scene(6);
+
+    private static WaveSpec to(String prefix, int factor) {
+        return WaveSpec.of(Selection.ofPrefix(prefix), factor);
+    }
+
+    private void assertDone(long id, long streams) {
+        WaveStatus status = scene.wave(id);
+        assertThat(List.of(status.state(), status.selected(), status.upgraded()))
+                .containsExactly(State.DONE, streams, streams);
+    }
+
+    @Test
+    void aWaveGrowsItsStreamsAcrossZonesKeepsTheirOwnersAndTouchesNoOthers() {
+        List<StreamName> inside = scene.createAtHome("a", 500);
+        List<StreamName> outside = scene.createAtHome("b", 50);
+        long id = scene.startWave(to("a", 3));
+        scene.settle();
+
+        assertDone(id, 500);
+        ClusterView view = scene.view();
+        for (StreamName stream : inside) {
+            NodeList quorum = scene.record(stream).quorum();
+            assertThat(quorum.get(0)).isEqualTo(view.slotOf(stream).get(0));
+            assertThat(quorum.stream().map(node -> node % 3).distinct()).hasSize(3);
+        }
+        assertThat(outside).allMatch(stream -> scene.record(stream).epoch() == 1);
+    }
+
+    @Test
+    void streamsCreatedOnEitherSideOfTheCountingSweepAreNotMissed() {
+        int existing = RecordTable.SCAN_ROWS + 100;
+        scene.createAtHome("a5", existing);
+        long id = scene.startWave(to("a", 2));
+        scene.tick();
+        assertThat(scene.wave(id).counted()).isFalse();
+        scene.create(1, "a0");
+        scene.create(1, "a9");
+        scene.settle();
+
+        assertDone(id, existing + 2);
+        assertThat(scene.status().streamsByFactor().get(1)).isEqualTo(existing + 2);
+    }
+
+    @Test
+    void theLaterWaveWinsEvenAfterItIsDoneButNotOverStreamsCreatedSince() {
+        scene.createAtHome("a", 20);
+        List<StreamName> contested = scene.createAtHome("ab", 20);
+        long earlier = scene.startWave(to("a", 3));
+        scene.ask(new PauseWave(earlier));
+        long later = scene.startWave(to("ab", 2));
+        scene.settle();
+        assertDone(later, 20);
+
+        scene.pass(40_000);
+        scene.create(1, "abz");
+        scene.ask(new ResumeWave(earlier));
+        scene.settle();
+        assertDone(earlier, 41);
+        assertThat(scene.quorums(contested)).allMatch(quorum -> quorum.size() == 2);
+        assertThat(scene.record(StreamName.of("abz")).factor()).isEqualTo(3);
+    }
+
+    @Test
+    void aLaterWaveByNodeKeepsTheStreamsItHasMovedOffThatNode() {
+        scene.create(1, "s");
+        long earlier = scene.startWave(to("", 3));
+        scene.ask(new PauseWave(earlier));
+        long later = scene.startWave(WaveSpec.of(Selection.ofNode("n1"), 1).withOnto(List.of("n2")));
+        scene.settle();
+        scene.ask(new ResumeWave(earlier));
+        scene.settle();
+
+        assertDone(later, 1);
+        assertThat(scene.record(StreamName.of("s")).quorum()).isEqualTo(NodeList.of(2));
+    }
+
+    @Test
+    void aPlanFetchedForAnOverruledWaveIsRefused() {
+        StreamRecord created = scene.create(1, "s");
+        scene.startWave(to("s", 3));
+        long later = scene.startWave(to("s", 1));
+        scene.settle();
+        assertDone(later, 1);
+        assertThat(scene.change(1, new Plan(StreamName.of("s"), 1, NodeList.of(1, 2, 3))))
+                .containsExactly(created);
+    }
+
+    @Test
+    void ontoSpreadsReplicasAndLeadersEvenlyOverThoseNodesOnly() {
+        scene.createAtHome("s", 3000);
+        List<String> added = Stream.generate(() -> scene.add().name).limit(6).toList();
+        scene.startWave(to("s", 3).withOnto(added));
+        scene.settle();
+
+        List<ClusterStatus.NodeStatus> nodes = scene.status().nodes();
+        assertThat(nodes.subList(0, 6)).allMatch(node -> node.replicas() == 0 && node.toDrop() == 0);
+        assertThat(nodes.subList(6, 12))
+                .allMatch(node -> Math.abs(node.replicas() - 1500) < 150 && Math.abs(node.leads() - 500) < 75);
+    }
+
+    @Test
+    void deadAndFullTargetsAreReplacedOnTheNextPass() {
+        List<StreamName> streams =
+                IntStream.range(0, 50).mapToObj(i -> StreamName.of("s" + i)).toList();
+        streams.forEach(stream -> scene.change(1, new Create(stream), new Plan(stream, 1, NodeList.of(1, 2, 3))));
+        long id = scene.startWave(to("s", 3));
+        scene.node(3).freeBytes = 10;
+        scene.kill(2);
+        scene.settle();
+
+        assertDone(id, 50);
+        assertThat(scene.quorums(streams)).noneMatch(quorum -> quorum.contains(2) || quorum.contains(3));
+    }
+
+    @Test
+    void aWaveSaysForWhomItWaitsAndEndsOnceThoseStreamsAreLost() {
+        scene.create(1, "a");
+        scene.create(2, "b");
+        scene.kill(2);
+        long id = scene.startWave(to("", 3));
+        scene.settle();
+        assertThat(scene.wave(id).state()).isEqualTo(State.RUNNING);
+        assertThat(scene.wave(id).obstacle()).isEqualTo("1 streams wait for nodes that are down: n2");
+
+        scene.retire(2);
+        scene.settle();
+        WaveStatus status = scene.wave(id);
+        assertThat(List.of(status.state(), status.selected(), status.upgraded(), status.lost()))
+                .containsExactly(State.DONE, 2L, 1L, 1L);
+    }
+
+    @Test
+    void aMoveBegunByACancelledWaveIsStillFinished() {
+        scene.create(1, "s");
+        long id = scene.startWave(to("s", 3));
+        scene.change(1, new Plan(StreamName.of("s"), 1, NodeList.of(1, 2, 3)));
+        assertThat(scene.jobKinds(1)).containsExactly(Job.Kind.WAVE);
+        scene.ask(new CancelWave(id));
+        assertThat(scene.jobKinds(1)).containsExactly(Job.Kind.FINISH);
+        assertThat(scene.rejection(new ResumeWave(id))).contains("already cancelled");
+        scene.settle();
+        assertThat(scene.status().syncing()).isZero();
+    }
+
+    @Test
+    void aDrainDuringAWaveEmptiesTheNodeAndTakesNothingFromTheWave() {
+        List<StreamName> upgraded = scene.createAtHome("a", 200);
+        List<StreamName> others = scene.createAtHome("b", 200);
+        long wave = scene.startWave(to("a", 3));
+        long held = scene.status().nodes().getFirst().replicas();
+        long drain = scene.idOf(new Drain(scene.token(), "n1", 0));
+        scene.settle();
+
+        assertDone(wave, 200);
+        assertDone(drain, held);
+        assertThat(scene.quorums(upgraded)).allMatch(quorum -> quorum.size() == 3 && !quorum.contains(1));
+        ClusterView view = scene.view();
+        assertThat(others)
+                .allMatch(stream -> scene.record(stream)
+                        .quorum()
+                        .equals(NodeList.of(view.slotOf(stream).get(0))));
+        assertThat(scene.create(1, "late").lists(1)).isFalse();
+        assertThat(scene.ask(new Retire("n1", false))).isInstanceOf(Done.class);
+    }
+
+    @Test
+    void addedNodesGetSlotsAndStreamsOnlyByARebalance() {
+        List<StreamName> streams = scene.createAtHome("s", 1800);
+        List<NodeList> slots = scene.view().slots();
+        IntStream.range(0, 3).forEach(_ -> scene.add());
+        assertThat(scene.view().slots()).isEqualTo(slots);
+
+        long id = scene.idOf(new Rebalance(scene.token(), 0));
+        scene.settle();
+        assertDone(id, 1800);
+        assertThat(scene.status().nodes()).allMatch(node -> Math.abs(node.leads() - 200) < 50);
+        assertThat(streams.stream()
+                        .filter(stream -> scene.record(stream).epoch() > 1)
+                        .count())
+                .isBetween(500L, 700L);
+    }
+
+    @Test
+    void aDryRunForetellsTheCopiesAndChangesNothing() {
+        scene.createAtHome("s", 120);
+        WaveEstimate estimate = ((Estimate) scene.ask(new DryRun(to("s", 3), null))).page();
+        assertThat(((Waves) scene.ask(new ListWaves())).waves()).isEmpty();
+
+        scene.startWave(to("s", 3));
+        scene.settle();
+        assertThat(estimate.toMove()).isEqualTo(120);
+        assertThat(scene.status().nodes())
+                .allMatch(node ->
+                        estimate.copiesByNode().getOrDefault(node.info().name(), 0L) == node.replicas() - node.leads());
+    }
+
+    @Test
+    void aRepeatedStartIsOneWaveAndABadOneSaysWhatIsWrong() {
+        StartWave start = new StartWave(scene.token(), to("s", 3));
+        assertThat(scene.idOf(start)).isEqualTo(scene.idOf(start));
+        assertThat(scene.ask(new GetWave(2))).isInstanceOf(NotFound.class);
+        assertThat(Stream.of(
+                                to("s", 6),
+                                to("s", 3).withOnto(List.of("n1", "n2")),
+                                to("s", 1).withOnto(List.of("nope")),
+                                WaveSpec.of(Selection.ofRange(StreamName.of("b"), StreamName.of("a")), 3))
+                        .map(spec -> scene.rejection(new StartWave(scene.token(), spec))))
+                .containsExactly(
+                        "the factor must be from 1 to 5, not 6",
+                        "factor 3 needs that many nodes, but there are only 2 to use",
+                        "there is no node named 'nope'",
+                        "no name can be in that range");
+    }
+}
