@@ -109,18 +109,21 @@ final class Proposer {
     }
 
     private void submit(List<Entry> batch) {
-        var _ = commit.apply(batch.stream().map(Entry::request).toList()).whenComplete((replies, failure) -> {
-            synchronized (this) {
-                inFlight--;
-            }
-            for (int i = 0; i < batch.size(); i++) {
-                if (failure == null) {
-                    batch.get(i).reply().complete(replies.get(i));
-                } else {
-                    batch.get(i).reply().completeExceptionally(failure);
-                }
-            }
-            thread.execute(this::drain);
-        });
+        var _ = commit.apply(batch.stream().map(Entry::request).toList())
+                .whenCompleteAsync(
+                        (replies, failure) -> {
+                            synchronized (this) {
+                                inFlight--;
+                            }
+                            for (int i = 0; i < batch.size(); i++) {
+                                if (failure == null) {
+                                    batch.get(i).reply().complete(replies.get(i));
+                                } else {
+                                    batch.get(i).reply().completeExceptionally(failure);
+                                }
+                            }
+                            drain();
+                        },
+                        thread);
     }
 }

@@ -1,16 +1,23 @@
 package io.streamlift.registry.raft;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Lets many linearizable reads share one round with the leader. A read never joins a round that began before it. */
 final class ReadBarrier {
     private final Supplier<CompletableFuture<?>> round;
+    private final Executor thread;
     private boolean underWay;
     private @Nullable CompletableFuture<Void> next;
 
-    ReadBarrier(Supplier<CompletableFuture<?>> round) {
+    /**
+     * Rounds begin and end on the given thread. Ratis ends one while it holds a lock that beginning the next waits for,
+     * by way of another thread, so doing that from its callback would stop it applying commands for ever.
+     */
+    ReadBarrier(Supplier<CompletableFuture<?>> round, Executor thread) {
+        this.thread = thread;
         this.round = round;
     }
 
@@ -27,7 +34,7 @@ final class ReadBarrier {
             }
             underWay = true;
         }
-        begin();
+        thread.execute(this::begin);
         return passed;
     }
 
@@ -39,14 +46,17 @@ final class ReadBarrier {
             underWay = waiting != null;
         }
         if (waiting != null) {
-            var _ = round.get().whenComplete((_, failure) -> {
-                if (failure == null) {
-                    waiting.complete(null);
-                } else {
-                    waiting.completeExceptionally(failure);
-                }
-                begin();
-            });
+            var _ = round.get()
+                    .whenCompleteAsync(
+                            (_, failure) -> {
+                                if (failure == null) {
+                                    waiting.complete(null);
+                                } else {
+                                    waiting.completeExceptionally(failure);
+                                }
+                                begin();
+                            },
+                            thread);
         }
     }
 }

@@ -38,6 +38,8 @@ public final class ReplicatedRegistry implements AutoCloseable {
     private final UUID clusterIfFirst = UUID.randomUUID();
     private final ScheduledExecutorService leaderThread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("registry-proposer").daemon().factory());
+    private final ExecutorService barrierThread = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("registry-barrier").daemon().factory());
     private final ExecutorService queryThreads = new ThreadPoolExecutor(
             QUERY_THREADS,
             QUERY_THREADS,
@@ -66,7 +68,7 @@ public final class ReplicatedRegistry implements AutoCloseable {
         proposer = new Proposer(
                 requests -> raft.commit(new Command(clusterIfFirst, System.currentTimeMillis(), requests)),
                 leaderThread);
-        barrier = new ReadBarrier(raft::catchUp);
+        barrier = new ReadBarrier(raft::catchUp, barrierThread);
         scheduleTick(0);
     }
 
@@ -107,6 +109,7 @@ public final class ReplicatedRegistry implements AutoCloseable {
             raft.close();
         } finally {
             leaderThread.shutdownNow();
+            barrierThread.shutdown();
             queryThreads.shutdown();
         }
     }

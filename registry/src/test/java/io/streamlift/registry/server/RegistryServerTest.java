@@ -10,6 +10,7 @@ import io.streamlift.protocol.registry.ClusterStatus.MemberStatus;
 import io.streamlift.protocol.registry.Job;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RecordChange;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Cluster;
 import io.streamlift.protocol.registry.RegistryReply.Done;
 import io.streamlift.protocol.registry.RegistryReply.Pulse;
@@ -29,6 +30,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -189,6 +191,27 @@ class RegistryServerTest {
             Work work = (Work)
                     members.ask(new NodeRequest.FindWork(1, jobs.getFirst().id(), null, 10));
             assertThat(work.items()).extracting(WorkItem::stream).containsExactly(StreamName.of("s7"));
+        }
+    }
+
+    @Test
+    void linearizableReadsThatOverlapCommandsSeeThemAndNeverStallTheMember() throws IOException {
+        try (Members members = new Members(root, "a")) {
+            for (int round = 0; round < 40; round++) {
+                String prefix = round + "-";
+                List<RecordChange> changes = Members.names(prefix, 3000).stream()
+                        .<RecordChange>map(RecordChange.Create::new)
+                        .toList();
+                CompletableFuture<RegistryReply> created = CompletableFuture.supplyAsync(
+                        () -> members.ask(new NodeRequest.Change(members.node(), changes)));
+                while (!created.isDone()) {
+                    Stream.generate(() -> members.link.ask(new AdminRequest.ListWaves()))
+                            .limit(20)
+                            .toList()
+                            .forEach(CompletableFuture::join);
+                }
+                members.assertExist(prefix, 3000);
+            }
         }
     }
 
