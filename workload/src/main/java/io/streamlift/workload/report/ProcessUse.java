@@ -8,13 +8,7 @@ package io.streamlift.workload.report;
  * @param bytesCopied by how much its counter of copied history rose
  */
 public record ProcessUse(
-        String name,
-        Role role,
-        double cpuSeconds,
-        long residentBytes,
-        long diskBytes,
-        long diskWrittenBytes,
-        long bytesCopied) {
+        String name, Role role, double cpuSeconds, long residentBytes, long diskBytes, long bytesCopied) {
 
     /** What a process is there for. */
     public enum Role {

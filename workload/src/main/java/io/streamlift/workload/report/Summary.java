@@ -117,14 +117,13 @@ public final class Summary {
 
     static List<List<String>> processes(Span span) {
         List<List<String>> rows = new ArrayList<>();
-        rows.add(List.of("process", "cores", "memory", "disk", "written", "copied"));
+        rows.add(List.of("process", "cores", "memory", "disk", "copied"));
         span.processes()
                 .forEach(process -> rows.add(List.of(
                         process.name(),
                         Words.format("%.2f", process.cpuSeconds() / span.seconds()),
                         Words.bytes(process.residentBytes()),
                         Words.bytes(process.diskBytes()),
-                        Words.bytes(process.diskWrittenBytes()),
                         Words.bytes(process.bytesCopied()))));
         return rows;
     }

@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
-import java.util.OptionalLong;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Reads a process's figures from the operating system or from its metrics. What cannot be had is NaN. */
@@ -26,13 +25,11 @@ final class Gauges {
 
     static Series.Reading of(LocalProcess process) {
         double cpuSeconds = process.cpuSeconds();
-        OptionalLong pid = process.pid();
-        boolean copies = !process.isRegistryMember() && pid.isPresent();
+        boolean copies = !process.isRegistryMember() && process.isRunning();
         return new Series.Reading(
                 cpuSeconds,
                 process.residentBytes(),
                 sizeOf(process.dataDir()),
-                pid.isPresent() ? sum(readOrEmpty("/proc/" + pid.getAsLong() + "/io"), "write_bytes:") : Double.NaN,
                 copies ? sum(metrics(process.http()), COPIED) : Double.NaN);
     }
 
@@ -42,7 +39,6 @@ final class Gauges {
                 sum(metrics, "process_cpu_millis_total") / 1000,
                 sum(metrics, "process_resident_bytes"),
                 node.usedBytes(),
-                Double.NaN,
                 sum(metrics, COPIED));
     }
 
@@ -53,7 +49,7 @@ final class Gauges {
                         .orElse(Duration.ZERO)
                         .toNanos()
                 / 1e9;
-        return new Series.Reading(cpuSeconds, 1024 * sum(readOrEmpty("/proc/self/status"), "VmRSS:"), 0, 0, 0);
+        return new Series.Reading(cpuSeconds, 1024 * sum(readOrEmpty("/proc/self/status"), "VmRSS:"), 0, 0);
     }
 
     /** Adds up the lines of the form {@code name value} with this name, whatever its prefix and labels. */
@@ -62,7 +58,6 @@ final class Gauges {
                 .filter(line -> line.contains(name) && !line.startsWith("#"))
                 .map(line -> line.replaceAll("\\{.*}", "").split("\\s+", -1))
                 .filter(words -> words.length > 1 && (words[0].equals(name) || words[0].endsWith("_" + name)))
-                .filter(words -> !words[0].startsWith("cancelled"))
                 .mapToDouble(words -> Double.parseDouble(words[1]))
                 .reduce(Double::sum)
                 .orElse(Double.NaN);

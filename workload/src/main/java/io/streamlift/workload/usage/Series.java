@@ -12,12 +12,10 @@ final class Series {
     private final ProcessUse.Role role;
     private final List<Point> points = new ArrayList<>();
     private final Counter cpu = new Counter();
-    private final Counter written = new Counter();
     private final Counter copied = new Counter();
 
     /** NaN stands for a figure that could not be had this time. */
-    record Reading(
-            double cpuSeconds, double residentBytes, double diskBytes, double writtenBytes, double copiedBytes) {}
+    record Reading(double cpuSeconds, double residentBytes, double diskBytes, double copiedBytes) {}
 
     private record Point(double at, Reading total) {}
 
@@ -47,7 +45,6 @@ final class Series {
                             cpu.add(reading.cpuSeconds),
                             reading.residentBytes,
                             reading.diskBytes,
-                            written.add(reading.writtenBytes),
                             copied.add(reading.copiedBytes))));
         }
     }
@@ -70,7 +67,6 @@ final class Series {
                 Math.round(1000 * (valueAt(end, Reading::cpuSeconds) - valueAt(start, Reading::cpuSeconds))) / 1000.0,
                 (long) resident,
                 (long) after.total.diskBytes,
-                (long) (valueAt(end, Reading::writtenBytes) - valueAt(start, Reading::writtenBytes)),
                 (long) (after.total.copiedBytes - before.total.copiedBytes)));
     }
 
@@ -86,7 +82,7 @@ final class Series {
         return points.reversed().stream()
                 .filter(point -> point.at <= time)
                 .findFirst()
-                .orElse(new Point(time, new Reading(0, 0, 0, 0, 0)));
+                .orElse(new Point(time, new Reading(0, 0, 0, 0)));
     }
 
     private Point after(double time) {
