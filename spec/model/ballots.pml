@@ -87,7 +87,7 @@ inline advanceCommit(b) {
 /* Acks may be reordered, so the leader is given the most favourable one, even from before a rollback. */
 inline acknowledge(b, n) {
   if
-  :: shared >= ballot[b].mark && promotes(b) && caughtUp(b, n, shared) && ackWitnessed(n) ->
+  :: shared >= ballot[b].mark && promotes(b) && fitToOwn(n) && ackWitnessed(n) ->
      ballot[b].reliedOn = ballot[b].reliedOn | bit(n)
   :: else
   fi;

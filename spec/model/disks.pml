@@ -60,6 +60,7 @@ inline restoreBackup() {
 /* Stopping, flushing and reporting are one step: to have stopped earlier is only to have lost messages. */
 inline shun() { flush(OLD); shunned = SHUN; printf("> %c shuns set %d\n", name(OLD), shunned) }
 
+/* The ROLLBACK node refuses a retired id as it does a shunned one. The others go on dealing with it. */
 inline retire() {
   retired = RETIRE; printf("> set %d is retired\n", retired);
   if :: backup == NOT_TAKEN -> flush(OLD); shunned = RETIRE :: else fi;

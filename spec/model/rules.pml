@@ -2,10 +2,10 @@
 mtype = {
   NOTHING,
   ENTRY_WITHOUT_POSITION, ADOPTS_FROM_EMPTY, SOURCE_CHECKS_PROMISE_ONLY, IGNORES_SYNC_LOGS,
-  ASKS_BEFORE_PROMISING,
-  COMMITS_INHERITED, READS_PAST_COMMIT, SYNC_NODE_KEEPS_COPY, RESUMES_OLD_PLAN, PLAN_UNWITNESSED,
+  ASKS_BEFORE_PROMISING, COMMITS_INHERITED, READS_PAST_COMMIT,
+  SYNC_NODE_KEEPS_COPY, RESUMES_OLD_PLAN, PLAN_UNWITNESSED,
   NO_JOINT, PROMOTES_EARLY, JOINT_SKIPS_OLD, JOINT_SKIPS_NEW, JOINT_READS_LOCALLY, NO_TOMBSTONE,
-  PROMOTES_AT_MARK, NO_BOOT_CHECK, NEXT_UNWITNESSED, OLD_UNWITNESSED,
+  PROMOTES_UNPROVEN_OWNER, NO_BOOT_CHECK, NEXT_UNWITNESSED, OLD_UNWITNESSED,
   VOTES_IGNORE_NEEDS, ACKS_IGNORE_NEEDS, READS_IGNORE_NEEDS,
   PROOF_BY_MAJORITY, PROOF_TO_COMMIT_POINT,
   COMPARES_POINTS_ONLY, COMPARES_PROMISES_ONLY, JOINT_COMPARES_EQUAL, REPORTS_FLUSHED_ONLY,
@@ -40,10 +40,10 @@ inline carries(b, trusting, skippingOld, skippingNew) {
 #define heartbeatsCommit(n) (n != OLD || backup != TAKEN)
 
 /* Shunning. A joint ballot commits on `next` without any member of the old quorum having to stay, so a node
- * that shuns a member of `next` keeps out of it. A node treats a retired id in the same way. */
+ * that shuns a member of `next` keeps out of it. */
 #define shuns(n, peers) (n == OLD && (shunned & (peers)) && !broken(SHUNS_AND_LISTENS))
 #define hears(n, b) \
-  (!shuns(n, bit(ballot[b].owner)) && !(isJoint(b) && shuns(n, next(epochOf(b))) && !broken(JOINS_SHUNNED_NEXT)))
+  (!shuns(n, bit(ballot[b].owner)) && !(isJoint(b) && shuns(n, next(epochOf(b)) & ~retired) && !broken(JOINS_SHUNNED_NEXT)))
 #define mayShun \
   (SHUN && !shunned && (heartbeatsCommit(OLD) || broken(SHUNS_UNWITNESSED)) \
    && (!(boot[OLD].toCompare & (SHUN)) || broken(SHUNS_UNCOMPARED)))
@@ -74,9 +74,10 @@ inline carries(b, trusting, skippingOld, skippingNew) {
 #define accepts(n, b) (ballot[b].rank >= disk[n].promise && (has(voters(b), n) || syncsUnder(b, n)) && hears(n, b))
 #define mayFollow(b, n) (ballot[b].mark && accepts(n, b) && (ballot[b].live || ballot[b].owner != n))
 
-/* Promoting. The registry refuses if a node relied on has restarted: see `restart`. */
+/* Promoting. The registry refuses if a node relied on has restarted: see `restart`. A node that is to be the whole
+ * quorum must be proven first, because afterwards nobody is left for it to wait for. */
+#define fitToOwn(n) (next(epoch) != bit(n) || !needsOf(n) || broken(PROMOTES_UNPROVEN_OWNER))
 #define promotes(b) (epochOf(b) == epoch && isMoving(epoch) && (isJoint(b) || broken(NO_JOINT)))
-#define caughtUp(b, n, held) (held >= ballot[b].commit || !has(next(epoch), n) || broken(PROMOTES_AT_MARK))
 #define ackWitnessed(n) (heartbeatsCommit(n) || (has(next(epoch), n) -> broken(NEXT_UNWITNESSED) : broken(OLD_UNWITNESSED)))
 #define mayPromote(b) \
   (has(ballot[b].reliedOn, ballot[b].owner) && (broken(PROMOTES_EARLY) \

@@ -1,0 +1,55 @@
+# Checking the rules with a model
+
+**Problem.** The starting design came with two Spin models, and a list of what they left out: the bulk comparison, not waiting
+for a retired id, an old disk in a move from factor 3, and the plan as an epoch of its own. The core added more: logs with no
+index, adoption onto the candidate's own disk, needs, shunning and local reads. None of it had been checked.
+
+**One model or several.** The two starting models kept moves and old disks apart, and their leaders' logs apart from any disk. That
+is small, but every fault found here lies where a move meets an old disk. So there is one model, and each run picks the part of
+it that it can afford. Spin was kept; no other checker was tried.
+
+## What made it fit
+
+| | |
+|---|---|
+| No message queues | Kept from the starting models. A ballot holds what it sent, and anyone may act on that later or never. |
+| A real backup | The starting model rolled a disk back to any prefix of any log, and ruled out the impossible ones by a formula. With four kinds of witness that formula would have been a second protocol. Now a step copies the disk, and from then until the restore no report of it reaches the registry, since one that did would only retire it. |
+| An election that is never held | In every state, ask whether the quorum could next elect a log that lacks something committed. A loss shows one ballot sooner, and a ballot is dear: on three nodes with an old disk, two take 0.2 million states and three take 5.6 million. |
+| Starting in mid-story | `START=JOINED` begins with a joint ballot in place. Two of the faults below then show with that one ballot, in under 30,000 states. |
+
+On a busy machine one core checks 150,000 to 300,000 states a second. Compiling the verifier takes about 8 s with optimisation
+and 1 to 2 s without, so the quick runs go without. One run with two restarts, slow reports and local reads together outgrew
+6 GB at 37 million states, and was split in two.
+
+## What proved wrong
+
+Each has a weakened rule in `spec/runs` that shows it. The first three were found by reasoning while writing the model, and
+then confirmed by it; the others by the search.
+
+- Equal summaries do not prove a replica after a promotion: [a leader that has left](bugs/comparison-misses-departed-leader.md).
+- Nor may a shunned member of the new quorum be excused: the same file.
+- [A lone owner that forgets what it synced](bugs/lone-owner-forgets-its-sync.md). Two fixes failed before one held.
+- [A voter whose log changes while it is copied](bugs/adopting-from-a-changed-log.md).
+- [An unproven node promoted to be the whole quorum](bugs/unproven-sole-target.md).
+
+## Rules that turned out not to be needed
+
+Each was written as a weakened rule that ought to fail, and did not. The model now does without the first three, so every run shows
+that they are not needed within its bounds. Code that keeps them is stricter than the model, which is safe.
+
+- **The leader's own flush before a commit.** I argued that at factor 5 a leader could commit an entry, crash without it, and then
+  vouch for a rolled-back follower. Wrong: that leader is unproven too, and any majority that lacks the entry must include it. What
+  is needed is that a leader's summary includes what it has not yet flushed.
+- **No plain ballot by an unproven replica in mid-move.** In a larger quorum its needs already stop it. At factor 1 the rule for
+  inherited plans does.
+- **Every member of `next` at the commit point before a promotion.** It was needed for a quorum of one, and is subsumed by asking
+  that member to be proven. Holding the joint mark is enough. So a hot stream need not hold its commits for the slowest member.
+- **Sync nodes in the round that proves a replica.** This one is still in the model: the weakened form held in the two runs tried,
+  and was dropped.
+
+## The cost that could be removed
+
+A node that crashes need not wait for a peer that was long down, provided that it had compared with that peer, stopped dealing
+with it, flushed, and had the registry witness this. Leaving out the comparison, the stop or the witness each loses data in the
+model. Not waiting for a *retired* id has no such witness, so it is safe only while the other disks are honest about what they
+did with it. That is the limit of one disk at a time, and a run shows it.
