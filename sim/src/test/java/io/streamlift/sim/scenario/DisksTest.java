@@ -79,6 +79,25 @@ class DisksTest {
     }
 
     @Test
+    void aReplicaThatComparesBadlyStaysUnprovenAfterItsWitnessHasGone() {
+        growToAll();
+        cluster.cut(a.endpoint(), c.endpoint());
+        cluster.cut(b.endpoint(), cluster.registry().endpoint());
+        Backup backup = b.backUp();
+        stream.appendAndAwaitAck("only on a and b");
+        b.restore(backup);
+        b.endpoint().to(cluster.registry().endpoint()).mend();
+        cluster.registry().endpoint().to(b.endpoint()).mend();
+        b.start();
+        cluster.runUntil(() -> b.stats().getOrDefault("peers_compared_total", 0L) == 2);
+
+        a.crash();
+
+        assertThat(stream.tryReadAll()).isEmpty();
+        cluster.healAndVerify();
+    }
+
+    @Test
     void theOnlyCopyOnAnEmptyDiskIsLostRatherThanEmpty() {
         stream.appendAndAwaitAck("first");
 

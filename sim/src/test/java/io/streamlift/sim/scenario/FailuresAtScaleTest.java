@@ -70,6 +70,29 @@ class FailuresAtScaleTest {
     }
 
     @Test
+    void aMemberThatIsFarBehindLeavesTheLeadToOneThatIsNot() {
+        var cluster = SimulatedCluster.of(SEED, "a", "b", "c");
+        var stream = cluster.createStreamOn("a");
+        stream.moveAndAwaitSettled("a", "b", "c");
+        var behind = cluster.machineOf(stream.record().quorum().get(1));
+        cluster.runFor(ofSeconds(1));
+        cluster.isolate(behind.name());
+        Traffic.fill(stream, 3_000);
+        cluster.runFor(ofSeconds(1));
+
+        cluster.node("a").kill();
+        cluster.network().heal();
+        // The client could as well ask the other member first, and then there would be nothing to yield.
+        cluster.runFor(ofSeconds(1));
+        behind.door().readLast(stream, true);
+        cluster.runFor(ofMillis(200));
+        stream.appendAndAwaitAck("after the failover");
+
+        assertThat(behind.stats().get("elections_yielded_total")).isPositive();
+        cluster.healAndVerify();
+    }
+
+    @Test
     void aStaleOwnerAnswersNothingAgainstTheNewQuorum() {
         var cluster = SimulatedCluster.of(SEED, "a", "b", "c", "d");
         var stream = cluster.createStreamOn("a");

@@ -146,6 +146,12 @@ class PriorArtTest {
         }
         cluster.healAndVerify();
 
+        // Another member may have taken over meanwhile, and only a leader reads its history.
+        for (int i = 0; i < 60 && !stream.inspectOn("a").leading(); i++) {
+            stream.appendAndAwaitAck("until the lead is handed back");
+            cluster.runFor(ofSeconds(1));
+        }
+
         assertThat(stream.readAll().subList(0, whole.size())).isEqualTo(whole);
         assertThat(cluster.counters().get("history_mended_total")).isPositive();
     }
@@ -266,12 +272,20 @@ class PriorArtTest {
         cluster.runUntil(() -> stream.inspectOn("a").end() == 2);
         cluster.cut(a.endpoint(), cluster.client().endpoint());
         stream.appendAndAwaitAck("committed");
-        stream.appendAndAwaitAck("and more");
+        Traffic.fill(stream, 500);
+        cluster.runFor(ofSeconds(30));
 
+        // While the leader waits for its disk to yield the missing entries, each read sends a bare commit point.
+        List.of(b, c).forEach(node -> node.disk().slowTo(ofMillis(100)));
+        cluster.network().heal();
+        for (int reads = 0; reads < 100; reads++) {
+            List.of(b, c).forEach(node -> node.door().readLast(stream, false));
+            cluster.runFor(ofMillis(10));
+        }
         cluster.healAndVerify();
         stream.moveAndAwaitSettled("a");
 
-        assertThat(stream.readAll()).startsWith("on all", "committed", "and more");
+        assertThat(stream.readAll()).startsWith("on all", "committed");
     }
 
     /** Kafka KIP-73. */
