@@ -6,8 +6,11 @@ import io.streamlift.storage.kv.Batch;
 import io.streamlift.storage.kv.Cursor;
 import io.streamlift.storage.kv.Family;
 import io.streamlift.storage.kv.KeyValueStore;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,12 @@ public final class RecordTable {
     private final Writes writes;
     private final Map<StreamName, Row> unwritten = new HashMap<>();
 
+    /** Written node by node, since RocksDB inserts a key much faster right after its neighbour. */
+    private final Map<Integer, List<Copy>> unwrittenCopies = new TreeMap<>();
+
+    /** A row under one node, or null to remove it. */
+    private record Copy(StreamName stream, byte @Nullable [] value) {}
+
     RecordTable(KeyValueStore store, Writes writes) {
         this.store = store;
         this.writes = writes;
@@ -52,16 +61,15 @@ public final class RecordTable {
     public void replace(StreamName stream, Row before, Row after) {
         unwritten.put(stream, after);
         byte[] value = after.encode();
-        Batch batch = writes.batch();
-        batch.put(RECORDS, stream.utf8(), value);
+        writes.batch().put(RECORDS, stream.utf8(), value);
         NodeList quorum = after.record().quorum();
         for (int i = 0; i < quorum.size(); i++) {
-            batch.put(BY_NODE, Keys.ofNode(quorum.get(i), stream.utf8()), value);
+            copiesOf(quorum.get(i)).add(new Copy(stream, value));
         }
         NodeList old = before.record().quorum();
         for (int i = 0; i < old.size(); i++) {
             if (!quorum.contains(old.get(i))) {
-                batch.delete(BY_NODE, Keys.ofNode(old.get(i), stream.utf8()));
+                copiesOf(old.get(i)).add(new Copy(stream, null));
             }
         }
     }
@@ -92,6 +100,25 @@ public final class RecordTable {
             }
             return null;
         }
+    }
+
+    private List<Copy> copiesOf(int node) {
+        return unwrittenCopies.computeIfAbsent(node, _ -> new ArrayList<>());
+    }
+
+    void save() {
+        Batch batch = writes.batch();
+        unwrittenCopies.forEach((node, copies) -> {
+            for (Copy copy : copies) {
+                byte[] key = Keys.ofNode(node, copy.stream().utf8());
+                if (copy.value() == null) {
+                    batch.delete(BY_NODE, key);
+                } else {
+                    batch.put(BY_NODE, key, copy.value());
+                }
+            }
+        });
+        unwrittenCopies.clear();
     }
 
     void committed() {

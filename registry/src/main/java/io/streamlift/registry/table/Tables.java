@@ -32,6 +32,7 @@ public final class Tables {
 
     /** Ends a command: writes everything it changed. */
     public void commit() {
+        records.save();
         nodes.save();
         census.save();
         globals.save();
