@@ -153,8 +153,8 @@ class BadInputTest {
     private Cli runNodeOn(Path dataDir) throws IOException {
         String registry =
                 cluster.local.registry().stream().map(LocalProcess::address).collect(Collectors.joining(","));
-        return Cli.run("node run --name intruder --loops 1 --listen " + freeAddress() + " --http " + freeAddress()
-                + " --data-dir " + dataDir + " --registry " + registry);
+        return Cli.runAsProcess("node run --name intruder --loops 1 --listen " + freeAddress() + " --http "
+                + freeAddress() + " --data-dir " + dataDir + " --registry " + registry);
     }
 
     private static String freeAddress() throws IOException {

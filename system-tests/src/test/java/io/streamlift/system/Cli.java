@@ -2,7 +2,10 @@ package io.streamlift.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.cli.Main;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** One run of the command line, as a process of its own. */
+/** One run of the command line. A line is split at spaces. */
 record Cli(int exitCode, String out, String err) {
     static ProcessBuilder java(String mainClass, String... arguments) {
         List<String> command = new ArrayList<>(List.of(
@@ -28,8 +31,18 @@ record Cli(int exitCode, String out, String err) {
         return new ProcessBuilder(command);
     }
 
-    /** The line is split at spaces. */
+    /** In this JVM, which saves starting one. */
     static Cli run(String line) {
+        StringWriter out = new StringWriter();
+        StringWriter err = new StringWriter();
+        int exitCode = Main.commandLine()
+                .setOut(new PrintWriter(out))
+                .setErr(new PrintWriter(err))
+                .execute(line.split(" ", -1));
+        return new Cli(exitCode, out.toString(), err.toString());
+    }
+
+    static Cli runAsProcess(String line) {
         try {
             Path out = Files.createTempFile("streamlift", ".out");
             Path err = Files.createTempFile("streamlift", ".err");

@@ -43,7 +43,8 @@ class CommandLineTest {
 
     @Test
     void anOperatorsDayFromUpToDown() throws Exception {
-        JsonNode up = json("cluster up --nodes 3 --heap-mib 512 --loops 1");
+        JsonNode up = Cli.runAsProcess("cluster up --nodes 3 --heap-mib 512 --loops 1 --json --dir " + dir)
+                .json();
         assertThat(up.get("nodes").findValuesAsString("state")).containsExactly("serving", "serving", "serving");
         assertThat(up.get("registry").findValuesAsString("leader")).containsExactlyInAnyOrder("true", "false", "false");
 
@@ -54,7 +55,10 @@ class CommandLineTest {
 
         assertThat(json("cluster down").findValuesAsString("state")).containsOnly("stopped");
         run("read chat/1 --timeout 1").failedSaying("streamlift: ");
-        json("cluster up");
+        // One at a time, and in the worst order: none may wait for one that has yet to be started.
+        for (String name : List.of("node-4", "registry-1", "registry-2", "registry-3")) {
+            json("cluster start " + name);
+        }
         assertThat(run("read chat/1").succeeded().out().lines()).hasSize(3);
     }
 
