@@ -21,6 +21,11 @@ On a busy machine one core checks 150,000 to 300,000 states a second. Compiling 
 and 1 to 2 s without, so the quick runs go without. One run with two restarts, slow reports and local reads together outgrew
 6 GB at 37 million states, and was split in two.
 
+A whole repair with an old disk (`Q0=A+B+C Q1=A+B+D ROLLBACK=B SHUN=C START=SITTING BALLOTS=3 LEADERS=A`) held, at 27 million
+states, while the model still made `next` reach the commit point, as the code does. Without that rule it outgrew 6.6 GB at 30
+million with no failure, and a second try with more memory was stopped after nine minutes. It is not among the runs, and should
+be finished before the code drops that rule.
+
 ## What proved wrong
 
 Each has a weakened rule in `spec/runs` that shows it. The first three were found by reasoning while writing the model, and
