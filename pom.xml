@@ -23,6 +23,7 @@
     <module>server</module>
     <module>local-cluster</module>
     <module>workload</module>
+    <module>fault-run</module>
     <module>sim</module>
     <module>cli</module>
     <module>system-tests</module>

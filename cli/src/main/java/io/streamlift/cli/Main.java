@@ -33,6 +33,7 @@ import picocli.CommandLine.ScopeType;
             RegistryCommand.class,
             SettingsCommand.class,
             SimCommand.class,
+            FaultsCommand.class,
             BenchCommand.class,
             WorkloadCommand.class,
         })

@@ -50,6 +50,7 @@ class ArchitectureTest {
         mayUse("sim", "protocol", "client", "storage", "registry", "node");
         mayUse("local", "protocol", "client");
         mayUse("workload", "protocol", "client", "local");
+        mayUse("faults", "protocol", "client", "local");
     }
 
     @Test

@@ -1,0 +1,138 @@
+package io.streamlift.faults;
+
+import static io.streamlift.protocol.Invariants.check;
+
+import io.streamlift.faults.check.Checker;
+import io.streamlift.faults.check.Verdict;
+import io.streamlift.faults.history.Entry;
+import io.streamlift.faults.history.Promise;
+import io.streamlift.faults.history.Recorder;
+import io.streamlift.faults.load.Clients;
+import io.streamlift.faults.load.Operator;
+import io.streamlift.faults.load.Population;
+import io.streamlift.faults.load.ReadBack;
+import io.streamlift.faults.load.Traffic;
+import io.streamlift.faults.load.Waves;
+import io.streamlift.faults.nemesis.Nemesis;
+import io.streamlift.local.ClusterOptions;
+import io.streamlift.local.LocalCluster;
+import io.streamlift.protocol.cluster.NodeInfo;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Loads a cluster while it suffers, lets it heal, reads everything back, and checks the record. */
+public final class FaultRun {
+    private final RunOptions options;
+    private final Path dir;
+    private final Consumer<String> watcher;
+
+    /** The directory gets {@code record/}, {@code verdict.txt} and, for a local run, {@code cluster/} with the logs. */
+    public FaultRun(RunOptions options, Path dir, Consumer<String> watcher) {
+        this.options = options;
+        this.dir = dir;
+        this.watcher = watcher;
+    }
+
+    public static Verdict check(Path dir) {
+        return Checker.check(dir.resolve("record"));
+    }
+
+    /** Starts a cluster and harms it. Its files are kept only if a promise broke. */
+    public Verdict onLocalCluster(int nodes) throws IOException, InterruptedException {
+        if (nodes < 4) {
+            throw new IllegalArgumentException(
+                    "a fault run needs at least 4 nodes, so that repair has somewhere to go");
+        }
+        ClusterOptions shape =
+                ClusterOptions.of(nodes).withLoops(2).withHeapMib(1024).withFaults();
+        try (LocalCluster cluster = LocalCluster.start(dir.resolve("cluster"), shape)) {
+            record(cluster.addresses(), cluster);
+            cluster.kill(cluster.processes());
+            Verdict verdict = judge();
+            if (verdict.passed()) {
+                cluster.destroy();
+            }
+            return verdict;
+        }
+    }
+
+    /** Only loads the cluster. Faults come from outside, must end within the duration, and must destroy no disk. */
+    public Verdict onRunningCluster(List<String> seeds) throws IOException, InterruptedException {
+        record(seeds, null);
+        return judge();
+    }
+
+    private Verdict judge() throws IOException {
+        Verdict verdict = check(dir);
+        Files.writeString(dir.resolve("verdict.txt"), verdict.report());
+        return verdict;
+    }
+
+    private void record(List<String> seeds, @Nullable LocalCluster cluster) throws IOException, InterruptedException {
+        try (Recorder recorder = new Recorder(dir.resolve("record"), watcher);
+                Operator operator = new Operator(seeds, recorder)) {
+            String description = String.format(
+                    "seed %d, %d s, %d nodes, %d streams, %d requests/s, %s",
+                    options.seed(),
+                    options.duration().toSeconds(),
+                    seeds.size(),
+                    options.streams(),
+                    options.requestsPerSecond(),
+                    cluster == null ? "faults from outside" : "local faults");
+            recorder.add(new Entry.Began(
+                    recorder.now(), Instant.now().toString(), description, options.timed() && cluster != null));
+            try {
+                drive(seeds, cluster, operator, recorder);
+                recorder.add(new Entry.Finished(recorder.now()));
+            } catch (IOException | RuntimeException e) {
+                // What was recorded until now may well show the cause, so it is still checked.
+                recorder.expect(
+                        Promise.RECORD,
+                        false,
+                        "the run does not throw " + e + " at " + Arrays.toString(e.getStackTrace()));
+            }
+        }
+    }
+
+    private void drive(List<String> seeds, @Nullable LocalCluster cluster, Operator operator, Recorder recorder)
+            throws IOException, InterruptedException {
+        SplittableRandom random = new SplittableRandom(options.seed());
+        Population population =
+                new Population("faults-" + Long.toString(System.currentTimeMillis(), 36), options.streams());
+        operator.awaitHealth();
+        List<String> urls = operator.nodes().stream().map(NodeInfo::http).toList();
+        try (Clients clients = new Clients(seeds, urls, recorder)) {
+            Traffic traffic = new Traffic(recorder, clients, population);
+            Waves waves = new Waves(recorder, operator, population);
+            traffic.createStreams(random.split());
+            Nemesis nemesis = cluster == null ? null : new Nemesis(cluster, operator, population, recorder);
+            try {
+                waves.start(random.split());
+                traffic.start(options.requestsPerSecond(), random.split());
+                recorder.announce("phase", "load and waves are running");
+                if (nemesis == null) {
+                    Thread.sleep(options.duration());
+                    operator.awaitHealth();
+                } else {
+                    nemesis.run(options.episodes(), options.duration(), random.split());
+                }
+            } finally {
+                recorder.announce("phase", "ending the load and the waves");
+                traffic.stop();
+                waves.stop();
+            }
+            recorder.announce("phase", "reading everything back");
+            new ReadBack(recorder, operator, clients).run(population, traffic);
+            if (nemesis != null) {
+                nemesis.checkSurvivors();
+            }
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package io.streamlift.faults;
+
+import io.streamlift.faults.nemesis.Episode;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * What a fault run does.
+ *
+ * @param episodes each is played at least once, however short the duration; ignored when driving another's cluster
+ * @param timed whether to check the promises about time, which only a machine with cores to spare can keep
+ */
+public record RunOptions(
+        long seed, Duration duration, int streams, int requestsPerSecond, List<Episode> episodes, boolean timed) {
+    public RunOptions {
+        if (streams < 1 || requestsPerSecond < 1 || episodes.isEmpty()) {
+            throw new IllegalArgumentException("a run needs some streams, some requests and some episodes");
+        }
+        episodes = List.copyOf(episodes);
+    }
+}

@@ -1,0 +1,85 @@
+package io.streamlift.faults.check;
+
+import io.streamlift.faults.history.Entry;
+import io.streamlift.faults.history.Entry.Append;
+import io.streamlift.faults.history.Entry.Delivery;
+import io.streamlift.faults.history.Entry.Expectation;
+import io.streamlift.faults.history.Entry.Finished;
+import io.streamlift.faults.history.Entry.Note;
+import io.streamlift.faults.history.Entry.OfStream;
+import io.streamlift.faults.history.Entry.Read;
+import io.streamlift.faults.history.Entry.Rollback;
+import io.streamlift.faults.history.Entry.TailEnded;
+import io.streamlift.faults.history.Promise;
+import io.streamlift.faults.history.RecordFiles;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Checks a saved record, a part at a time. */
+public final class Checker {
+    private static final String CLUSTER = "the cluster";
+
+    private Checker() {}
+
+    public static Verdict check(Path record) {
+        History run = new History(RecordFiles.read(record, RecordFiles.RUN));
+        Verdict verdict = new Verdict(run);
+        checkRun(run, verdict);
+        RunFacts facts = RunFacts.of(run);
+        for (int part = 0; part < RecordFiles.PARTS; part++) {
+            Map<String, List<Entry>> streams = new TreeMap<>();
+            for (Entry entry : RecordFiles.read(record, part)) {
+                streams.computeIfAbsent(((OfStream) entry).stream(), _ -> new ArrayList<>())
+                        .add(entry);
+            }
+            streams.forEach((stream, entries) -> checkStream(stream, new History(entries), facts, verdict));
+        }
+        return verdict;
+    }
+
+    private static void checkRun(History run, Verdict verdict) {
+        for (Expectation expectation : run.all(Expectation.class)) {
+            verdict.count("expectations: " + expectation.promise(), 1);
+            if (!expectation.met()) {
+                String what = "expected that " + expectation.text();
+                verdict.add(new Violation(expectation.promise(), CLUSTER, expectation.end(), what, List.of()));
+            }
+        }
+        if (run.all(Finished.class).isEmpty()) {
+            verdict.add(new Violation(Promise.RECORD, CLUSTER, 0, "the run broke off", List.of()));
+        }
+        run.all(Note.class).stream()
+                .filter(note -> note.topic().equals("episode") || note.topic().equals("skipped"))
+                .forEach(note -> verdict.count(note.topic() + ": " + note.text(), 1));
+    }
+
+    private static void checkStream(String stream, History history, RunFacts facts, Verdict verdict) {
+        StreamCheck check = new StreamCheck(stream, history, facts);
+        check.violations().forEach(verdict::add);
+        verdict.count(check.isExcusablyLost() ? "streams lost with a disk at factor 1 or 2" : "streams", 1);
+        Set<Long> sent = new HashSet<>();
+        for (Entry entry : history.entries()) {
+            switch (entry) {
+                case Append call ->
+                    verdict.count((sent.add(call.event()) ? "appends: " : "retries: ") + call.outcome(), 1);
+                case Read read -> {
+                    verdict.count("reads: " + read.outcome(), 1);
+                    verdict.count(
+                            read.via().equals(Entry.READ_BACK) ? "events read back" : "events read",
+                            read.seen().size());
+                }
+                case Delivery delivery ->
+                    verdict.count("events delivered", delivery.seen().size());
+                case TailEnded ended ->
+                    verdict.count(ended.error().isEmpty() ? "tails closed" : "tails ended by an error", 1);
+                case Rollback _ -> verdict.count("streams exposed to a moment's rollback at factor 1", 1);
+                default -> {}
+            }
+        }
+    }
+}

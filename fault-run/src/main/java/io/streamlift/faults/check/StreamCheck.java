@@ -1,0 +1,143 @@
+package io.streamlift.faults.check;
+
+import io.streamlift.faults.history.Entry;
+import io.streamlift.faults.history.Entry.Append;
+import io.streamlift.faults.history.Entry.Ending;
+import io.streamlift.faults.history.Entry.Read;
+import io.streamlift.faults.history.Entry.Rollback;
+import io.streamlift.faults.history.Entry.Span;
+import io.streamlift.faults.history.Entry.TailOpened;
+import io.streamlift.faults.history.Outcome;
+import io.streamlift.faults.history.Promise;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Every check of one stream. */
+final class StreamCheck {
+    private static final long PROMOTION_MICROS = 2_000_000;
+
+    /** The documents say "about a second at worst" for the takeover; the client must also notice, and find it. */
+    private static final long FAILOVER_MICROS = 5_000_000;
+
+    private final RunFacts run;
+    private final History history;
+    private final Findings findings;
+    private final List<Integer> quorum;
+
+    StreamCheck(String stream, History history, RunFacts run) {
+        this.run = run;
+        this.history = history;
+        this.findings = new Findings(stream, new LinkedHashSet<>());
+        this.quorum = history.all(Ending.class).stream()
+                .findFirst()
+                .map(Ending::quorum)
+                .orElse(List.of());
+    }
+
+    Set<Violation> violations() {
+        History surviving = history;
+        for (Rollback rollback : history.all(Rollback.class)) {
+            checkAnswers(surviving.until(rollback), false);
+            surviving = surviving.without(rollback);
+        }
+        Sequence sequence = checkAnswers(surviving, wasReadBack());
+        new TailChecks(sequence, findings, run.timed()).run(history);
+        for (Append call : history.all(Append.class)) {
+            checkOutcome(call, call.outcome());
+            checkDelay(call, call.via(), call.start(), call.outcome());
+        }
+        for (Read read : history.all(Read.class)) {
+            checkOutcome(read, read.outcome());
+            checkDelay(read, read.via(), read.start(), read.outcome());
+        }
+        checkEnding();
+        return findings.violations();
+    }
+
+    /** Whether the stream ended as lost, as the limits allow it to. */
+    boolean isExcusablyLost() {
+        return readBack().stream()
+                .anyMatch(read -> read.outcome() == Outcome.LOST && run.excusesLoss(quorum, read.end()));
+    }
+
+    private Sequence checkAnswers(History branch, boolean complete) {
+        Sequence sequence = new Sequence(branch, complete, findings);
+        new AppendChecks(sequence, findings).run();
+        branch.all(Read.class).forEach(new ReadChecks(sequence, findings)::check);
+        branch.all(TailOpened.class).stream()
+                .filter(opened -> opened.asked() == Entry.NOWHERE)
+                .forEach(opened -> sequence.checkLength(opened.from(), opened.start(), opened, Promise.P7));
+        return sequence;
+    }
+
+    private void checkOutcome(Entry answer, Outcome outcome) {
+        if (outcome == Outcome.LOST && !run.excusesLoss(quorum, answer.end())) {
+            findings.add(Promise.LOSS, "a stream whose quorum is " + quorum + " was said to be lost", answer);
+        } else if (outcome == Outcome.UNEXPECTED) {
+            findings.add(Promise.REFUSAL, "a valid request got an answer that no document allows", answer);
+        }
+    }
+
+    private void checkDelay(Entry answer, String via, long start, Outcome outcome) {
+        Span span = run.timed() ? run.spanAt(start).orElse(null) : null;
+        if (span == null) {
+            return;
+        }
+        long waited = Math.min(answer.end(), span.end()) - start;
+        boolean failed = answer.end() < span.end() && (outcome == Outcome.REFUSED || outcome == Outcome.UNKNOWN);
+        if (span.calm() && answer instanceof Append && waited > PROMOTION_MICROS) {
+            findings.add(Promise.P4, "with waves but no fault, an append took over 2 s", answer, span);
+        }
+        // An HTTP request goes to one node, which may be the very one that is down.
+        boolean steady = findings.stream().contains(Entry.STEADY) && (span.calm() || !via.startsWith("http"));
+        if (steady && (failed || waited > FAILOVER_MICROS)) {
+            findings.add(Promise.AVAILABILITY, "a settled stream at factor 3 was not served in 5 s", answer, span);
+        }
+    }
+
+    private void checkEnding() {
+        List<Ending> endings = history.all(Ending.class);
+        if (endings.isEmpty()) {
+            findings.add(
+                    Promise.RECORD,
+                    "the stream was not read back",
+                    history.entries().getLast());
+            return;
+        }
+        Ending ending = endings.getFirst();
+        if (isExcusablyLost()) {
+            return;
+        }
+        if (!wasReadBack()) {
+            findings.add(Promise.RECOVERY, "the stream could not be read back whole", ending);
+        }
+        if (history.all(Append.class).stream()
+                .noneMatch(call -> call.via().equals(Entry.READ_BACK) && call.outcome() == Outcome.OK)) {
+            findings.add(Promise.RECOVERY, "the stream accepted no append after the faults", ending);
+        }
+        if (ending.moving() || !ending.behind().isEmpty()) {
+            findings.add(Promise.RECOVERY, "the stream was left in mid-move, or with a copy behind", ending);
+        }
+    }
+
+    /** Whether pages lead from position 0 to one that is short of its limit. */
+    private boolean wasReadBack() {
+        long next = 0;
+        for (Read page : readBack()) {
+            if (page.outcome() == Outcome.OK && !page.backward() && page.from() == next) {
+                if (page.seen().size() < page.limit()) {
+                    return true;
+                }
+                next += page.seen().size();
+            }
+        }
+        return false;
+    }
+
+    private List<Read> readBack() {
+        return history.all(Read.class).stream()
+                .filter(read -> read.via().equals(Entry.READ_BACK))
+                .toList();
+    }
+}

@@ -1,0 +1,95 @@
+package io.streamlift.faults.check;
+
+import io.streamlift.faults.history.Entry;
+import io.streamlift.faults.history.Entry.Delivery;
+import io.streamlift.faults.history.Entry.Seen;
+import io.streamlift.faults.history.Entry.TailEnded;
+import io.streamlift.faults.history.Entry.TailOpened;
+import io.streamlift.faults.history.Promise;
+import io.streamlift.faults.history.Recorder;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Follows each subscription from its opening to its end. What its events hold is for {@link Sequence} to check. */
+final class TailChecks {
+    /** Several times the longest fault plus the ten seconds after which an unserved tail must end with an error. */
+    private static final long SILENCE_MICROS = 90_000_000;
+
+    private final Sequence sequence;
+    private final Findings findings;
+    private final boolean timed;
+    private final Map<Long, Progress> open = new LinkedHashMap<>();
+
+    private record Progress(long next, Entry last) {}
+
+    TailChecks(Sequence sequence, Findings findings, boolean timed) {
+        this.sequence = sequence;
+        this.findings = findings;
+        this.timed = timed;
+    }
+
+    void run(History history) {
+        for (Entry entry : history.entries()) {
+            if (entry instanceof TailOpened opened) {
+                opened(opened);
+            } else if (entry instanceof Delivery delivery) {
+                delivered(delivery);
+            } else if (entry instanceof TailEnded ended) {
+                ended(ended);
+            }
+        }
+        open.values().forEach(tail -> findings.add(Promise.RECORD, "a tail has no end", tail.last()));
+    }
+
+    private void opened(TailOpened opened) {
+        if (opened.asked() != Entry.NOWHERE && opened.from() != opened.asked()) {
+            findings.add(Promise.P7, "a tail did not start where it asked to", opened);
+        }
+        if (open.put(opened.tail(), new Progress(opened.from(), opened)) != null) {
+            findings.add(Promise.P7, "a tail opened twice", opened);
+        }
+    }
+
+    private void delivered(Delivery delivery) {
+        Progress tail = open.get(delivery.tail());
+        if (tail == null) {
+            findings.add(Promise.P7, "a tail that was not open delivered events", delivery);
+            return;
+        }
+        checkSilence(tail, delivery);
+        long next = tail.next();
+        for (Seen seen : delivery.seen()) {
+            if (seen.at() != next) {
+                findings.add(Promise.P7, "a tail gave position " + seen.at() + " for " + next, delivery, tail.last());
+            }
+            next = seen.at() + 1;
+        }
+        open.put(delivery.tail(), new Progress(next, delivery));
+    }
+
+    private void ended(TailEnded ended) {
+        Progress tail = open.remove(ended.tail());
+        if (tail != null) {
+            checkSilence(tail, ended);
+        }
+        if (!ended.error().isEmpty()) {
+            return;
+        }
+        if (tail == null) {
+            findings.add(Promise.P7, "a tail neither opened nor failed", ended);
+        } else if (tail.next() < ended.target()) {
+            findings.add(Promise.P7, "a tail went silent at position " + tail.next(), ended, tail.last());
+        }
+    }
+
+    private void checkSilence(Progress tail, Entry entry) {
+        if (timed && entry.end() - tail.last().end() > SILENCE_MICROS) {
+            long owedSince = sequence.firstKnown(tail.next(), tail.last().end()).orElse(entry.end());
+            if (entry.end() - owedSince > SILENCE_MICROS) {
+                String what =
+                        "a tail owed position " + tail.next() + " for " + Recorder.seconds(entry.end() - owedSince);
+                findings.add(Promise.P7, what, entry, tail.last());
+            }
+        }
+    }
+}

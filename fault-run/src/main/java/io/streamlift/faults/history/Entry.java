@@ -1,0 +1,100 @@
+package io.streamlift.faults.history;
+
+import java.util.List;
+
+/**
+ * One line of the record. Times are microseconds since the run began, on one clock. A start is read before the request
+ * is made and an end after its answer, so a slow client can blur the order of two requests but never reverse it.
+ *
+ * <p>Events are known by number. The events of an append have consecutive numbers, which only its retries share.
+ */
+public sealed interface Entry {
+    /** As an expected position, none; as the start of a read or a tail, the stream's end. */
+    long NOWHERE = -1;
+
+    /** In place of the number of an event that is not, byte for byte, one that the run wrote. */
+    long GARBLED = -1;
+
+    /** The {@code via} of the reads that fetch each whole stream at the end. */
+    String READ_BACK = "read-back";
+
+    /** Streams with this in their names are brought to factor 3 before the first fault, and no wave moves them again. */
+    String STEADY = "/steady/";
+
+    long end();
+
+    /** An entry that is checked with the others of its stream. */
+    sealed interface OfStream extends Entry {
+        String stream();
+    }
+
+    /** One call. If it is OK, it was given {@code position} up to {@code next}; a conflict gives only {@code next}. */
+    record Append(
+            String stream,
+            String via,
+            long start,
+            long end,
+            long event,
+            int count,
+            long expected,
+            Outcome outcome,
+            long position,
+            long next,
+            String detail)
+            implements OfStream {
+        public Append inDoubt() {
+            return new Append(
+                    stream, via, start, end, event, count, expected, Outcome.UNKNOWN, NOWHERE, NOWHERE, detail);
+        }
+    }
+
+    /** An event, and where it was said to be. */
+    record Seen(long at, long event) {}
+
+    record Read(
+            String stream,
+            String via,
+            long start,
+            long end,
+            long from,
+            int limit,
+            boolean backward,
+            Outcome outcome,
+            List<Seen> seen,
+            String detail)
+            implements OfStream {}
+
+    /** A subscription that asked for one position was told that it starts at {@code from}. */
+    record TailOpened(String stream, long tail, String via, long start, long end, long asked, long from)
+            implements OfStream {}
+
+    record Delivery(String stream, long tail, long end, List<Seen> seen) implements OfStream {}
+
+    /** With no error, the run closed it, after waiting for it to deliver everything below {@code target}. */
+    record TailEnded(String stream, long tail, long end, long target, String error) implements OfStream {}
+
+    /** Where a stream was left: the ids of its quorum, and the members whose copies never caught up. */
+    record Ending(String stream, long end, List<Integer> quorum, boolean moving, List<String> behind)
+            implements OfStream {}
+
+    /** The stream was at factor 1 when its owner's disk was put back to {@code start}, a moment before it was killed. */
+    record Rollback(String stream, long start, long end) implements OfStream {}
+
+    /** The first entry. Limits on time are checked only if the run is {@code timed}. */
+    record Began(long end, String clock, String description, boolean timed) implements Entry {}
+
+    /** For people: a fault, a wave, or the state of the cluster. */
+    record Note(long end, String topic, String text) implements Entry {}
+
+    /** From now on, the disk of the node with this id is lost, old or damaged. */
+    record Harm(long end, int node) implements Entry {}
+
+    /** A time with no fault, if it is calm, or else with a single one that steady streams must ride out. */
+    record Span(long start, long end, boolean calm) implements Entry {}
+
+    /** Something that only the run itself could see, such as a process that exited, or a wait that ran out. */
+    record Expectation(long end, Promise promise, boolean met, String text) implements Entry {}
+
+    /** The last entry. */
+    record Finished(long end) implements Entry {}
+}

@@ -1,0 +1,29 @@
+package io.streamlift.faults.history;
+
+/** What a violation breaks. The first seven are those of docs/guarantees.md; docs/fault-runs.md explains them all. */
+public enum Promise {
+    P1("acknowledged events are never lost, reordered or split"),
+    P2("reads are gap-free, committed and fresh"),
+    P3("one winner for each position, and conflicts from committed state"),
+    P4("a promotion delays an append by at most 2 s"),
+    P5("an old or empty disk catches up before it votes or answers"),
+    P6("a retry is stored once and gets its first answer"),
+    P7("a subscriber gets every event once, in order, or an error"),
+    REFUSAL("an append that was turned down is not stored"),
+    LOSS("a stream is lost only with a disk, and only at factor 1 or 2"),
+    AVAILABILITY("settled streams go on without a minority, and without the registry"),
+    RECOVERY("once faults end, everything works again by itself"),
+    WAVES("a wave that is done has brought its streams to its goal"),
+    PROCESSES("a process with a sound disk keeps running, and keeps its identity"),
+    RECORD("the run reached its end, and read every stream back");
+
+    private final String summary;
+
+    Promise(String summary) {
+        this.summary = summary;
+    }
+
+    public String summary() {
+        return summary;
+    }
+}

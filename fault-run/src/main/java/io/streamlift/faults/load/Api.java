@@ -1,0 +1,27 @@
+package io.streamlift.faults.load;
+
+import io.streamlift.faults.history.Entry;
+import io.streamlift.faults.history.Entry.Seen;
+import io.streamlift.faults.history.Outcome;
+import io.streamlift.protocol.stream.Event;
+import java.util.List;
+
+/** One way into the cluster. Appends and reads block until they are answered. */
+interface Api {
+    record AppendAnswer(Outcome outcome, long position, long next, String detail) {
+        static AppendAnswer failed(Outcome outcome, String detail) {
+            return new AppendAnswer(outcome, Entry.NOWHERE, Entry.NOWHERE, detail);
+        }
+    }
+
+    record ReadAnswer(Outcome outcome, List<Seen> seen, String detail) {}
+
+    String name();
+
+    AppendAnswer append(String stream, long expected, List<Event> events);
+
+    ReadAnswer read(String stream, long from, int limit, boolean backward);
+
+    /** Tells the tail all that happens, until the returned action is run. */
+    Runnable subscribe(String stream, long from, Tail tail);
+}

@@ -1,0 +1,96 @@
+package io.streamlift.faults.load;
+
+import io.streamlift.faults.history.Entry;
+import io.streamlift.faults.history.Entry.Seen;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A tail over server-sent events. Like a browser, it answers a broken connection by resuming with Last-Event-ID. */
+final class EventSource implements Runnable {
+    private final HttpApi api;
+    private final String stream;
+    private final long from;
+    private final Tail tail;
+    private String lastId = "";
+    private boolean open;
+
+    EventSource(HttpApi api, String stream, long from, Tail tail) {
+        this.api = api;
+        this.stream = stream;
+        this.from = from;
+        this.tail = tail;
+    }
+
+    @Override
+    public void run() {
+        List<String> urls = new ArrayList<>(api.everyUrl());
+        Collections.rotate(urls, -urls.indexOf(api.name()));
+        String trouble = "no node was tried";
+        for (int attempt = 0; attempt < urls.size() && !tail.hasEnded(); attempt++) {
+            try {
+                trouble = follow(urls.get(attempt));
+            } catch (IOException e) {
+                trouble = e.toString();
+            } catch (InterruptedException closed) {
+                return;
+            }
+        }
+        tail.failed(trouble);
+    }
+
+    /** Returns why the connection ended. */
+    private String follow(String url) throws IOException, InterruptedException {
+        HttpRequest.Builder request = HttpApi.request(url, stream, "?from=" + (from == Entry.NOWHERE ? "end" : from))
+                .header("Accept", "text/event-stream");
+        if (!lastId.isEmpty()) {
+            request.header("Last-Event-ID", lastId);
+        }
+        HttpResponse<InputStream> response =
+                api.http().send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+        try (var lines = new BufferedReader(new InputStreamReader(response.body(), StandardCharsets.UTF_8))) {
+            if (response.statusCode() != 200) {
+                return "status " + response.statusCode() + ": " + lines.readLine();
+            }
+            Map<String, String> fields = new HashMap<>();
+            for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+                if (line.isEmpty()) {
+                    dispatch(fields);
+                    fields.clear();
+                } else {
+                    String[] field = line.split(": ?", 2);
+                    fields.put(field[0], field.length > 1 ? field[1] : "");
+                }
+            }
+            return "the connection closed";
+        }
+    }
+
+    private void dispatch(Map<String, String> fields) {
+        String data = fields.getOrDefault("data", "");
+        if (fields.getOrDefault("event", "").equals("error")) {
+            tail.failed("error event: " + data);
+            return;
+        }
+        lastId = fields.getOrDefault("id", lastId);
+        // A tail from the end says where that is by an id with no data.
+        if (!open && (from != Entry.NOWHERE || !lastId.isEmpty())) {
+            open = true;
+            tail.opened(from != Entry.NOWHERE ? from : Long.parseLong(lastId) + (data.isEmpty() ? 1 : 0));
+        }
+        if (!data.isEmpty()) {
+            Seen seen = api.identify(HttpApi.JSON.readTree(data));
+            boolean idIsPosition = lastId.equals(Long.toString(seen.at()));
+            tail.delivered(List.of(idIsPosition ? seen : new Seen(seen.at(), Entry.GARBLED)));
+        }
+    }
+}

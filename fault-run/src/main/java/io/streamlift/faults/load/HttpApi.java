@@ -1,0 +1,109 @@
+package io.streamlift.faults.load;
+
+import io.streamlift.faults.history.Entry;
+import io.streamlift.faults.history.Entry.Seen;
+import io.streamlift.faults.history.Outcome;
+import io.streamlift.protocol.stream.Event;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.List;
+import java.util.UUID;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The HTTP API of one node, which has the given URL. Its tails resume on the others. */
+record HttpApi(String name, List<String> everyUrl, HttpClient http, Payloads payloads) implements Api {
+    static final JsonMapper JSON = new JsonMapper();
+
+    private record Reply(Outcome outcome, JsonNode body, String detail) {}
+
+    @Override
+    public AppendAnswer append(String stream, long expected, List<Event> events) {
+        ObjectNode body = JSON.createObjectNode();
+        if (expected != Entry.NOWHERE) {
+            body.put("expected_position", expected);
+        }
+        ArrayNode array = body.putArray("events");
+        for (Event event : events) {
+            ObjectNode sent = array.addObject()
+                    .put("id", event.id().toString())
+                    .put("type", event.type())
+                    .put("data_base64", Base64.getEncoder().encodeToString(event.data()));
+            if (event.metadata().length > 0) {
+                sent.put("metadata", Long.parseLong(new String(event.metadata(), StandardCharsets.UTF_8)));
+            }
+        }
+        Reply reply = send(request(name, stream, "").POST(HttpRequest.BodyPublishers.ofString(body.toString())));
+        return new AppendAnswer(
+                reply.outcome(),
+                reply.body().path("first_position").asLong(Entry.NOWHERE),
+                reply.body().path("next_position").asLong(Entry.NOWHERE),
+                reply.detail());
+    }
+
+    @Override
+    public ReadAnswer read(String stream, long from, int limit, boolean backward) {
+        String query = "?limit=" + limit + "&direction=" + (backward ? "backward" : "forward")
+                + (from == Entry.NOWHERE ? "" : "&from=" + from);
+        Reply reply = send(request(name, stream, query));
+        List<Seen> seen =
+                reply.body().path("events").valueStream().map(this::identify).toList();
+        return new ReadAnswer(reply.outcome(), seen, reply.detail());
+    }
+
+    @Override
+    public Runnable subscribe(String stream, long from, Tail tail) {
+        return Thread.startVirtualThread(new EventSource(this, stream, from, tail))::interrupt;
+    }
+
+    static HttpRequest.Builder request(String url, String stream, String query) {
+        String encoded = URLEncoder.encode(stream, StandardCharsets.UTF_8);
+        return HttpRequest.newBuilder(URI.create(url + "/v1/streams/" + encoded + "/events" + query));
+    }
+
+    Seen identify(JsonNode json) {
+        long position = json.path("position").asLong(Entry.NOWHERE);
+        try {
+            Event event = new Event(
+                    UUID.fromString(json.path("id").asString("")),
+                    json.path("type").asString(""),
+                    json.path("metadata").toString().getBytes(StandardCharsets.UTF_8),
+                    Base64.getDecoder().decode(json.path("data_base64").asString("")),
+                    false);
+            return payloads.identify(position, event);
+        } catch (IllegalArgumentException malformed) {
+            return new Seen(position, Entry.GARBLED);
+        }
+    }
+
+    private Reply send(HttpRequest.Builder request) {
+        try {
+            HttpResponse<String> response =
+                    http.send(request.timeout(Clients.DEADLINE).build(), HttpResponse.BodyHandlers.ofString());
+            Outcome outcome = switch (response.statusCode()) {
+                case 200 -> Outcome.OK;
+                case 404 -> Outcome.NO_SUCH_STREAM;
+                case 409 -> Outcome.CONFLICT;
+                case 410 -> Outcome.LOST;
+                case 503 -> Outcome.REFUSED;
+                case 504 -> Outcome.UNKNOWN;
+                default -> Outcome.UNEXPECTED;
+            };
+            JsonNode body = JSON.readTree(response.body());
+            return new Reply(outcome, body, body.path("message").asString(""));
+        } catch (JacksonException e) {
+            return new Reply(Outcome.UNEXPECTED, JSON.missingNode(), e.toString());
+        } catch (IOException | InterruptedException e) {
+            return new Reply(Outcome.UNKNOWN, JSON.missingNode(), e.toString());
+        }
+    }
+}

@@ -1,0 +1,162 @@
+package io.streamlift.faults.load;
+
+import io.streamlift.client.BlockingClient;
+import io.streamlift.client.ClientOptions;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.StreamliftException;
+import io.streamlift.faults.history.Promise;
+import io.streamlift.faults.history.Recorder;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.StreamEntry;
+import io.streamlift.protocol.stream.StreamName;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** Asks the cluster what an operator would, and has the patience to wait out faults. */
+public final class Operator implements AutoCloseable {
+    /** How long anything may take once the faults have ended. It is meant to tell "never" from "slowly". */
+    public static final Duration PATIENCE = Duration.ofMinutes(3);
+
+    private final StreamliftClient client;
+    private final Recorder recorder;
+
+    public Operator(List<String> seeds, Recorder recorder) {
+        this.client = StreamliftClient.connect(ClientOptions.of(seeds).withDeadline(Duration.ofSeconds(5)));
+        this.recorder = recorder;
+    }
+
+    /** Returns whether the condition came true before {@link #PATIENCE} ran out. */
+    public static boolean eventually(BooleanSupplier condition) throws InterruptedException {
+        return within(PATIENCE, condition);
+    }
+
+    /** Tests the condition at least once. */
+    public static boolean within(Duration limit, BooleanSupplier condition) throws InterruptedException {
+        long deadline = System.nanoTime() + limit.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - deadline > 0) {
+                return false;
+            }
+            Thread.sleep(200);
+        }
+        return true;
+    }
+
+    public ClusterStatus status() throws InterruptedException {
+        return insist(() -> client.admin().status());
+    }
+
+    public List<NodeInfo> nodes() throws InterruptedException {
+        return status().nodes().stream()
+                .map(ClusterStatus.NodeStatus::info)
+                .filter(node -> node.state() != NodeInfo.State.RETIRED)
+                .toList();
+    }
+
+    /** The id that now goes by this name, or {@link NodeList#NOBODY}. */
+    public int idOf(String name) throws InterruptedException {
+        return nodes().stream()
+                .filter(node -> node.name().equals(name))
+                .mapToInt(NodeInfo::id)
+                .max()
+                .orElse(NodeList.NOBODY);
+    }
+
+    public List<String> quorumOf(String stream) throws InterruptedException {
+        var info = insist(() -> client.describe(stream));
+        return info.nodes().subList(0, info.factor());
+    }
+
+    public List<StreamEntry> streamsOn(int node) throws InterruptedException {
+        List<StreamEntry> streams = new ArrayList<>();
+        StreamName after = null;
+        do {
+            var page = ask(new AdminRequest.ListStreamsOn(node, after, 1000), RegistryReply.Streams.class);
+            streams.addAll(page.streams());
+            after = page.resumeAfter();
+        } while (after != null);
+        return streams;
+    }
+
+    public <R extends RegistryReply> R ask(AdminRequest request, Class<R> reply) throws InterruptedException {
+        return insist(() -> client.admin().send(request, reply));
+    }
+
+    /** Waits until every process is up, every node is proven and every repair is done. Waves may go on. */
+    public boolean awaitHealth() throws InterruptedException {
+        boolean healthy = eventually(() -> glance().filter(Operator::isHealthy).isPresent());
+        recorder.expect(Promise.RECOVERY, healthy, "the cluster is healthy again; it shows " + summary());
+        return healthy;
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    StreamliftClient client() {
+        return client;
+    }
+
+    String summary() {
+        return glance().map(status -> "by factor " + status.streamsByFactor() + ", moving " + status.syncing()
+                        + ", degraded " + status.degraded() + ", waiting " + status.waiting() + ", lost "
+                        + status.lost()
+                        + ", down or unproven " + ailing(status))
+                .orElse("no registry");
+    }
+
+    Optional<ClusterStatus> glance() {
+        return once(client.admin().status());
+    }
+
+    static <T> Optional<T> once(CompletableFuture<T> request) {
+        try {
+            return Optional.of(BlockingClient.await(request));
+        } catch (StreamliftException unanswered) {
+            return Optional.empty();
+        }
+    }
+
+    /** Repeats a request for as long as its error is a retryable one. */
+    <T> T insist(Supplier<CompletableFuture<T>> request) throws InterruptedException {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        while (true) {
+            try {
+                return BlockingClient.await(request.get());
+            } catch (StreamliftException e) {
+                if ((e.code() != ErrorCode.REFUSED && e.code() != ErrorCode.UNKNOWN)
+                        || System.nanoTime() - deadline > 0) {
+                    throw e;
+                }
+                Thread.sleep(200);
+            }
+        }
+    }
+
+    private static boolean isHealthy(ClusterStatus status) {
+        return status.degraded() == 0 && status.waiting() == 0 && ailing(status).isEmpty();
+    }
+
+    private static List<String> ailing(ClusterStatus status) {
+        List<String> names = new ArrayList<>();
+        for (ClusterStatus.NodeStatus node : status.nodes()) {
+            NodeInfo.State state = node.info().state();
+            if (state == NodeInfo.State.DOWN || (state == NodeInfo.State.UP && !node.proven())) {
+                names.add(node.info().name());
+            }
+        }
+        status.members().stream().filter(member -> !member.up()).forEach(member -> names.add(member.name()));
+        return names;
+    }
+}

@@ -1,0 +1,78 @@
+package io.streamlift.faults.load;
+
+import io.streamlift.faults.history.Entry;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * The run's streams. Each of a fixed number of seats holds one stream that gets traffic. When that is lost, very long
+ * or replaced by chance, a new one takes the seat; the old one lies idle, but is still moved by waves and read back.
+ */
+public final class Population {
+    /** Waves move these groups. One more holds the steady streams. */
+    static final int MOVING_GROUPS = 6;
+
+    private static final int HOT_SEATS = 2;
+    private static final int WARM_SEATS = 42;
+
+    /** Bounds the memory that the checker needs for one stream, however long the run. */
+    private static final long LONGEST = 300_000;
+
+    private final String prefix;
+    private final AtomicReferenceArray<Stream> seats;
+    private final Queue<Stream> all = new ConcurrentLinkedQueue<>();
+    private final AtomicLong created = new AtomicLong();
+
+    public Population(String prefix, int size) {
+        this.prefix = prefix;
+        this.seats = new AtomicReferenceArray<>(Math.max(size, WARM_SEATS));
+        IntStream.range(0, seats.length()).forEach(this::replace);
+    }
+
+    /** The name of a steady stream that is in constant use. */
+    public String busySteadyStream() {
+        return seats.get(MOVING_GROUPS).name();
+    }
+
+    public boolean owns(String stream) {
+        return stream.startsWith(prefix + "/");
+    }
+
+    String prefixOf(int group) {
+        return group == MOVING_GROUPS ? prefix + Entry.STEADY : prefix + "/group-" + group + "/";
+    }
+
+    List<Stream> all() {
+        return List.copyOf(all);
+    }
+
+    /** A fifth of all picks are of the hot streams, and a third of the warm ones. */
+    Stream pick(RandomGenerator random) {
+        int dice = random.nextInt(100);
+        int seat = random.nextInt(dice < 20 ? HOT_SEATS : dice < 53 ? WARM_SEATS : seats.length());
+        Stream stream = seats.get(seat);
+        return (stream.isLost() || stream.length() > LONGEST) && !isSteady(seat) ? replace(seat) : stream;
+    }
+
+    /** A name that nobody has used yet. */
+    Stream fresh(RandomGenerator random) {
+        int seat = random.nextInt(HOT_SEATS, seats.length());
+        return isSteady(seat) ? fresh(random) : replace(seat);
+    }
+
+    private Stream replace(int seat) {
+        Stream stream = new Stream(prefixOf(seat % (MOVING_GROUPS + 1)) + seat + "." + created.incrementAndGet());
+        all.add(stream);
+        seats.set(seat, stream);
+        return stream;
+    }
+
+    private static boolean isSteady(int seat) {
+        return seat % (MOVING_GROUPS + 1) == MOVING_GROUPS;
+    }
+}

@@ -1,0 +1,144 @@
+package io.streamlift.faults.load;
+
+import io.streamlift.client.StreamInfo;
+import io.streamlift.client.StreamliftException;
+import io.streamlift.faults.history.Promise;
+import io.streamlift.faults.history.Recorder;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.protocol.registry.WaveStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
+
+/** Keeps growing, moving and shrinking the groups of streams, each with one wave at a time, and checks every result. */
+public final class Waves {
+    private static final int STREAMS_CHECKED = 25;
+
+    /** Longer than any run of faults that could hold a wave up. */
+    private static final Duration LONGEST_WAVE = Duration.ofMinutes(6);
+
+    private final Recorder recorder;
+    private final Operator operator;
+    private final Population population;
+    private final Tasks drivers;
+
+    public Waves(Recorder recorder, Operator operator, Population population) {
+        this.recorder = recorder;
+        this.operator = operator;
+        this.population = population;
+        this.drivers = new Tasks(recorder, Population.MOVING_GROUPS + 1);
+    }
+
+    /** Brings the steady streams to factor 3, and then starts on the others. */
+    public void start(SplittableRandom seeds) throws InterruptedException {
+        run(WaveSpec.of(Selection.ofPrefix(population.prefixOf(Population.MOVING_GROUPS)), 3), false, seeds);
+        List<String> nodes =
+                operator.nodes().stream().map(NodeInfo::name).sorted().toList();
+        for (int group = 0; group < Population.MOVING_GROUPS; group++) {
+            Selection selection = Selection.ofPrefix(population.prefixOf(group));
+            // The first group has one of the two hot streams, and keeps it where no lost disk is an excuse.
+            int leastFactor = group == 0 ? 3 : 1;
+            SplittableRandom random = seeds.split();
+            drivers.offer(() -> {
+                do {
+                    run(draw(selection, leastFactor, nodes, random), random.nextInt(10) == 0, random);
+                } while (drivers.rest(random.nextInt(random.nextInt(8) == 0 ? 20_000 : 1_500)));
+            });
+        }
+        drivers.offer(() -> {
+            while (drivers.rest(500)) {
+                recorder.note("status", operator.summary());
+            }
+        });
+    }
+
+    /** Starts no more waves, and waits for those that are running. */
+    public void stop() throws InterruptedException {
+        drivers.windDown();
+        recorder.expect(Promise.RECOVERY, drivers.awaitIdle(Operator.PATIENCE), "every wave ends");
+    }
+
+    private static WaveSpec draw(Selection selection, int leastFactor, List<String> nodes, SplittableRandom random) {
+        int factor = Math.min(nodes.size(), random.nextInt(3) == 0 ? 3 : random.nextInt(leastFactor, 6));
+        WaveSpec spec = WaveSpec.of(selection, factor);
+        if (random.nextBoolean()) {
+            return spec;
+        }
+        List<String> shuffled = new ArrayList<>(nodes);
+        Collections.shuffle(shuffled, random);
+        return spec.withOnto(shuffled.subList(0, Math.min(nodes.size(), factor + random.nextInt(3))));
+    }
+
+    private void run(WaveSpec spec, boolean interfere, SplittableRandom random) throws InterruptedException {
+        List<Stream> selected = population.all().stream()
+                .filter(stream -> stream.name().startsWith(spec.selection().prefix()) && stream.length() > 0)
+                .toList();
+        long id = command(new AdminRequest.StartWave(UUID.randomUUID(), spec)).id();
+        String title = "wave " + id + " (" + spec.selection().prefix() + " to factor " + spec.factor() + " on "
+                + (spec.onto().isEmpty() ? "any nodes" : spec.onto()) + ")";
+        recorder.note("wave", title + " started");
+        if (interfere) {
+            interfere(id, random);
+        }
+        Operator.within(
+                LONGEST_WAVE,
+                () -> Operator.once(operator.client().admin().wave(id))
+                        .filter(WaveStatus::hasEnded)
+                        .isPresent());
+        WaveStatus status = command(new AdminRequest.GetWave(id));
+        recorder.note("wave", title + " is " + status.state());
+        recorder.expect(Promise.RECOVERY, status.hasEnded(), title + " ends: " + status);
+        if (status.state() == WaveStatus.State.DONE && !selected.isEmpty()) {
+            checkGoal(
+                    title,
+                    spec,
+                    random.ints(STREAMS_CHECKED, 0, selected.size())
+                            .mapToObj(selected::get)
+                            .toList());
+        }
+    }
+
+    /** Pauses and resumes the wave, or cancels it. The registry rightly turns either down if the wave is over. */
+    private void interfere(long id, SplittableRandom random) throws InterruptedException {
+        Thread.sleep(random.nextInt(500));
+        try {
+            if (random.nextBoolean()) {
+                command(new AdminRequest.CancelWave(id));
+            } else {
+                command(new AdminRequest.PauseWave(id));
+                Thread.sleep(random.nextInt(2_000));
+                command(new AdminRequest.ResumeWave(id));
+            }
+        } catch (StreamliftException e) {
+            recorder.note("wave", "wave " + id + " could not be steered: " + e.getMessage());
+        }
+    }
+
+    private void checkGoal(String title, WaveSpec spec, List<Stream> sample) throws InterruptedException {
+        Map<String, StreamInfo> missed = new TreeMap<>();
+        for (Stream stream : sample) {
+            StreamInfo info = operator.insist(() -> operator.client().describe(stream.name()));
+            if (info.factor() != spec.factor()) {
+                missed.put(stream.name(), info);
+            }
+        }
+        Set<Integer> living = operator.nodes().stream().map(NodeInfo::id).collect(Collectors.toSet());
+        missed.values().removeIf(info -> !info.record().quorum().majority(living::contains));
+        recorder.expect(Promise.WAVES, missed.isEmpty(), title + " left no stream at another factor: " + missed);
+    }
+
+    private WaveStatus command(AdminRequest request) throws InterruptedException {
+        return operator.ask(request, RegistryReply.Wave.class).status();
+    }
+}

@@ -1,0 +1,235 @@
+package io.streamlift.faults.nemesis;
+
+import io.streamlift.faults.history.Entry;
+import io.streamlift.faults.history.Recorder;
+import io.streamlift.faults.load.Operator;
+import io.streamlift.faults.load.Population;
+import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.StreamEntry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/** The episodes that harm a disk. Each harms one, on a cluster that has repaired and proven everything since the last. */
+final class DiskFaults {
+    /** Many heartbeats, so that the limit about the last half second is no excuse. */
+    private static final long PLAINLY_OLD_MICROS = 10_000_000;
+
+    private final Stage stage;
+    private final Population population;
+    private final Recorder recorder;
+    private final Path copies;
+    private final Map<LocalProcess, Long> backedUpAt = new HashMap<>();
+    private final Set<Integer> destroyed = new HashSet<>();
+    private int suspect = NodeList.NOBODY;
+
+    DiskFaults(Stage stage, Population population) throws IOException {
+        this.stage = stage;
+        this.population = population;
+        this.recorder = stage.recorder;
+        this.copies = Files.createDirectories(stage.cluster.dir().resolve("copies"));
+        for (LocalProcess process : stage.cluster.processes()) {
+            backUp(process);
+        }
+    }
+
+    boolean mustBeRetired(int id) {
+        return destroyed.contains(id);
+    }
+
+    boolean mayBeRetired(int id) {
+        return id == suspect;
+    }
+
+    List<LocalProcess> busyQuorum() throws InterruptedException {
+        return stage.operator.quorumOf(population.busySteadyStream()).stream()
+                .map(stage.cluster::process)
+                .toList();
+    }
+
+    void empty(LocalProcess node) throws InterruptedException {
+        destroyed.add(harm(node));
+        wipe(node);
+    }
+
+    void old(LocalProcess node) throws InterruptedException, IOException {
+        awaitOldBackup(node);
+        destroyed.add(harm(node));
+        restoreBackup(node);
+    }
+
+    /**
+     * For a moment, only the victim and one other member of a quorum store anything. Then the victim forgets that
+     * moment and the other is paused, so that a majority made of the victim and the laggard would lose it.
+     */
+    void slightlyOld(SplittableRandom random) throws InterruptedException, IOException {
+        List<LocalProcess> quorum = Stage.some(busyQuorum(), 3, random);
+        LocalProcess victim = quorum.get(0);
+        int id = stage.operator.idOf(victim.name());
+        stage.say("cut " + quorum.get(1) + " from the nodes");
+        stage.cluster.faults().cutFromNodes(quorum.get(1));
+        Thread.sleep(2_500);
+        Path copy = copies.resolve("moment");
+        stage.say("copy the disk of " + victim);
+        long copied = copyWhilePaused(victim, copy);
+        Thread.sleep(random.nextInt(20, 400));
+        stage.kill(List.of(victim));
+        stage.pause(quorum.get(2));
+        List<StreamEntry> held = stage.operator.streamsOn(id);
+        stage.say("put back the disk of " + victim + " as it was a moment before");
+        victim.restoreDataFrom(copy);
+        // Answers that the victim sent before it died must have reached the record before the excuse ends.
+        Thread.sleep(1_000);
+        long restarted = recorder.now();
+        stage.cluster.faults().healAll();
+        stage.launch(victim);
+        Operator.eventually(() -> !victim.isRunning() || victim.isServing());
+        if (stage.operator.idOf(victim.name()) == id) {
+            recorder.note("episode", "SLIGHTLY_OLD_DISK that passed for a good one");
+            held.stream()
+                    .filter(entry -> entry.record().factor() == 1
+                            && population.owns(entry.stream().toString()))
+                    .forEach(entry ->
+                            recorder.add(new Entry.Rollback(entry.stream().toString(), copied, restarted)));
+        } else {
+            suspect = id;
+            recorder.add(new Entry.Harm(restarted, id));
+        }
+        Thread.sleep(4_000);
+    }
+
+    /** The node may stop, but must come back with its id and its data once there is room. */
+    void full(LocalProcess node) throws InterruptedException, IOException {
+        stage.stop(node);
+        Path copy = copies.resolve("full");
+        DiskTools.delete(copy);
+        node.copyDataTo(copy);
+        if (!DiskTools.mountSmallDisk(node.dataDir(), copy)) {
+            recorder.announce("skipped", "FULL_DISK, because mounting a tmpfs is not permitted");
+            return;
+        }
+        try {
+            stage.launchAiling(node);
+            Operator.eventually(() -> !node.isRunning() || node.isServing());
+            stage.say("fill the disk of " + node);
+            Path ballast = node.dataDir().resolve("ballast");
+            boolean stopped = Operator.within(Duration.ofSeconds(25), () -> {
+                DiskTools.fill(ballast);
+                return !node.isRunning();
+            });
+            recorder.note("episode", stopped ? "FULL_DISK that stopped the node" : "FULL_DISK that the node outlived");
+            stage.kill(List.of(node));
+            Files.deleteIfExists(ballast);
+            DiskTools.delete(copy);
+            node.copyDataTo(copy);
+        } finally {
+            DiskTools.unmount(node.dataDir());
+        }
+        node.restoreDataFrom(copy);
+    }
+
+    /**
+     * The process may refuse the disk, or serve from it, but must give no wrong answer. Damage can lie hidden, and
+     * would make the next fault a second one, so the disk is then replaced.
+     */
+    void flipBits(LocalProcess process, SplittableRandom random) throws InterruptedException, IOException {
+        if (!process.isRegistryMember()) {
+            destroyed.add(harm(process));
+        }
+        int id = stage.operator.idOf(process.name());
+        stage.stop(process);
+        stage.say("flip bits of " + process + " in " + DiskTools.flipBits(process.dataDir(), random));
+        stage.launchAiling(process);
+        Operator.within(Duration.ofSeconds(30), () -> !process.isRunning() || process.isServing());
+        Operator.within(Duration.ofSeconds(8), () -> !process.isRunning());
+        if (process.isServing() && stage.operator.idOf(process.name()) != id) {
+            recorder.note("episode", "FLIPPED_BITS after which the node set its disk aside");
+            stage.launch(process);
+            return;
+        }
+        recorder.note(
+                "episode",
+                process.isServing() ? "FLIPPED bits that were served from" : "FLIPPED bits that stopped the process");
+        if (!process.isRegistryMember()) {
+            // It may have taken a new id just before it stopped.
+            destroyed.add(harm(process));
+        }
+        wipe(process);
+    }
+
+    /** Meanwhile one more member lags and the third is paused, so that a vote from the harmed one would lose records. */
+    void harmMember(LocalProcess member, boolean old, SplittableRandom random)
+            throws InterruptedException, IOException {
+        awaitOldBackup(member);
+        List<LocalProcess> others = Stage.some(
+                stage.cluster.registry().stream()
+                        .filter(other -> !other.equals(member))
+                        .toList(),
+                2,
+                random);
+        stage.pause(others.getFirst());
+        Thread.sleep(4_000);
+        stage.pause(others.getLast());
+        if (old) {
+            restoreBackup(member);
+        } else {
+            wipe(member);
+        }
+        stage.say("resume " + others.getFirst());
+        others.getFirst().resume();
+        stage.launch(member);
+        Thread.sleep(7_000);
+    }
+
+    private int harm(LocalProcess node) throws InterruptedException {
+        int id = stage.operator.idOf(node.name());
+        recorder.add(new Entry.Harm(recorder.now(), id));
+        return id;
+    }
+
+    private void wipe(LocalProcess process) {
+        stage.kill(List.of(process));
+        stage.say("empty the disk of " + process);
+        process.wipe();
+    }
+
+    private void awaitOldBackup(LocalProcess process) throws InterruptedException {
+        Operator.eventually(() -> recorder.now() - backedUpAt.getOrDefault(process, 0L) > PLAINLY_OLD_MICROS);
+    }
+
+    /** The disk that it replaces becomes the next backup. */
+    private void restoreBackup(LocalProcess process) throws IOException {
+        Path backup = copies.resolve(process.name());
+        Path older = copies.resolve("older");
+        DiskTools.delete(older);
+        Files.move(backup, older);
+        stage.kill(List.of(process));
+        stage.say(
+                "put back the disk of " + process + " from " + Recorder.seconds(backedUpAt.getOrDefault(process, 0L)));
+        process.copyDataTo(backup);
+        backedUpAt.put(process, recorder.now());
+        process.restoreDataFrom(older);
+    }
+
+    private void backUp(LocalProcess process) throws IOException {
+        backedUpAt.put(process, copyWhilePaused(process, copies.resolve(process.name())));
+    }
+
+    /** Returns a time before which the process did nothing that the copy lacks. */
+    private long copyWhilePaused(LocalProcess process, Path copy) throws IOException {
+        DiskTools.delete(copy);
+        process.pause();
+        process.copyDataTo(copy);
+        long copied = recorder.now();
+        process.resume();
+        return copied;
+    }
+}

@@ -1,0 +1,199 @@
+package io.streamlift.faults.nemesis;
+
+import io.streamlift.faults.history.Entry;
+import io.streamlift.faults.history.Promise;
+import io.streamlift.faults.history.Recorder;
+import io.streamlift.faults.load.Operator;
+import io.streamlift.faults.load.Population;
+import io.streamlift.local.LocalCluster;
+import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/**
+ * Deals episodes from a shuffled deck, so that every kind comes up before any comes twice. The seed fixes their order,
+ * victims and lengths; what the cluster is doing at that moment is left to chance.
+ */
+public final class Nemesis {
+    /** Short, so that an outage can outlast it and start repairs. */
+    private static final long GRACE_MILLIS = 15_000;
+
+    private final Stage stage;
+    private final LocalCluster cluster;
+    private final Recorder recorder;
+    private final DiskFaults disks;
+    private final Map<String, Integer> ids = new TreeMap<>();
+
+    /** It takes the copies that will come back as old disks, pausing each process to do so. */
+    public Nemesis(LocalCluster cluster, Operator operator, Population population, Recorder recorder)
+            throws InterruptedException, IOException {
+        this.stage = new Stage(cluster, operator, recorder);
+        this.cluster = cluster;
+        this.recorder = recorder;
+        this.disks = new DiskFaults(stage, population);
+        operator.ask(new AdminRequest.SetGracePeriod(GRACE_MILLIS), RegistryReply.Done.class);
+        checkIdentities();
+    }
+
+    /** Plays every episode once, and goes on until the time is up. Stops early if the cluster does not recover. */
+    public void run(List<Episode> episodes, Duration duration, SplittableRandom random)
+            throws InterruptedException, IOException {
+        long until = recorder.now() + duration.toMillis() * 1000;
+        Deque<Episode> deck = new ArrayDeque<>();
+        for (int played = 0; played < episodes.size() || recorder.now() < until; played++) {
+            if (deck.isEmpty()) {
+                deck.addAll(Stage.some(episodes, episodes.size(), random));
+            }
+            Thread.sleep(random.nextInt(1_000, 3_000));
+            Episode episode = deck.remove();
+            recorder.announce("episode", episode.name());
+            play(episode, random.split());
+            if (!stage.heal() || !stage.operator.awaitHealth()) {
+                return;
+            }
+            checkIdentities();
+        }
+    }
+
+    /** No process may have exited since the last episode. */
+    public void checkSurvivors() {
+        cluster.processes().forEach(stage::expectDown);
+    }
+
+    private void play(Episode episode, SplittableRandom random) throws InterruptedException, IOException {
+        LocalProcess node = Stage.one(cluster.nodes(), random);
+        LocalProcess member = Stage.one(cluster.registry(), random);
+        int millis = random.nextInt(3) == 0 ? random.nextInt(100, 2_500) : random.nextInt(5_500, 9_000);
+        switch (episode) {
+            case CALM -> span(true, 10_000, () -> {});
+            case KILL_NODE -> span(false, millis, () -> stage.kill(List.of(node)));
+            case STOP_NODE -> span(false, millis, () -> stage.stop(node));
+            case PAUSE_NODE -> span(false, millis, () -> stage.pause(node));
+            case PARTITION_NODE -> span(false, millis, () -> stage.partition(node));
+            case ONE_WAY_LINKS -> span(false, millis, () -> cutOneWay(node, random));
+            case SPLIT -> hold(millis, () -> split(random));
+            case CUT_FROM_REGISTRY -> span(false, millis, () -> cutFromRegistry(node, random));
+            case SLOW_DISK -> hold(millis, () -> slowDisk(node, random));
+            case KILL_REGISTRY_LEADER -> span(false, millis, () -> stage.kill(List.of(stage.registryLeader())));
+            case PAUSE_REGISTRY_LEADER -> span(false, millis, () -> stage.pause(stage.registryLeader()));
+            case KILL_REGISTRY -> span(false, millis, () -> stage.kill(cluster.registry()));
+            case KILL_QUORUM -> {
+                List<LocalProcess> quorum = disks.busyQuorum();
+                hold(millis / 3, () -> stage.kill(quorum));
+            }
+            case KILL_EVERYTHING -> hold(millis / 3, () -> stage.kill(cluster.processes()));
+            case LONG_OUTAGE -> longOutage(random);
+            case STORM -> storm(random);
+            case EMPTY_DISK -> disks.empty(node);
+            case OLD_DISK -> disks.old(node);
+            case SLIGHTLY_OLD_DISK -> disks.slightlyOld(random);
+            case FULL_DISK -> disks.full(node);
+            case FLIPPED_BITS -> disks.flipBits(node, random);
+            case EMPTY_REGISTRY_DISK -> disks.harmMember(member, false, random);
+            case OLD_REGISTRY_DISK -> disks.harmMember(member, true, random);
+            case FLIPPED_REGISTRY_BITS -> disks.flipBits(member, random);
+        }
+    }
+
+    private static void hold(int millis, Runnable fault) throws InterruptedException {
+        fault.run();
+        Thread.sleep(millis);
+    }
+
+    private void span(boolean calm, int millis, Runnable fault) throws InterruptedException {
+        long start = recorder.now();
+        hold(millis, fault);
+        recorder.add(new Entry.Span(start, recorder.now(), calm));
+    }
+
+    private void longOutage(SplittableRandom random) throws InterruptedException {
+        List<LocalProcess> two = Stage.some(cluster.nodes(), 2, random);
+        span(false, random.nextInt(11_000, 18_000), () -> stage.kill(List.of(two.getFirst())));
+        stage.kill(List.of(two.getLast()));
+        hold(8_000, () -> stage.launch(two.getLast()));
+    }
+
+    private void storm(SplittableRandom random) throws InterruptedException {
+        for (int blows = random.nextInt(8, 16); blows > 0; blows--) {
+            LocalProcess node = Stage.one(cluster.nodes(), random);
+            LocalProcess any = Stage.one(cluster.processes(), random);
+            switch (random.nextInt(11)) {
+                case 0, 1 -> {
+                    stage.kill(List.of(any));
+                    stage.launch(any);
+                }
+                case 2 -> stage.kill(List.of(any));
+                case 3 -> stage.pause(any);
+                case 4 -> stage.partition(node);
+                case 5 -> cutOneWay(node, random);
+                case 6 -> cutFromRegistry(node, random);
+                case 7 -> slowDisk(node, random);
+                case 8 -> stage.stop(any);
+                default -> {
+                    stage.say("mend the network and the disks, and resume the paused");
+                    cluster.faults().healAll();
+                    cluster.processes().stream().filter(LocalProcess::isPaused).forEach(LocalProcess::resume);
+                }
+            }
+            Thread.sleep(random.nextInt(2_000));
+        }
+    }
+
+    private void cutOneWay(LocalProcess node, SplittableRandom random) {
+        List<LocalProcess> others =
+                cluster.nodes().stream().filter(other -> !other.equals(node)).toList();
+        List<LocalProcess> peers = Stage.some(others, 1 + random.nextInt(others.size()), random);
+        boolean outward = random.nextBoolean();
+        stage.say("lose what " + (outward ? node + " sends to " + peers : peers + " send to " + node));
+        peers.forEach(peer -> cluster.faults().cutOneWay(outward ? node : peer, outward ? peer : node));
+    }
+
+    private void split(SplittableRandom random) {
+        List<LocalProcess> side = Stage.some(cluster.nodes(), cluster.nodes().size() / 2, random);
+        stage.say("split " + side + " from the other nodes");
+        for (LocalProcess other : cluster.nodes()) {
+            if (!side.contains(other)) {
+                side.forEach(node -> cluster.faults().cutOneWay(node, other));
+                side.forEach(node -> cluster.faults().cutOneWay(other, node));
+            }
+        }
+    }
+
+    private void cutFromRegistry(LocalProcess node, SplittableRandom random) {
+        if (random.nextBoolean()) {
+            stage.say("cut " + node + " from the registry");
+            cluster.faults().cutFromRegistry(node);
+        } else {
+            stage.say("lose the registry's replies to " + node);
+            cluster.faults().cutRegistryReplies(node);
+        }
+    }
+
+    private void slowDisk(LocalProcess node, SplittableRandom random) {
+        double mibPerSecond = Stage.one(List.of(0.02, 0.1, 0.5), random);
+        stage.say("slow the disk of " + node + " to " + mibPerSecond + " MiB/s");
+        cluster.faults().slowDisk(node, mibPerSecond);
+    }
+
+    /** A node has a new id exactly if its disk was emptied or is plainly old. For lesser harm, either is right. */
+    private void checkIdentities() throws InterruptedException {
+        for (LocalProcess node : cluster.nodes()) {
+            int id = stage.operator.idOf(node.name());
+            int before = ids.getOrDefault(node.name(), id);
+            ids.put(node.name(), id);
+            if (disks.mustBeRetired(before)) {
+                recorder.expect(Promise.P5, id != before, node + " gave up id " + before + " with its disk");
+            } else if (!disks.mayBeRetired(before)) {
+                recorder.expect(Promise.PROCESSES, id == before, node + " kept id " + before + "; it has " + id);
+            }
+        }
+    }
+}

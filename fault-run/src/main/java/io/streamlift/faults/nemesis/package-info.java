@@ -1,0 +1,2 @@
+/** What is done to a local cluster, one episode after another on one thread, within the limits of docs/guarantees.md. */
+package io.streamlift.faults.nemesis;
