@@ -12,23 +12,34 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.StreamCondition;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Asks the cluster what an operator would, and has the patience to wait out faults. */
 public final class Operator implements AutoCloseable {
     /** How long anything may take once the faults have ended. It is meant to tell "never" from "slowly". */
     public static final Duration PATIENCE = Duration.ofMinutes(3);
 
+    private static final int PAGE = 1000;
+
     private final StreamliftClient client;
     private final Recorder recorder;
+    private volatile long lastSeenAiling;
+
+    /** Something to wait for. */
+    public interface Condition {
+        boolean holds() throws InterruptedException;
+    }
 
     public Operator(List<String> seeds, Recorder recorder) {
         this.client = StreamliftClient.connect(ClientOptions.of(seeds).withDeadline(Duration.ofSeconds(5)));
@@ -36,14 +47,14 @@ public final class Operator implements AutoCloseable {
     }
 
     /** Returns whether the condition came true before {@link #PATIENCE} ran out. */
-    public static boolean eventually(BooleanSupplier condition) throws InterruptedException {
+    public static boolean eventually(Condition condition) throws InterruptedException {
         return within(PATIENCE, condition);
     }
 
     /** Tests the condition at least once. */
-    public static boolean within(Duration limit, BooleanSupplier condition) throws InterruptedException {
+    public static boolean within(Duration limit, Condition condition) throws InterruptedException {
         long deadline = System.nanoTime() + limit.toNanos();
-        while (!condition.getAsBoolean()) {
+        while (!condition.holds()) {
             if (System.nanoTime() - deadline > 0) {
                 return false;
             }
@@ -78,14 +89,7 @@ public final class Operator implements AutoCloseable {
     }
 
     public List<StreamEntry> streamsOn(int node) throws InterruptedException {
-        List<StreamEntry> streams = new ArrayList<>();
-        StreamName after = null;
-        do {
-            var page = ask(new AdminRequest.ListStreamsOn(node, after, 1000), RegistryReply.Streams.class);
-            streams.addAll(page.streams());
-            after = page.resumeAfter();
-        } while (after != null);
-        return streams;
+        return list(after -> new AdminRequest.ListStreamsOn(node, after, PAGE));
     }
 
     public <R extends RegistryReply> R ask(AdminRequest request, Class<R> reply) throws InterruptedException {
@@ -108,6 +112,16 @@ public final class Operator implements AutoCloseable {
         return client;
     }
 
+    /** A stream that is lost in mid-move stays so until an operator recovers it. */
+    boolean onlyLostStreamsAreMoving() throws InterruptedException {
+        return new HashSet<>(streamsThatAre(StreamCondition.LOST)).containsAll(streamsThatAre(StreamCondition.MOVING));
+    }
+
+    /** Whether every look at the cluster since then has shown it healthy. */
+    boolean seemedHealthySince(long time) {
+        return lastSeenAiling < time;
+    }
+
     String summary() {
         return glance().map(status -> "by factor " + status.streamsByFactor() + ", moving " + status.syncing()
                         + ", degraded " + status.degraded() + ", waiting " + status.waiting() + ", lost "
@@ -116,8 +130,12 @@ public final class Operator implements AutoCloseable {
                 .orElse("no registry");
     }
 
-    Optional<ClusterStatus> glance() {
-        return once(client.admin().status());
+    private Optional<ClusterStatus> glance() {
+        Optional<ClusterStatus> status = once(client.admin().status());
+        if (status.filter(Operator::isHealthy).isEmpty()) {
+            lastSeenAiling = recorder.now();
+        }
+        return status;
     }
 
     static <T> Optional<T> once(CompletableFuture<T> request) {
@@ -142,6 +160,21 @@ public final class Operator implements AutoCloseable {
                 Thread.sleep(200);
             }
         }
+    }
+
+    private List<StreamEntry> streamsThatAre(StreamCondition condition) throws InterruptedException {
+        return list(after -> new AdminRequest.ListStreams(condition, after, PAGE));
+    }
+
+    private List<StreamEntry> list(Function<@Nullable StreamName, AdminRequest> pageAfter) throws InterruptedException {
+        List<StreamEntry> streams = new ArrayList<>();
+        StreamName after = null;
+        do {
+            RegistryReply.Streams page = ask(pageAfter.apply(after), RegistryReply.Streams.class);
+            streams.addAll(page.streams());
+            after = page.resumeAfter();
+        } while (after != null);
+        return streams;
     }
 
     private static boolean isHealthy(ClusterStatus status) {

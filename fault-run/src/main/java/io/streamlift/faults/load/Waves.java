@@ -84,6 +84,9 @@ public final class Waves {
         List<Stream> selected = population.all().stream()
                 .filter(stream -> stream.name().startsWith(spec.selection().prefix()) && stream.length() > 0)
                 .toList();
+        // A repair that is under way shows in the looks taken twice a second, so one second back is enough.
+        long began = recorder.now() - 1_000_000;
+        Set<Integer> living = living();
         long id = command(new AdminRequest.StartWave(UUID.randomUUID(), spec)).id();
         String title = "wave " + id + " (" + spec.selection().prefix() + " to factor " + spec.factor() + " on "
                 + (spec.onto().isEmpty() ? "any nodes" : spec.onto()) + ")";
@@ -100,12 +103,10 @@ public final class Waves {
         recorder.note("wave", title + " is " + status.state());
         recorder.expect(Promise.RECOVERY, status.hasEnded(), title + " ends: " + status);
         if (status.state() == WaveStatus.State.DONE && !selected.isEmpty()) {
-            checkGoal(
-                    title,
-                    spec,
-                    random.ints(STREAMS_CHECKED, 0, selected.size())
-                            .mapToObj(selected::get)
-                            .toList());
+            List<Stream> sample = random.ints(STREAMS_CHECKED, 0, selected.size())
+                    .mapToObj(selected::get)
+                    .toList();
+            checkGoal(title, spec, sample, began, living);
         }
     }
 
@@ -125,17 +126,24 @@ public final class Waves {
         }
     }
 
-    private void checkGoal(String title, WaveSpec spec, List<Stream> sample) throws InterruptedException {
+    /** A repair keeps a stream's factor but may move it anywhere, so targets are checked only if there was none. */
+    private void checkGoal(String title, WaveSpec spec, List<Stream> sample, long began, Set<Integer> livingThen)
+            throws InterruptedException {
         Map<String, StreamInfo> missed = new TreeMap<>();
         for (Stream stream : sample) {
-            StreamInfo info = operator.insist(() -> operator.client().describe(stream.name()));
-            if (info.factor() != spec.factor()) {
-                missed.put(stream.name(), info);
-            }
+            missed.put(stream.name(), operator.insist(() -> operator.client().describe(stream.name())));
         }
-        Set<Integer> living = operator.nodes().stream().map(NodeInfo::id).collect(Collectors.toSet());
+        Set<Integer> living = living();
+        boolean targeted = !spec.onto().isEmpty() && living.equals(livingThen) && operator.seemedHealthySince(began);
         missed.values().removeIf(info -> !info.record().quorum().majority(living::contains));
-        recorder.expect(Promise.WAVES, missed.isEmpty(), title + " left no stream at another factor: " + missed);
+        missed.values()
+                .removeIf(info -> info.factor() == spec.factor()
+                        && (!targeted || spec.onto().containsAll(info.nodes().subList(0, info.factor()))));
+        recorder.expect(Promise.WAVES, missed.isEmpty(), title + " left no stream short of its goal: " + missed);
+    }
+
+    private Set<Integer> living() throws InterruptedException {
+        return operator.nodes().stream().map(NodeInfo::id).collect(Collectors.toSet());
     }
 
     private WaveStatus command(AdminRequest request) throws InterruptedException {
