@@ -108,7 +108,7 @@ public final class FaultRun {
                 new Population("faults-" + Long.toString(System.currentTimeMillis(), 36), options.streams());
         operator.awaitHealth();
         List<String> urls = operator.nodes().stream().map(NodeInfo::http).toList();
-        try (Clients clients = new Clients(seeds, urls, recorder)) {
+        try (Clients clients = new Clients(seeds, urls, cluster == null, recorder)) {
             Traffic traffic = new Traffic(recorder, clients, population);
             Waves waves = new Waves(recorder, operator, population);
             traffic.createStreams(random.split());

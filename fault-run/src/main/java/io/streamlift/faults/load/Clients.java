@@ -28,15 +28,16 @@ public final class Clients implements AutoCloseable {
     private final List<HttpApi> web;
     private final JavaApi reader;
 
-    public Clients(List<String> seeds, List<String> urls, Recorder recorder) {
+    public Clients(List<String> seeds, List<String> urls, boolean remote, Recorder recorder) {
         this.recorder = recorder;
         ClientOptions options = ClientOptions.of(seeds).withDeadline(DEADLINE);
         for (int index = 1; index <= JAVA_CLIENTS; index++) {
             java.add(new JavaApi(
                     "java-" + index, StreamliftClient.connect(options.withConnectionsPerNode(index)), payloads));
         }
-        this.web =
-                urls.stream().map(url -> new HttpApi(url, urls, http, payloads)).toList();
+        this.web = urls.stream()
+                .map(url -> new HttpApi(url, urls, remote, http, payloads))
+                .toList();
         this.reader = new JavaApi(Entry.READ_BACK, StreamliftClient.connect(options), payloads);
     }
 

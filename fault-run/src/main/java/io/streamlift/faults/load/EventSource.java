@@ -9,6 +9,7 @@ import java.io.InputStreamReader;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -17,12 +18,16 @@ import java.util.Map;
 
 /** A tail over server-sent events. Like a browser, it answers a broken connection by resuming with Last-Event-ID. */
 final class EventSource implements Runnable {
+    /** An idle tail gets a comment every 15 s, so this much silence means that the machine is gone. */
+    private static final Duration SILENCE = Duration.ofSeconds(40);
+
     private final HttpApi api;
     private final String stream;
     private final long from;
     private final Tail tail;
     private String lastId = "";
     private boolean open;
+    private volatile long heardNanos;
 
     EventSource(HttpApi api, String stream, long from, Tail tail) {
         this.api = api;
@@ -57,12 +62,15 @@ final class EventSource implements Runnable {
         }
         HttpResponse<InputStream> response =
                 api.http().send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+        heardNanos = System.nanoTime();
+        Thread watchdog = Thread.startVirtualThread(() -> closeIfSilent(response.body()));
         try (var lines = new BufferedReader(new InputStreamReader(response.body(), StandardCharsets.UTF_8))) {
             if (response.statusCode() != 200) {
                 return "status " + response.statusCode() + ": " + lines.readLine();
             }
             Map<String, String> fields = new HashMap<>();
             for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+                heardNanos = System.nanoTime();
                 if (line.isEmpty()) {
                     dispatch(fields);
                     fields.clear();
@@ -72,6 +80,19 @@ final class EventSource implements Runnable {
                 }
             }
             return "the connection closed";
+        } finally {
+            watchdog.interrupt();
+        }
+    }
+
+    private void closeIfSilent(InputStream body) {
+        try {
+            while (!api.remote() || System.nanoTime() - heardNanos < SILENCE.toNanos()) {
+                Thread.sleep(1_000);
+            }
+            body.close();
+        } catch (InterruptedException | IOException over) {
+            // The connection has ended by other means.
         }
     }
 

@@ -20,8 +20,12 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The HTTP API of one node, which has the given URL. Its tails resume on the others. */
-record HttpApi(String name, List<String> everyUrl, HttpClient http, Payloads payloads) implements Api {
+/**
+ * The HTTP API of one node, whose URL is its name. Its tails resume on the others.
+ *
+ * @param remote whether a node's machine can vanish and leave its connections open; a local process cannot
+ */
+record HttpApi(String name, List<String> everyUrl, boolean remote, HttpClient http, Payloads payloads) implements Api {
     static final JsonMapper JSON = new JsonMapper();
 
     private record Reply(Outcome outcome, JsonNode body, String detail) {}

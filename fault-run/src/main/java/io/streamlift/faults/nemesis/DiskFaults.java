@@ -127,6 +127,13 @@ final class DiskFaults {
             });
             recorder.note("episode", stopped ? "FULL_DISK that stopped the node" : "FULL_DISK that the node outlived");
             stage.kill(List.of(node));
+            // Space set aside beforehand can carry a node far, but a start has files to write.
+            stage.launchAiling(node);
+            Operator.within(Duration.ofSeconds(10), () -> !node.isRunning());
+            recorder.note(
+                    "episode",
+                    node.isRunning() ? "FULL_DISK that it started on" : "FULL_DISK that it could not start on");
+            stage.kill(List.of(node));
             Files.deleteIfExists(ballast);
             DiskTools.delete(copy);
             node.copyDataTo(copy);
