@@ -6,6 +6,7 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveStatus;
+import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.workload.check.Check;
 import io.streamlift.workload.format.Action;
 import io.streamlift.workload.format.Decimals;
@@ -35,7 +36,6 @@ final class Waves {
     private final Desk desk;
     private final IntSupplier streams;
     private final List<WaveRun> runs = new CopyOnWriteArrayList<>();
-    private final long lastEarlierId;
     private int prepared;
 
     /** Completes, once the latest wave has been submitted, with the number of parts that there are so far. */
@@ -47,7 +47,6 @@ final class Waves {
         this.stage = stage;
         this.desk = desk;
         this.streams = streams;
-        this.lastEarlierId = listed().stream().mapToLong(WaveStatus::id).max().orElse(0);
     }
 
     List<WaveRun> all() {
@@ -112,7 +111,7 @@ final class Waves {
     private List<Long> recognise(int before, int count) {
         while (true) {
             List<Long> ids = listed().stream()
-                    .filter(wave -> wave.id() > lastEarlierId && wave.kind() == WaveStatus.Kind.UPGRADE)
+                    .filter(this::isOfThisWorkload)
                     .map(WaveStatus::id)
                     .skip(before)
                     .limit(count)
@@ -122,6 +121,11 @@ final class Waves {
             }
             desk.pause();
         }
+    }
+
+    private boolean isOfThisWorkload(WaveStatus wave) {
+        StreamName from = wave.spec().selection().from();
+        return from != null && stage.population().indexOf(from) >= 0;
     }
 
     private void watch(WaveRun run, List<Long> ids) {

@@ -91,8 +91,9 @@ final class Performance {
         return verdict;
     }
 
-    /** To be called once the recorder and the monitor are closed. */
+    /** To be called once the monitor is closed. Closes the recorder. */
     Recording recording(Recording.Setup setup, Monitor monitor, Verdict verdict) {
+        stage.recorder().close();
         List<Recording.Span> phases = new ArrayList<>();
         for (Phase phase : stage.workload().phases()) {
             phases.add(span(phase.name(), phase.timed(), phaseWindows.get(phases.size()), monitor));

@@ -33,8 +33,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a workload: finds or starts the cluster, preloads it, plays the phases, and checks what is left. */
 public final class Runner implements AutoCloseable {
-    /** Time to set the stage before the first arrival is due. */
-    private static final Duration LEAD = Duration.ofMillis(500);
+    /** Time to set the stage before an agreed start. By then every runner must have preloaded. */
+    private static final Duration PREPARATION = Duration.ofSeconds(3);
+
+    private static final Duration LEAD = Duration.ofMillis(250);
 
     private final Plan plan;
     private final Workload workload;
@@ -101,7 +103,7 @@ public final class Runner implements AutoCloseable {
         display.say("Loading " + Words.count((double) workload.streams() / share.of()) + " streams at factor "
                 + workload.factor() + ", with " + Words.count(preloader.totalEvents()) + " events.");
         setDefaultFactor(workload.factor());
-        RunClock clock = RunClock.startingIn(Duration.ZERO);
+        RunClock clock = new RunClock();
         dashboard.showLoading(preloader);
         preloader.run();
         dashboard.showNothing();
@@ -117,29 +119,31 @@ public final class Runner implements AutoCloseable {
         }
         Remarks remarks = new Remarks();
         int nodes = confirmPreload(remarks);
-        Instant start =
-                agreedStart != null ? agreedStart : Instant.now().plus(LEAD).truncatedTo(ChronoUnit.MILLIS);
-        RunClock clock = RunClock.startingIn(Duration.between(Instant.now(), start));
+        RunClock clock = new RunClock();
         LocalCluster cluster = own == null ? null : own.processes();
         Desk desk = new Desk(connections.operator(), cluster, display, plan.paced(), plan.capBytesPerSecond());
-        Recorder recorder = Recorder.start();
-        Stage stage = new Stage(workload, population, share, clock, recorder, checker, violations, remarks);
-        Monitor monitor = Monitor.start(clock, share, cluster, connections.operator());
-        Performance performance;
-        Verdict verdict;
-        try (recorder) {
+        try (Recorder recorder = Recorder.start()) {
+            Stage stage = new Stage(workload, population, share, clock, recorder, checker, violations, remarks);
+            Performance performance = new Performance(stage, connections, desk, plan.holdPhases());
+            Instant start =
+                    agreedStart != null ? agreedStart : Instant.now().plus(LEAD).truncatedTo(ChronoUnit.MILLIS);
+            clock.startIn(Duration.between(Instant.now(), start));
+            Monitor monitor = Monitor.start(clock, share, cluster, connections.operator());
             try (monitor) {
-                performance = new Performance(stage, connections, desk, plan.holdPhases());
                 performance.play(display, dashboard);
             }
             if (own != null) {
                 own.saveProfiles();
             }
-            verdict = performance.readBack(plan.sampledShare(), display, dashboard);
+            Verdict verdict = performance.readBack(plan.sampledShare(), display, dashboard);
+            return performance.recording(setup(nodes, cachesDropped, start, preload), monitor, verdict);
         } finally {
             desk.close();
         }
-        Recording.Setup setup = new Recording.Setup(
+    }
+
+    private Recording.Setup setup(int nodes, boolean cachesDropped, Instant start, Recording.Preload preload) {
+        return new Recording.Setup(
                 workload.name(),
                 workload.seed(),
                 plan.scaling(),
@@ -152,7 +156,6 @@ public final class Runner implements AutoCloseable {
                 share.of(),
                 List.of(share.index()),
                 preload);
-        return performance.recording(setup, monitor, verdict);
     }
 
     private void awaitNearly(Instant start) {
@@ -163,7 +166,7 @@ public final class Runner implements AutoCloseable {
                             + " s after the agreed start; agree on a later one, and add --preloaded if all have loaded");
         }
         display.say("Waiting " + left.toSeconds() + " s for the agreed start.");
-        RunClock.startingIn(left.minus(LEAD.multipliedBy(2))).sleepUntil(0);
+        new RunClock().sleepUntil(left.minus(PREPARATION).toNanos());
     }
 
     /** Makes new streams start at factor 1, and returns how many nodes are up. */

@@ -5,11 +5,14 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /** Nanoseconds since the first phase began, which is negative before it has. */
-public record RunClock(long originNanos) {
+public final class RunClock {
     public static final long SECOND = 1_000_000_000L;
 
-    public static RunClock startingIn(Duration delay) {
-        return new RunClock(System.nanoTime() + delay.toNanos());
+    private volatile long originNanos = System.nanoTime();
+
+    /** Puts time 0 that far ahead. Until then it is the moment at which the clock was made. */
+    public void startIn(Duration delay) {
+        originNanos = System.nanoTime() + delay.toNanos();
     }
 
     public static long nanos(double seconds) {
@@ -28,6 +31,9 @@ public record RunClock(long originNanos) {
     public long sleepUntil(long time) {
         long now = now();
         while (now < time) {
+            if (Thread.currentThread().isInterrupted()) {
+                throw new IllegalStateException("the run was interrupted");
+            }
             LockSupport.parkNanos(time - now);
             now = now();
         }

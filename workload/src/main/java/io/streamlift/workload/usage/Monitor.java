@@ -59,7 +59,11 @@ public final class Monitor implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
-        clock.await(() -> !thread.isAlive(), Long.MAX_VALUE);
+        try {
+            thread.join();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
         readers.close();
     }
 

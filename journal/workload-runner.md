@@ -1,0 +1,41 @@
+# The workload runner
+
+It has to offer 500,000 appends a second or hold 300,000 tails, check every answer, and not be what is measured.
+
+## Checking without a history
+
+Recording each request and answer to check afterwards was ruled out by arithmetic, not tried: `hearthline.json` at scale 0.05 makes about a hundred
+million deliveries. Instead an event's serial is the index of a 24-byte row, and the first answer to mention the event writes its position there. Every
+later answer, and the final log, is compared with that one cell. The price is that a violation names the event and the two positions, but not the
+request that first showed it.
+
+## Sharing a run
+
+Runners could split each rate, or the streams. With split rates no runner knows where a stream ends or what the others sent, races need coordination, and
+a delivery is timed across two clocks. With split streams each runner plays the whole schedule and skips what is not its own, which wastes a little CPU
+and leaves a hot stream to one runner. We split the streams, on that reasoning alone. Plain `index % n` would not do, because hot streams sit at round
+places and would all have fallen to runner 0.
+
+## Keeping out of the way
+
+Measured against a throw-away server that acknowledges at once and stores nothing, with `saturate.json`'s traffic for 8 to 12 s a rate. The 32-core machine
+was very busy (load average 40 to 60), so the tails below are upper bounds, and these are single runs. "Lag" is the report's `runner_lag_ms`.
+
+| | lag p99 at 20,000/s | lag p50; p99 at 500,000/s | cores there | achieved of 1,000,000/s | resident |
+|---|---|---|---|---|---|
+| First version, ZGC as it comes (two runs) | 2.1 ms | 71-750 ms; 0.8-2.1 s | 3 | 240,000-690,000 | 12 GB |
+| Warm heap, and clients taking turns by time | 0.8 ms | 0.11 ms; 7 ms | 2.3 | 815,000 | 2.6 GB |
+
+The collector's log showed no stall and only three collections in a minute, which was the clue. With a large maximum heap ZGC lets gigabytes fill before
+its first cycles, so every allocation touched a fresh page, and the profile put the sending thread at its allocation sites, with three times as much system as
+user time. A small pre-touched heap, collected twice a second, reuses warm pages. The other change went in at the same time, so their shares are not known:
+dealing requests to the four clients one by one tends to wake a sleeping thread for each, so a client now takes all that is due for 0.2 ms.
+
+With 300,000 tails, 20,000 appends/s and 60,000 deliveries/s the runner used 1.4 cores. Whether it can resolve a p99 of 1 ms on a quiet machine was not shown by
+these runs; its median lag was under 0.1 ms at low rates.
+
+## A figure that was dropped
+
+The report first gave each process's bytes written, from `/proc/PID/io`, and showed nodes writing 1 GB/s that held 400 MB in all. The kernel charges a whole
+page-cache folio for each small write to it. A 1,000-byte write and flush was counted as 5 KB in a file first filled 4 KiB at a time, and as 200 KB to 1 MB in one
+filled by the megabyte, with the same latency. The figure said nothing about the disk, so it went.
