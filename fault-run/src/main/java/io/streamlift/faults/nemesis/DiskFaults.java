@@ -77,10 +77,16 @@ final class DiskFaults {
         stage.say("cut " + quorum.get(1) + " from the nodes");
         stage.cluster.faults().cutFromNodes(quorum.get(1));
         Thread.sleep(2_500);
+        // A heartbeat follows a pause at once and gives the rollback away, unless the registry cannot hear it.
+        boolean unheard = random.nextInt(4) > 0;
+        if (unheard) {
+            stage.say("cut " + victim + " from the registry");
+            stage.cluster.faults().cutFromRegistry(victim);
+        }
         Path copy = copies.resolve("moment");
         stage.say("copy the disk of " + victim);
         long copied = copyWhilePaused(victim, copy);
-        Thread.sleep(random.nextInt(20, 400));
+        Thread.sleep(random.nextInt(20, unheard ? 1_500 : 400));
         stage.kill(List.of(victim));
         stage.pause(quorum.get(2));
         List<StreamEntry> held = stage.operator.streamsOn(id);
