@@ -10,8 +10,8 @@ public final class Append {
 
     final List<Event> events;
     final long expected;
-    /** What the stream was known to hold before the first call. */
-    final long endBefore;
+    /** What the stream was known to hold before the first call, less any loss since. */
+    long endBefore;
 
     final long begunNanos;
     /** Calls that are open, were acknowledged or ended unknown. With none, the batch must never be seen. */

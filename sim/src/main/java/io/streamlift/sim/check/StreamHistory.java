@@ -1,5 +1,7 @@
 package io.streamlift.sim.check;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.FormatMethod;
 import com.google.errorprone.annotations.FormatString;
 import io.streamlift.protocol.client.Request;
@@ -36,7 +38,7 @@ public final class StreamHistory {
 
     private static final Duration RETRY_WINDOW = Duration.ofMinutes(2);
     /** P6 is promised while no two clocks are further apart than this. */
-    public static final Duration CLOCK_AGREEMENT = Duration.ofSeconds(20);
+    public static final Duration CLOCK_AGREEMENT = Duration.ofSeconds(30);
 
     private final World world;
     private final StreamName name;
@@ -47,7 +49,7 @@ public final class StreamHistory {
     private long knownEnd;
     private long checkedBelow = Long.MAX_VALUE;
 
-    private boolean clocksDisagreed;
+    private long clocksAgreeSinceNanos;
 
     public StreamHistory(World world, StreamName name) {
         this.world = world;
@@ -81,7 +83,7 @@ public final class StreamHistory {
     public void refused(Append append) {
         append.callsThatMayStore--;
         require(
-                append.callsThatMayStore > 0 || append.firstPosition == Append.UNPLACED || isForgiven(),
+                append.callsThatMayStore > 0 || !isStored(append),
                 "P4",
                 "%s is stored at %d, but its writer was told that it was not",
                 append,
@@ -93,7 +95,7 @@ public final class StreamHistory {
         require(end != append.expected, "P3", "%s met a conflict at the very position that it expected", append);
         requireFresh("P3", "a conflict", endBefore, end);
         saw(end);
-        append.lostItsRace |= end > append.expected && isRemembered(append);
+        append.lostItsRace |= end > append.expected;
         requireFirstAnswer(append);
         refused(append);
     }
@@ -146,7 +148,7 @@ public final class StreamHistory {
         for (Duplicate duplicate : lateDuplicates) {
             Long first = times.get(duplicate.append.firstPosition);
             Long second = times.get(duplicate.firstPosition);
-            if (first != null && second != null && !isForgiven()) {
+            if (first != null && second != null) {
                 boolean late = Math.abs(second - first)
                         > RETRY_WINDOW.plus(CLOCK_AGREEMENT).toMillis();
                 require(late, "P6", "%s was stored again %d ms later", duplicate.append, Math.abs(second - first));
@@ -160,18 +162,55 @@ public final class StreamHistory {
         return origin == null ? null : origin.event().id();
     }
 
-    /** Waives P6 from now on, because clocks are further apart than it allows. */
+    /** Waives P6 for appends with no expected position, because clocks are further apart than it allows. */
     public void excuseDuplicates() {
-        clocksDisagreed = true;
+        clocksAgreeSinceNanos = Long.MAX_VALUE;
     }
 
-    /** Applies the design's known limit: the only copy was rolled back unnoticed, to when it ended at {@code end}. */
+    /** P6 holds again, for appends that begin from now on. */
+    public void clocksAgree() {
+        clocksAgreeSinceNanos = Math.min(clocksAgreeSinceNanos, world.nowNanos());
+    }
+
+    /** Stops checking positions from {@code end} on, where answers from before and after a permitted loss will clash. */
     public void forgiveLossFrom(long end) {
         checkedBelow = Math.min(checkedBelow, end);
     }
 
     public boolean isForgiven() {
         return checkedBelow != Long.MAX_VALUE;
+    }
+
+    public boolean isChecked(long position) {
+        return position < checkedBelow;
+    }
+
+    /**
+     * Forgets what was lost, and checks every position again. No answer from before the loss may still be on its way.
+     *
+     * @param kept events that must now follow the loss, although they may never have been committed before
+     */
+    public void checkAgain(List<UUID> kept) {
+        long lostFrom = checkedBelow;
+        knownEnd = knownEnd();
+        checkedBelow = Long.MAX_VALUE;
+        sequence.keySet().removeIf(position -> position >= lostFrom);
+        times.keySet().removeIf(position -> position >= lostFrom);
+        lateDuplicates.removeIf(
+                duplicate -> Math.max(duplicate.firstPosition, duplicate.append.firstPosition) >= lostFrom);
+        for (Origin origin : written.values()) {
+            Append append = origin.append;
+            append.endBefore = Math.min(append.endBefore, lostFrom);
+            append.lostItsRace &= append.expected < lostFrom;
+            append.firstPosition = append.firstPosition < lostFrom ? append.firstPosition : Append.UNPLACED;
+        }
+        long position = lostFrom;
+        for (UUID id : kept) {
+            Origin origin = requireNonNull(written.get(id));
+            origin.append.callsThatMayStore++;
+            place(origin.append, position - origin.index);
+            saw(++position);
+        }
     }
 
     private void shown(String promise, long first, List<StoredEvent> events) {
@@ -226,7 +265,7 @@ public final class StreamHistory {
         if (append.firstPosition == Append.UNPLACED) {
             append.firstPosition = first;
             requireFirstAnswer(append);
-        } else if (fresh && !clocksDisagreed && !isForgiven()) {
+        } else if (fresh && clocksAgreedFor(append) && isStored(append)) {
             require(!isRemembered(append), "P6", "%s is stored at both %d and %d", append, append.firstPosition, first);
             lateDuplicates.add(new Duplicate(append, first));
         }
@@ -234,7 +273,7 @@ public final class StreamHistory {
 
     private void requireFirstAnswer(Append append) {
         require(
-                !append.lostItsRace || append.firstPosition == Append.UNPLACED || isForgiven(),
+                !append.lostItsRace || !isStored(append),
                 "P6",
                 "%s is stored, but a retry of it met a conflict",
                 append);
@@ -251,7 +290,15 @@ public final class StreamHistory {
     }
 
     private boolean isRemembered(Append append) {
-        return !clocksDisagreed && world.nowNanos() - append.begunNanos <= RETRY_WINDOW.toNanos();
+        return world.nowNanos() - append.begunNanos <= RETRY_WINDOW.toNanos();
+    }
+
+    private boolean clocksAgreedFor(Append append) {
+        return append.begunNanos >= clocksAgreeSinceNanos;
+    }
+
+    private boolean isStored(Append append) {
+        return append.firstPosition != Append.UNPLACED && isChecked(append.firstPosition);
     }
 
     private void saw(long end) {

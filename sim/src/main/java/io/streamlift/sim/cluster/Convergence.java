@@ -1,5 +1,7 @@
 package io.streamlift.sim.cluster;
 
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
@@ -40,9 +42,11 @@ final class Convergence {
                         .or(this::differingCopies)
                         .or(this::unrest));
         cluster.world().note("checker", "the cluster is at rest");
+        excuses.clusterIsAtRest();
         List<SimStream> streams = cluster.streams().stream()
                 .filter(stream -> stream.record().exists())
                 .toList();
+        eventually("progress", this::unspokenLoss);
         requireAppends(streams);
         requireReads(streams);
         eventually("P7", this::laggingTail);
@@ -137,6 +141,25 @@ final class Convergence {
             }
         }
         return ends.size() > 1 ? Optional.of(stream + ": the replicas end at " + ends) : Optional.empty();
+    }
+
+    /** Each node is asked at its door, where no dead connection can turn "lost" into "unknown". */
+    private Optional<String> unspokenLoss() {
+        Map<String, CompletableFuture<Response>> answers = new LinkedHashMap<>();
+        for (SimStream stream : cluster.streams()) {
+            if (stream.isLost()) {
+                cluster.nodes()
+                        .forEach(node -> answers.put(
+                                stream + ": " + node,
+                                node.door().append(stream, stream.prepare(Request.ANY_POSITION, "lost"), true)));
+            }
+        }
+        cluster.runFor(answers.isEmpty() ? Duration.ZERO : SLOWEST_LOOK);
+        return answers.entrySet().stream()
+                .filter(answer -> !(answer.getValue().getNow(null) instanceof Response.Failure failure
+                        && failure.code() == ErrorCode.LOST))
+                .findFirst()
+                .map(answer -> answer.getKey() + " does not say that the stream is lost");
     }
 
     private void requireAppends(List<SimStream> streams) {

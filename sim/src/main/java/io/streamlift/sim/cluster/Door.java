@@ -1,5 +1,6 @@
 package io.streamlift.sim.cluster;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.streamlift.node.ClientSession;
 import io.streamlift.node.host.ClientLink;
 import io.streamlift.protocol.client.ErrorCode;
@@ -42,7 +43,9 @@ public final class Door {
     }
 
     /** Makes a single attempt, so that "this attempt stored nothing" is held to its word. */
-    public void append(SimStream stream, Append append, boolean insist) {
+    @CanIgnoreReturnValue
+    public CompletableFuture<Response> append(SimStream stream, Append append, boolean insist) {
+        CompletableFuture<Response> answer = new CompletableFuture<>();
         StreamHistory history = stream.history();
         long endBefore = history.knownEnd();
         EventBlock events = EventBlock.of(append.events());
@@ -58,7 +61,9 @@ public final class Door {
                 case Response.Failure failure when failure.code() == ErrorCode.UNKNOWN -> {}
                 default -> history.refused(append);
             }
+            answer.complete(response);
         });
+        return answer;
     }
 
     CompletableFuture<Response.Inspected> inspect(StreamName stream) {

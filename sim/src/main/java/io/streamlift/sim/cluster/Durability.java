@@ -83,7 +83,7 @@ final class Durability {
                         .ids(stream.name(), position, position + 1)
                         .contains(id));
         cluster.count("durability_checks");
-        if (!quorum.majority(holders::contains) && !stream.history().isForgiven()) {
+        if (!quorum.majority(holders::contains) && stream.history().isChecked(position)) {
             throw new Violation(
                     "P1",
                     "%s: event %d was shown to a client, but of the quorum %s it is durable only on %s"

@@ -5,8 +5,10 @@ import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.DamagedException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 
 /**
  * Every exception that the checks make, in one place. Each is earned by a fault that was really injected, and reaches
@@ -67,6 +69,25 @@ final class Excuses {
         cluster.streams().forEach(stream -> stream.history().excuseDuplicates());
     }
 
+    void clocksAgree() {
+        cluster.streams().forEach(stream -> stream.history().clocksAgree());
+    }
+
+    /** No answer from before a rollback is on its way any more, so what came after it is held to every promise. */
+    void clusterIsAtRest() {
+        cluster.streams().stream()
+                .filter(stream -> stream.history().isForgiven())
+                .forEach(stream -> checkAgain(stream, List.of()));
+    }
+
+    /** A forced recovery may lose what the chosen copy lacks, and must keep all that it holds, committed or not. */
+    void recovering(SimStream stream, SimNode machine) {
+        Autopsy copy = machine.disk().autopsy();
+        long committed = copy.committedEnd(stream.name());
+        stream.history().forgiveLossFrom(committed);
+        checkAgain(stream, copy.ids(stream.name(), committed, Long.MAX_VALUE));
+    }
+
     /** Every replica has been shown whole, so a disk that was rolled back and admitted counts in full again. */
     void clusterIsWhole() {
         harmed.removeIf(
@@ -89,6 +110,16 @@ final class Excuses {
 
     boolean mayBeCalledLost(SimStream stream) {
         return stream.isLost() || mayBeUnreadable(stream);
+    }
+
+    /** Subscribers may have been given what is now lost, and cannot go on from there. */
+    private void checkAgain(SimStream stream, List<UUID> kept) {
+        cluster.clients().stream()
+                .flatMap(client -> client.tails().stream())
+                .filter(tail -> tail.stream().equals(stream))
+                .toList()
+                .forEach(SimTail::close);
+        stream.history().checkAgain(kept);
     }
 
     private void compare(Replica replica, Autopsy before, Autopsy after) {

@@ -178,6 +178,17 @@ public final class SimNode {
         });
     }
 
+    /** Flips a bit in the sealed history while the node runs on, none the wiser. */
+    public void rotHistory() {
+        world.note(this, "has a bit rot in its history");
+        cluster.excuses().harm(this, true, () -> disk.flipBit(SimDisk.Part.HISTORY));
+    }
+
+    /** Whether its disk, under its present id, may lack something that it confirmed. */
+    public boolean isHarmed() {
+        return cluster.excuses().isHarmed(id);
+    }
+
     /** The operator declares this node's id gone for good, whether or not it still runs. */
     public void retire() {
         cluster.excuses().diskLost(id);

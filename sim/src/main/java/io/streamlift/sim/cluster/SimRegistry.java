@@ -225,6 +225,9 @@ public final class SimRegistry {
             for (int i = 0; i < records.size(); i++) {
                 observe(cluster.stream(change.changes().get(i).stream()), records.get(i));
             }
+        } else if (request instanceof AdminRequest.Recover recover
+                && reply instanceof RegistryReply.Records(var records)) {
+            observe(cluster.stream(recover.stream()), records.getFirst());
         }
     }
 

@@ -3,6 +3,8 @@ package io.streamlift.sim.cluster;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.stream.Event;
@@ -83,6 +85,16 @@ public final class SimStream {
     public void moveAndAwaitSettled(String... nodes) {
         moveTo(nodes);
         cluster.runUntil(() -> isSettledOn(nodes));
+    }
+
+    /** The operator's {@code stream recover --accept-data-loss}, onto that machine's copy. No call may be open. */
+    public void recoverOn(String node) {
+        cluster.excuses().recovering(this, cluster.node(node));
+        cluster.count("forced_recoveries");
+        RegistryReply reply = cluster.registry().administer(new AdminRequest.Recover(name, record.epoch(), node));
+        if (!isSettledOn(node)) {
+            throw new Violation("progress", name + ": a forced recovery was answered " + reply);
+        }
     }
 
     /** An event for each text, not yet sent. */

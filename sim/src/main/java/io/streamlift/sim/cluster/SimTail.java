@@ -71,6 +71,9 @@ public final class SimTail {
     }
 
     private void take(Response response, long endBefore) {
+        if (closed) {
+            return;
+        }
         if (world.isTracing()) {
             world.note(client, stream, "tail gets " + Narrator.describe(response));
         }

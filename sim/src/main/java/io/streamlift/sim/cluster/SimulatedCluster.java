@@ -221,6 +221,7 @@ public final class SimulatedCluster {
             node.resume();
             node.start();
         }
+        excuses.clocksAgree();
     }
 
     public int heals() {

@@ -5,6 +5,8 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Dice;
 import java.util.ArrayList;
@@ -48,6 +50,17 @@ final class Operator {
             ask(new AdminRequest.SetWaveCap(wave, 0));
         }
         waves.clear();
+    }
+
+    /** Recovers some of the lost streams of a cluster at rest, each onto any sound node, and says whether it did. */
+    boolean recoverSome() {
+        List<SimNode> sound =
+                cluster.nodes().stream().filter(node -> !node.isHarmed()).toList();
+        List<SimStream> chosen = cluster.streams().stream()
+                .filter(stream -> stream.isLost() && dice.chance(0.5))
+                .toList();
+        chosen.forEach(stream -> stream.recoverOn(dice.pick(sound).name()));
+        return !chosen.isEmpty();
     }
 
     private void startSomething() {

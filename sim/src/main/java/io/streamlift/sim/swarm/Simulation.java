@@ -65,6 +65,10 @@ public final class Simulation {
             load.endStorm();
             operator.endStorm();
             cluster.healAndVerify();
+            // A recovery is left for the next storm to disturb, if there is one.
+            if (operator.recoverSome() && storm == mix.storms()) {
+                cluster.healAndVerify();
+            }
         }
     }
 

@@ -113,6 +113,50 @@ class StreamHistoryTest {
         breaks("P1", () -> history.endsAt(0));
     }
 
+    @Test
+    void aForgivenLossExcusesNoOtherPromise() {
+        Append refused = call(Request.ANY_POSITION);
+        history.read(0, 0, 1, false, List.of(stored(refused, 0)));
+        history.forgiveLossFrom(1);
+
+        breaks("P4", () -> history.refused(refused));
+    }
+
+    @Test
+    void lostPositionsMayBeUsedOnceMore() {
+        history.acknowledged(call(0), 0, 1);
+        history.forgiveLossFrom(0);
+        history.checkAgain(List.of());
+        Append one = call(0);
+        Append other = call(0);
+
+        history.acknowledged(one, 0, 1);
+        breaks("P1", () -> history.acknowledged(other, 0, 1));
+    }
+
+    @Test
+    void aRecoveryThatDropsWhatTheCopyHeld() {
+        Append uncommitted = call(0);
+        history.forgiveLossFrom(0);
+        history.checkAgain(List.of(uncommitted.events().getFirst().id()));
+
+        breaks("P1", () -> history.endsAt(0));
+    }
+
+    @Test
+    void aWildClockExcusesNeitherAConditionalRetryNorLaterAppends() {
+        history.excuseDuplicates();
+        Append conditional = call(0);
+        history.acknowledged(conditional, 0, 1);
+        history.called(conditional);
+        breaks("P6", () -> history.conflicted(conditional, 1, 1));
+
+        history.clocksAgree();
+        Append later = call(Request.ANY_POSITION);
+        history.acknowledged(later, 1, 2);
+        breaks("P6", () -> history.acknowledged(later, 2, 3));
+    }
+
     private Append call(long expected) {
         Event event = new Event(new UUID(0, ++events), "", new byte[0], new byte[0], false);
         Append append = history.prepare(List.of(event), expected);

@@ -167,6 +167,21 @@ class DisksTest {
         cluster.healAndVerify();
     }
 
+    @Test
+    void shrinkingOntoACopyWithUnseenDamageSaysLostRatherThanSkipping() {
+        growToAll();
+        Traffic.fill(stream, 500);
+        cluster.runFor(ofSeconds(60));
+        for (int flips = 0; flips < 5; flips++) {
+            a.rotHistory();
+        }
+
+        stream.moveAndAwaitSettled("a");
+
+        assertThat(stream.tryReadAll()).isEmpty();
+        cluster.healAndVerify();
+    }
+
     private void growToAll() {
         stream.moveAndAwaitSettled("a", "b", "c");
         stream.appendAndAwaitAck("on all");

@@ -86,7 +86,11 @@ class FailuresAtScaleTest {
         cluster.runFor(ofSeconds(1));
         behind.door().readLast(stream, true);
         cluster.runFor(ofMillis(200));
-        stream.appendAndAwaitAck("after the failover");
+        var append = stream.append("after the failover");
+        cluster.runFor(ofMillis(800));
+
+        assertThat(append).as("a second after the first request").isCompletedWithValue(SimClient.Outcome.STORED);
+        assertThat(stream.inspectOn(stream.quorum().get(2)).leading()).isTrue();
 
         assertThat(behind.stats().get("elections_yielded_total")).isPositive();
         cluster.healAndVerify();

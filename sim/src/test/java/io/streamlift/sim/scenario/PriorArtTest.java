@@ -5,6 +5,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.Selection;
@@ -152,8 +154,13 @@ class PriorArtTest {
             cluster.runFor(ofSeconds(1));
         }
 
+        assertThat(stream.inspectOn("a").leading()).isTrue();
         assertThat(stream.readAll().subList(0, whole.size())).isEqualTo(whole);
         assertThat(cluster.counters().get("history_mended_total")).isPositive();
+
+        // The others could have answered that read. With them gone, only a copy that is whole again can.
+        stream.moveAndAwaitSettled("a");
+        assertThat(stream.readAll().subList(0, whole.size())).isEqualTo(whole);
     }
 
     /** neon 12778. */
@@ -178,6 +185,33 @@ class PriorArtTest {
         cluster.network().heal();
 
         assertThat(stream.readAll()).isEqualTo(committed);
+        cluster.healAndVerify();
+    }
+
+    /** neon 12778. */
+    @Test
+    void aFailedCandidateIsNoBetterForItsHigherPromise() {
+        growAndRest();
+        cluster.isolate("c");
+        stream.appendAndAwaitAck("on a and b");
+        a.crash();
+        cluster.network().heal();
+        cluster.runFor(ofSeconds(2));
+        List.of(b, c).forEach(node -> node.loseLinkTo(a));
+        boolean[] encouraged = {false};
+        cluster.onSentTo((_, message) -> encouraged[0] |= message.body() instanceof StreamMessage.Opinion);
+        c.door().readLast(stream, true);
+        cluster.runUntil(() -> encouraged[0]);
+        cluster.isolate("c");
+        cluster.runFor(ofSeconds(2));
+        assertThat(c.stats().get("elections_failed_total")).isPositive();
+
+        cluster.network().heal();
+        cluster.runFor(ofSeconds(2));
+        c.door().readLast(stream, true);
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(stream.readAll()).containsExactly("on all", "on a and b");
         cluster.healAndVerify();
     }
 
@@ -240,6 +274,9 @@ class PriorArtTest {
         cluster.runUntil(b::isServing);
         toRegistry.mend();
         move.runTo(Move.Step.PROMOTE);
+        cluster.runFor(ofMillis(100));
+
+        b.door().readLast(stream, true);
         cluster.runFor(ofMillis(100));
 
         assertThat(stream.quorum()).containsExactly("a");
@@ -344,7 +381,9 @@ class PriorArtTest {
         a.resume();
         var write = new CompletableFuture<SimClient.Outcome>();
         cluster.addClient().append(stream, stream.prepare(1, "rival"), write::complete);
+        var direct = a.door().append(stream, stream.prepare(Request.ANY_POSITION, "rival"), false);
 
+        assertThat(cluster.await(direct)).isNotInstanceOf(Response.Appended.class);
         assertThat(cluster.await(write)).isNotEqualTo(SimClient.Outcome.STORED);
         cluster.healAndVerify();
     }

@@ -30,6 +30,7 @@ class SeedsTest {
                         "appends_repeated",
                         "replicas_evicted",
                         "pieces_from_history",
+                        "sim_forced_recoveries",
                         "disks_set_aside"))
                 .allSatisfy(branch -> assertThat(summary.seedsReaching().get(branch + "_total"))
                         .as(branch)

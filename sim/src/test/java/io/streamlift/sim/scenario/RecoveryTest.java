@@ -1,0 +1,142 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.sim.cluster.SimClient;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import org.junit.jupiter.api.Test;
+
+/** The operator's order to go on with one copy of a lost stream, whatever that copy lacks. */
+class RecoveryTest {
+    private static final long SEED = 6;
+
+    private final SimulatedCluster cluster = SimulatedCluster.of(SEED, "a", "b", "c", "d");
+    private final SimNode c = cluster.node("c");
+    private final SimStream stream = cluster.createStreamOn("a");
+
+    @Test
+    void aStreamThatIsOnlyUnreachableCannotBeRecovered() {
+        stream.appendAndAwaitAck("first");
+        cluster.node("a").crash();
+        cluster.runFor(ofSeconds(90));
+
+        var reply = cluster.registry()
+                .administer(
+                        new AdminRequest.Recover(stream.name(), stream.record().epoch(), "b"));
+
+        assertThat(reply).isInstanceOf(RegistryReply.Rejected.class);
+        cluster.healAndVerify();
+        assertThat(stream.readAll()).startsWith("first");
+    }
+
+    @Test
+    void aStreamWithNoCopyLeftStartsAgainFromNothing() {
+        stream.appendAndAwaitAck("first");
+        giveUp("a");
+
+        stream.recoverOn("b");
+
+        assertThat(cluster.await(stream.send(stream.prepare(0, "anew")))).isEqualTo(SimClient.Outcome.STORED);
+        cluster.healAndVerify();
+        assertThat(stream.readAll()).startsWith("anew");
+    }
+
+    @Test
+    void theSurvivorKeepsWhatItDidNotKnowToBeCommittedAndItsIds() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        cluster.runFor(ofSeconds(1));
+        cluster.isolate("b");
+        var last = stream.prepare(Request.ANY_POSITION, "on a and c");
+        cluster.await(stream.send(last));
+        cluster.isolate("a");
+        giveUp("a", "b");
+        assertThat(stream.inspectOn("c").committedEnd()).isZero();
+        c.crash();
+
+        stream.recoverOn("c");
+        cluster.healAndVerify();
+
+        assertThat(cluster.await(stream.send(last))).isEqualTo(SimClient.Outcome.STORED);
+        stream.moveAndAwaitSettled("a", "b", "d");
+        assertThat(stream.readAll()).containsExactly("on a and c", "healed");
+    }
+
+    @Test
+    void aFormerMemberWithALongerLogGivesItUpWhenItReturns() {
+        recoverWithoutTheLongestCopy();
+
+        cluster.healAndVerify();
+
+        assertThat(stream.inspectOn("c").end()).isZero();
+        assertThat(stream.readAll()).containsExactly("on all", "instead", "healed");
+    }
+
+    @Test
+    void aFormerMemberWithALongerLogIsAddedAgainBeforeItHearsOfTheRecovery() {
+        recoverWithoutTheLongestCopy();
+
+        moveBackToC();
+
+        assertThat(stream.readAll()).containsExactly("on all", "instead", "healed");
+    }
+
+    @Test
+    void aFormerMemberIsAddedAgainOnceTheStreamHasOutgrownItsLog() {
+        recoverWithoutTheLongestCopy();
+        stream.appendAndAwaitAck("two", "three");
+        stream.appendAndAwaitAck("four");
+        // Sealing merges the ballots away, so nothing in the new log shows where it parted from the old.
+        cluster.runFor(ofSeconds(15));
+
+        moveBackToC();
+
+        assertThat(stream.readAll()).containsExactly("on all", "instead", "two", "three", "four", "healed");
+    }
+
+    private void moveBackToC() {
+        // It is heard again, so it may be a target, but the order to drop its copy never reaches it.
+        c.endpoint().to(cluster.registry().endpoint()).mend();
+        cluster.runFor(ofSeconds(1));
+        assertThat(stream.inspectOn("c").end()).isEqualTo(4);
+        var d = cluster.node("d");
+        c.endpoint().to(d.endpoint()).mend();
+        d.endpoint().to(c.endpoint()).mend();
+
+        stream.moveAndAwaitSettled("c");
+        cluster.healAndVerify();
+    }
+
+    /** Leaves c cut off with three committed events that the stream no longer has, and another in their place. */
+    private void recoverWithoutTheLongestCopy() {
+        stream.moveAndAwaitSettled("a", "b", "c", "d");
+        stream.appendAndAwaitAck("on all");
+        cluster.runFor(ofSeconds(2));
+        cluster.isolate("d");
+        stream.appendAndAwaitAck("lost", "for good");
+        stream.appendAndAwaitAck("and so is this");
+        assertThat(stream.readAll()).hasSize(4);
+        cluster.isolate("c");
+        cluster.cut(c.endpoint(), cluster.registry().endpoint());
+        assertThat(stream.inspectOn("c").committedEnd()).isEqualTo(4);
+        giveUp("a", "b");
+
+        stream.recoverOn("d");
+        stream.appendAndAwaitAck("instead");
+    }
+
+    private void giveUp(String... names) {
+        for (String name : names) {
+            cluster.node(name).wipeDisk();
+            cluster.node(name).retire();
+        }
+        cluster.runFor(ofSeconds(3));
+        assertThat(stream.isLost()).isTrue();
+        assertThat(stream.tryReadAll()).isEmpty();
+    }
+}
