@@ -45,11 +45,12 @@ final class StreamCheck {
         new TailChecks(sequence, findings, run.timed()).run(history);
         for (Append call : history.all(Append.class)) {
             checkOutcome(call, call.outcome());
-            checkDelay(call, call.via(), call.start(), call.outcome());
+            boolean failed = isRetryable(call.outcome()) && !isConflictInDoubt(call, sequence);
+            checkDelay(call, call.via(), call.start(), failed);
         }
         for (Read read : history.all(Read.class)) {
             checkOutcome(read, read.outcome());
-            checkDelay(read, read.via(), read.start(), read.outcome());
+            checkDelay(read, read.via(), read.start(), isRetryable(read.outcome()));
         }
         checkEnding();
         return findings.violations();
@@ -79,13 +80,24 @@ final class StreamCheck {
         }
     }
 
-    private void checkDelay(Entry answer, String via, long start, Outcome outcome) {
+    private static boolean isRetryable(Outcome outcome) {
+        return outcome == Outcome.REFUSED || outcome == Outcome.UNKNOWN;
+    }
+
+    /** After a broken connection, the client rightly says "unknown" for a conflict with a stream that is too short. */
+    private static boolean isConflictInDoubt(Append call, Sequence sequence) {
+        long known =
+                sequence.knownBefore(call.start()).map(Sequence.Known::length).orElse(0L);
+        return call.outcome() == Outcome.UNKNOWN && call.expected() > known;
+    }
+
+    private void checkDelay(Entry answer, String via, long start, boolean turnedAway) {
         Span span = run.timed() ? run.spanAt(start).orElse(null) : null;
         if (span == null) {
             return;
         }
         long waited = Math.min(answer.end(), span.end()) - start;
-        boolean failed = answer.end() < span.end() && (outcome == Outcome.REFUSED || outcome == Outcome.UNKNOWN);
+        boolean failed = turnedAway && answer.end() < span.end();
         if (span.calm() && answer instanceof Append && waited > PROMOTION_MICROS) {
             findings.add(Promise.P4, "with waves but no fault, an append took over 2 s", answer, span);
         }

@@ -82,6 +82,7 @@ final class DiskFaults {
         if (unheard) {
             stage.say("cut " + victim + " from the registry");
             stage.cluster.faults().cutFromRegistry(victim);
+            Thread.sleep(200);
         }
         Path copy = copies.resolve("moment");
         stage.say("copy the disk of " + victim);

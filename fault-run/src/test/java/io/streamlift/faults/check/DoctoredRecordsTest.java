@@ -112,6 +112,10 @@ class DoctoredRecordsTest {
         passes(slowAppend(3 * SECOND, 20 * SECOND, false));
         breaks("AVAILABILITY", slowAppend(6 * SECOND, 20 * SECOND, false));
         breaks("AVAILABILITY", story().add(new Entry.Span(0, SECOND, false)).failed(3, 1, ANY, REFUSED));
+        breaks("AVAILABILITY", story().add(new Entry.Span(0, SECOND, false)).failed(3, 1, 3, UNKNOWN));
+        passes(story().add(new Entry.Span(0, SECOND, false))
+                .failed(3, 1, 4, UNKNOWN)
+                .endsWith(0, 1, 2));
     }
 
     @Test
