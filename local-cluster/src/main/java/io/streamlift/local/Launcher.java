@@ -103,6 +103,7 @@ final class Launcher {
 
     /** Half of the cores go to loops; the rest to disks, collectors, the registry and clients. */
     private int loops() {
+
         return options.loops() != 0 ? options.loops() : Math.clamp(cores() / (2L * options.nodes()), 1, MAX_LOOPS);
     }
 

@@ -43,6 +43,11 @@ public final class Acceptor {
             return;
         }
         shard.replicas.accept(replica, piece);
+        if (!replica.record().quorum().contains(shard.self())) {
+            shard.strain.observeMove();
+        } else if (piece.end().position() > piece.after().position()) {
+            shard.strain.observeAppend();
+        }
         if (message.provenBoot() == shard.membership.boot()) {
             shard.replicas.prove(replica);
         }
@@ -74,7 +79,7 @@ public final class Acceptor {
             shard.send(from, replica, new StreamMessage.Notice());
             return false;
         }
-        if (!shard.peers.mayTakePart(ballot, replica.record())) {
+        if (!shard.mayTakePart(replica, ballot)) {
             return false;
         }
         shard.replicas.promise(replica, ballot);

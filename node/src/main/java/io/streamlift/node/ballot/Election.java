@@ -153,7 +153,7 @@ public final class Election {
     private void count() {
         voters.setNeeds(shard.self(), shard.membership.needs(replica.state()));
         votes |= voters.bit(shard.self());
-        if (!voters.carries(votes) || !shard.peers.mayTakePart(ballot, replica.record())) {
+        if (!voters.carries(votes) || !shard.mayTakePart(replica, ballot)) {
             return;
         }
         if (bestVoter == shard.self()) {

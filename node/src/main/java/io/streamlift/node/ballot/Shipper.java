@@ -84,7 +84,7 @@ final class Shipper {
             }
             fetching = true;
             if (sent.position() < backlogEnd && !term.waitsFor(member.node)) {
-                shard.pacer.admitCopy(() -> fetch(true), term.isUrgent(member.node));
+                shard.pacer.admitCopy(() -> fetch(true), sent.position() == 0, term.isUrgent(member.node));
             } else {
                 fetch(false);
             }
@@ -104,7 +104,10 @@ final class Shipper {
                 ? (int) Math.min(History.PIECE_BYTES, 512 * (backlogEnd - from.position()))
                 : 0;
         shard.pacer.charge(estimate);
-        shard.history.piece(replica, from, paced, piece -> {
+        if (paced) {
+            shard.strain.observeMove();
+        }
+        term.pieces.read(from, paced, piece -> {
             fetching = false;
             unreadable = piece == null;
             if (piece != null && !term.isOver() && from.equals(sent)) {

@@ -33,6 +33,7 @@ public final class Term {
     private final Replica replica;
     private final Ballot ballot;
     private final Listener listener;
+    final PieceReader pieces;
     private final Progress own;
     private final List<Progress> members = new ArrayList<>(3);
     private final List<Shipper> shippers = new ArrayList<>(2);
@@ -52,6 +53,7 @@ public final class Term {
         this.ballot = ballot;
         this.listener = listener;
         voters = new Voters(replica.record(), ballot.joint());
+        pieces = new PieceReader(shard, replica);
         own = new Progress(shard.self());
         own.boot = shard.membership.boot();
         own.round = Long.MAX_VALUE;
@@ -165,8 +167,8 @@ public final class Term {
         member.round = Math.max(member.round, answeredRound);
         member.journalPosition = Math.max(member.journalPosition, sender.journalPosition());
         noteNeeds(member, needs);
-        if (sender.strained() && !shipper.isLive()) {
-            shard.pacer.observeStrainedPeer();
+        if (!shipper.isLive()) {
+            shard.pacer.observePeer(sender.strainPermille());
         }
         return shipper;
     }
@@ -188,7 +190,7 @@ public final class Term {
             return;
         }
         noteNeeds(own, shard.membership.needs(replica.state()));
-        if (shard.peers.mayTakePart(ballot, replica.record())) {
+        if (shard.mayTakePart(replica, ballot)) {
             advanceCommit();
             for (Progress member : members) {
                 long candidate = Math.min(member.round, wantedRound);
@@ -204,16 +206,12 @@ public final class Term {
         listener.progressed();
     }
 
-    /**
-     * P1. The leader's own flush is always among those waited for: a node that compares its replicas after a restart
-     * relies on the leader's disk having whatever the leader committed.
-     */
+    /** P1. The leader need not be among the majority, so one slow flush here holds nobody up. */
     private void advanceCommit() {
         long before = committed;
         for (Progress member : members) {
-            long candidate = Math.min(member.held, own.held);
-            if (candidate > committed && !holdingCommits && voters.carries(holding(candidate))) {
-                committed = candidate;
+            if (member.held > committed && !holdingCommits && voters.carries(holding(member.held))) {
+                committed = member.held;
             }
         }
         if (committed > before) {

@@ -11,10 +11,21 @@ import org.jspecify.annotations.Nullable;
  * ease, and is cut when they are strained. The floor ends every wave, however busy the node.
  */
 public final class Pacer {
-    private static final double FLOOR_BYTES_PER_SECOND = 1 << 20;
-    private static final double START_BYTES_PER_SECOND = 8 << 20;
+    private static final double FLOOR_BYTES_PER_SECOND = 4 << 20;
+
+    /** The floor gives way only to a node that is stalled most of the time, such as one with a failing disk. */
+    private static final double DISTRESS_FLOOR_BYTES_PER_SECOND = 512 << 10;
+
+    private static final int DISTRESS_PERMILLE = 800;
+
+    private static final double START_BYTES_PER_SECOND = 16 << 20;
     private static final double UNPACED_BYTES_PER_SECOND = 1L << 40;
-    private static final long STRAINED_FLUSH_NANOS = 8_000_000;
+
+    /** The rate is steady when this many appends in a thousand are slower than they should be. */
+    private static final double TOLERATED_PERMILLE = 8;
+
+    private static final double GAIN_PER_TICK = 0.05;
+    private static final double DEEPEST_CUT = 0.75;
 
     /** The most that may be saved up, as time at the present rate. Bursts are what appends notice. */
     private static final double BURST_SECONDS = 0.002;
@@ -23,6 +34,7 @@ public final class Pacer {
     private final Turn turn;
     private final Stats stats;
     private final ArrayDeque<Runnable> urgent = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> firstPieces = new ArrayDeque<>();
     private final ArrayDeque<Runnable> copies = new ArrayDeque<>();
     private final ArrayDeque<Runnable> starts = new ArrayDeque<>();
     private double bytesPerSecond = START_BYTES_PER_SECOND;
@@ -32,10 +44,9 @@ public final class Pacer {
     private long refilledNanos;
     private boolean scheduled;
     private boolean startIsDue;
+    private long usedBytes;
     private boolean limited;
-    private boolean slowFlush;
-    private boolean peerStrained;
-    private boolean strained;
+    private int worstPeerPermille;
 
     public Pacer(Host host, Turn turn, Stats stats) {
         this.host = host;
@@ -46,10 +57,11 @@ public final class Pacer {
 
     /**
      * Runs one step of a copy when there is budget; the step then calls {@link #charge}. Each copy has at most one step
-     * waiting and goes to the back for its next, so a giant holds up nobody.
+     * waiting and goes to the back for its next, so a giant holds up nobody. Most copies are one piece, so first pieces
+     * go ahead of new moves: otherwise moves would be opened faster than they could be finished.
      */
-    public void admitCopy(Runnable step, boolean isUrgent) {
-        admit(isUrgent ? urgent : copies, step);
+    public void admitCopy(Runnable step, boolean isFirst, boolean isUrgent) {
+        admit(isUrgent ? urgent : isFirst ? firstPieces : copies, step);
     }
 
     /** As {@link #admitCopy}, for the start of a move. Starts and copies take turns. */
@@ -59,6 +71,7 @@ public final class Pacer {
 
     public void charge(long bytes) {
         budgetBytes -= bytes;
+        usedBytes += bytes;
     }
 
     /** Takes the operator's limits. A cap of 0 is none. */
@@ -67,30 +80,28 @@ public final class Pacer {
         paced = byFeedback;
     }
 
-    public void observeFlush(long nanos) {
-        slowFlush |= nanos > STRAINED_FLUSH_NANOS;
+    /** Notes the {@link Strain} of a peer that is being copied to. */
+    public void observePeer(int permille) {
+        worstPeerPermille = Math.max(worstPeerPermille, permille);
     }
 
-    /** Notes that a peer which is being copied to says it is strained. */
-    public void observeStrainedPeer() {
-        peerStrained = true;
-    }
-
-    public boolean isStrained() {
-        return strained;
-    }
-
-    public void tick() {
-        strained = slowFlush;
-        if (limited && (strained || peerStrained)) {
-            bytesPerSecond = Math.max(FLOOR_BYTES_PER_SECOND, bytesPerSecond * 0.8);
+    public void tick(long elapsedMillis, int ownPermille) {
+        int permille = Math.max(ownPermille, worstPeerPermille);
+        double factor = Math.max(DEEPEST_CUT, 1 + GAIN_PER_TICK * (1 - permille / TOLERATED_PERMILLE));
+        // The rate never runs far ahead of what is used, or a cut would take many ticks to bite.
+        double ceiling = Math.max(START_BYTES_PER_SECOND, 2e3 * usedBytes / elapsedMillis);
+        if (factor < 1 && usedBytes > 0) {
+            double floor = permille > DISTRESS_PERMILLE
+                    ? DISTRESS_FLOOR_BYTES_PER_SECOND
+                    : Math.min(FLOOR_BYTES_PER_SECOND, bytesPerSecond * (1 + GAIN_PER_TICK));
+            bytesPerSecond = Math.max(floor, Math.min(bytesPerSecond, ceiling) * factor);
             stats.count(Stat.PACER_CUTS);
-        } else if (limited && rate() == bytesPerSecond) {
-            bytesPerSecond *= 1.1;
+        } else if (factor > 1 && limited && bytesPerSecond < ceiling) {
+            bytesPerSecond *= factor;
         }
+        usedBytes = 0;
         limited = false;
-        slowFlush = false;
-        peerStrained = false;
+        worstPeerPermille = 0;
         stats.set(Stat.COPY_BUDGET_BYTES_PER_SECOND, (long) rate());
     }
 
@@ -121,6 +132,9 @@ public final class Pacer {
     private @Nullable Runnable next() {
         if (!urgent.isEmpty()) {
             return urgent.poll();
+        }
+        if (!firstPieces.isEmpty()) {
+            return firstPieces.poll();
         }
         startIsDue = !startIsDue;
         return (startIsDue && !starts.isEmpty()) || copies.isEmpty() ? starts.poll() : copies.poll();

@@ -1,14 +1,12 @@
 package io.streamlift.node.batch;
 
 import io.streamlift.node.host.Host;
-import io.streamlift.node.log.Ballot;
 import io.streamlift.node.peer.PeerFrame;
 import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.cluster.NodeInfo;
-import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -113,12 +111,8 @@ public final class Peers {
         return !watched(node).down;
     }
 
-    /**
-     * Whether this node may vote or acknowledge under the ballot. Not under a joint one that leads to a quorum with a
-     * shunned peer: once its leader had left, that peer could be the only other to know what was committed.
-     */
-    public boolean mayTakePart(Ballot ballot, StreamRecord record) {
-        return !ballot.joint() || record.next().all(node -> node == membership.self() || !peer(node).shunned);
+    public boolean isShunned(int node) {
+        return node != membership.self() && peer(node).shunned;
     }
 
     /** Whether the node has been alive, with no break, for that long. */

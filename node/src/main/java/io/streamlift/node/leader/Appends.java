@@ -94,6 +94,7 @@ final class Appends {
             reads.addConflict(call, term, end);
         } else {
             shard.stats.count(Stat.APPENDS);
+            shard.strain.observeAppend();
             lastTimeMillis = Math.max(lastTimeMillis, shard.host.wallMillis());
             events.stamp(lastTimeMillis);
             known.addAll(end, events);

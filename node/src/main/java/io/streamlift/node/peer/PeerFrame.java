@@ -56,7 +56,7 @@ public record PeerFrame(List<PeerMessage> messages, Sender sender) {
                         default -> throw new MalformedException("unknown peer message " + tag);
                     });
         }
-        return new PeerFrame(messages, new Sender(in.varint(), in.varint(), in.varlong(), in.bool()));
+        return new PeerFrame(messages, new Sender(in.varint(), in.varint(), in.varlong(), in.varint()));
     }
 
     /** Adds a message to a frame in the making. */
@@ -97,7 +97,7 @@ public record PeerFrame(List<PeerMessage> messages, Sender sender) {
         out.varint(sender.node());
         out.varint(sender.boot());
         out.varint(sender.journalPosition());
-        out.bool(sender.strained());
+        out.varint(sender.strainPermille());
         return out.toByteArray();
     }
 

@@ -6,11 +6,14 @@ import io.streamlift.node.batch.Pacer;
 import io.streamlift.node.batch.Peers;
 import io.streamlift.node.batch.Registrar;
 import io.streamlift.node.batch.Replies;
+import io.streamlift.node.batch.Strain;
 import io.streamlift.node.batch.Turn;
 import io.streamlift.node.host.Host;
+import io.streamlift.node.log.Ballot;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.stats.Stats;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Witness;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.ShardStorage;
@@ -25,6 +28,7 @@ public final class ShardContext {
     public final Stats stats;
     public final Membership membership;
     public final Turn turn;
+    public final Strain strain = new Strain();
     public final Pacer pacer;
     public final Journal journal;
     public final Peers peers;
@@ -52,14 +56,14 @@ public final class ShardContext {
         this.membership = membership;
         turn = new Turn(host);
         pacer = new Pacer(host, turn, stats);
-        journal = new Journal(host, storage, turn, stats, journalPosition, pacer::observeFlush);
+        journal = new Journal(host, storage, turn, stats, journalPosition, strain::observeFlush);
         peers = new Peers(
                 host,
                 membership,
                 turn,
                 stats,
                 index,
-                () -> new Sender(membership.self(), membership.boot(), journal.durablePosition(), pacer.isStrained()));
+                () -> new Sender(membership.self(), membership.boot(), journal.durablePosition(), strain.permille()));
         registrar = new Registrar(
                 host, turn, () -> new Witness(membership.self(), membership.boot(), journal.durablePosition()));
         replies = new Replies(turn);
@@ -102,6 +106,18 @@ public final class ShardContext {
 
     public void send(int node, Replica replica, StreamMessage.Body body) {
         peers.send(node, new StreamMessage(replica.stream(), replica.record(), body));
+    }
+
+    /**
+     * Whether this node may vote or acknowledge under the ballot. A joint ballot's leader may leave the record, and then
+     * nobody asks it what this disk forgot. So some other member of the next quorum must be able to tell: none may be
+     * shunned, and if there is none, this node must not have restarted since the plan.
+     */
+    public boolean mayTakePart(Replica replica, Ballot ballot) {
+        NodeList next = replica.record().next();
+        return !ballot.joint()
+                || (next.count(peers::isShunned) == 0
+                        && (replica.isRecordFresh() || !next.equals(NodeList.of(self()))));
     }
 
     /** Asks the registry for the stream's record, and takes it if it is newer. */

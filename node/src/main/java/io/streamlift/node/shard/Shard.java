@@ -39,7 +39,12 @@ public final class Shard {
         router = new Router(context, leaders, intake);
         mover = new Mover(context, leaders);
         auditor = new Auditor(context, leaders);
-        context.replicas.onRecord(mover::recordChanged);
+        context.replicas.onRecord(replica -> {
+            if (replica.record().isMoving()) {
+                context.strain.observeMove();
+            }
+            mover.recordChanged(replica);
+        });
     }
 
     public void start() {
@@ -157,7 +162,8 @@ public final class Shard {
         }
         context.host.schedule(TICK_MILLIS, this::tick);
         context.peers.tick(TICK_MILLIS);
-        context.pacer.tick();
+        context.strain.tick(TICK_MILLIS);
+        context.pacer.tick(TICK_MILLIS, context.strain.permille());
         router.tick();
         leaders.tick();
         mover.tick();

@@ -66,7 +66,7 @@ class DecodersTest {
                 new PeerMessage.Compared(compare, List.of(new Summary(STREAM, RECORD, JOINT, POINT)), null)));
 
         for (PeerMessage message : messages) {
-            byte[] bytes = encode(new PeerFrame(List.of(message), new Sender(1, 2, 3, true)));
+            byte[] bytes = encode(new PeerFrame(List.of(message), new Sender(1, 2, 3, 4)));
             assertThat(PeerFrame.decode(bytes).messages())
                     .usingRecursiveComparison()
                     .isEqualTo(List.of(message));

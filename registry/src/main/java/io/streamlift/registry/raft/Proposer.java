@@ -11,13 +11,14 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
  * Gathers the requests of many nodes into few commands, since Ratis commits about as many large ones a second as small.
- * It never waits to fill one: whatever arrives while earlier commands are being committed goes into the next.
+ * A command costs every member a flush and about a millisecond of processor, so those that are not full are spaced out.
  */
 final class Proposer {
     /** Keeps one apply to a few milliseconds. */
@@ -29,10 +30,12 @@ final class Proposer {
     /** Enough to keep the log's flush and the state machine busy at once. */
     private static final int IN_FLIGHT = 3;
 
+    private static final long SPACING_NANOS = 8_000_000;
+
     private record Entry(RegistryRequest request, int weight, CompletableFuture<RegistryReply> reply) {}
 
     private final Function<List<RegistryRequest>, CompletableFuture<List<RegistryReply>>> commit;
-    private final Executor thread;
+    private final ScheduledExecutorService thread;
 
     /** Heartbeats and operators go first, so that a flood of changes makes no node look dead. */
     private final Deque<Entry> urgent = new ArrayDeque<>();
@@ -40,8 +43,12 @@ final class Proposer {
     private final Deque<Entry> changes = new ArrayDeque<>();
     private int queuedWeight;
     private int inFlight;
+    private long dueNanos = System.nanoTime();
+    private boolean timerSet;
 
-    Proposer(Function<List<RegistryRequest>, CompletableFuture<List<RegistryReply>>> commit, Executor thread) {
+    Proposer(
+            Function<List<RegistryRequest>, CompletableFuture<List<RegistryReply>>> commit,
+            ScheduledExecutorService thread) {
         this.commit = commit;
         this.thread = thread;
     }
@@ -88,6 +95,13 @@ final class Proposer {
                 : new RegistryReply.Unavailable("only some of the changes were applied");
     }
 
+    private void timeUp() {
+        synchronized (this) {
+            timerSet = false;
+        }
+        drain();
+    }
+
     private void drain() {
         for (List<Entry> batch = take(); !batch.isEmpty(); batch = take()) {
             submit(batch);
@@ -95,6 +109,14 @@ final class Proposer {
     }
 
     private synchronized List<Entry> take() {
+        long now = System.nanoTime();
+        if (queuedWeight < COMMAND_WEIGHT && now - dueNanos < 0) {
+            if (queuedWeight > 0 && !timerSet) {
+                timerSet = true;
+                var _ = thread.schedule(this::timeUp, dueNanos - now, TimeUnit.NANOSECONDS);
+            }
+            return List.of();
+        }
         List<Entry> batch = new ArrayList<>();
         int weight = 0;
         for (Deque<Entry> queue : List.of(urgent, changes)) {
@@ -104,7 +126,10 @@ final class Proposer {
             }
         }
         queuedWeight -= weight;
-        inFlight += batch.isEmpty() ? 0 : 1;
+        if (!batch.isEmpty()) {
+            inFlight++;
+            dueNanos = now + SPACING_NANOS;
+        }
         return batch;
     }
 

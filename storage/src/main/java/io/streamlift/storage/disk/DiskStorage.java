@@ -28,6 +28,9 @@ import java.util.function.UnaryOperator;
 public final class DiskStorage implements AutoCloseable {
     private static final long MEASURE_EVERY_MILLIS = 2_000;
 
+    /** Each flush costs 4 KiB and about 0.1 ms of processor, whatever it carries. See journal/waves-under-load.md. */
+    private static final long FLUSH_SPACING_NANOS = 500_000;
+
     private final DiskVolume volume;
     private final Consumer<Throwable> fatal;
     private final List<ExecutorService> pools = new ArrayList<>();
@@ -50,8 +53,10 @@ public final class DiskStorage implements AutoCloseable {
                 new ScheduledThreadPoolExecutor(1, threads("timer"), new ThreadPoolExecutor.DiscardPolicy());
         timer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
         pools.add(timer);
+        Executor journal = pool("journal", 1);
         Workers workers = new Workers(
-                pool("journal", 1),
+                new Spacing(journal, FLUSH_SPACING_NANOS),
+                journal,
                 pool("preparer", 1),
                 pool("sealer", 1),
                 pool("flusher", 1),

@@ -201,7 +201,8 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
     private Running start(Replayed replayed) {
         SealWriter writer = replayed.writer();
         check(writer.progress().replayFrom() == replayed.recovery().end(), "the replay is finished before shards open");
-        Journal journal = new Journal(volume.folder(), replayed.recovery(), workers.journal(), workers.preparer());
+        Journal journal = new Journal(
+                volume.folder(), replayed.recovery(), workers.gatherer(), workers.journal(), workers.preparer());
         Flusher flusher = new Flusher(store(), journal, writer, settings, workers);
         Reclaimer reclaimer = new Reclaimer(store(), writer, settings, workers, clock);
         Runnable tidy = () -> {

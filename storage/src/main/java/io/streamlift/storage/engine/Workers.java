@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
  * Where storage does its blocking work. An executor must not run a task before {@code execute} returns, but may run
  * tasks in any order and after any delay: wherever order matters, storage submits one at a time.
  *
+ * @param gatherer runs tasks on the journal's thread, and may space them out so that each flush carries more
  * @param journal writes and flushes the journal. Appends wait for it
  * @param preparer keeps journal segments ready
  * @param sealer writes to the store
@@ -15,6 +16,7 @@ import java.util.concurrent.Executor;
  * @param background reads for copying and scanning
  */
 public record Workers(
+        Executor gatherer,
         Executor journal,
         Executor preparer,
         Executor sealer,
@@ -26,11 +28,12 @@ public record Workers(
 
     /** One executor for everything. */
     public static Workers sharing(Executor all, Scheduler scheduler) {
-        return new Workers(all, all, all, all, all, all, all, scheduler);
+        return new Workers(all, all, all, all, all, all, all, all, scheduler);
     }
 
     Workers guardedBy(Fuse fuse) {
         return new Workers(
+                fuse.guard(gatherer),
                 fuse.guard(journal),
                 fuse.guard(preparer),
                 fuse.guard(sealer),

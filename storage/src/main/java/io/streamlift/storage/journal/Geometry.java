@@ -10,7 +10,7 @@ import static io.streamlift.protocol.Invariants.check;
  * @param spareSegments how many recycled segments a busy journal keeps ahead of itself
  */
 public record Geometry(int blockBytes, int frameBytes, int segmentBytes, int spareSegments) {
-    public static final Geometry STANDARD = new Geometry(4096, 1 << 20, 8 << 20, 32);
+    public static final Geometry STANDARD = new Geometry(4096, 1 << 20, 8 << 20, 64);
 
     public Geometry {
         check(blockBytes >= 2 * Frames.HEADER_BYTES, "a block must have room beside a frame's header");

@@ -24,6 +24,7 @@ public final class Journal implements AutoCloseable {
 
     private final Geometry geometry;
     private final Segments segments;
+    private final Executor gatherer;
     private final Executor writer;
     private final long salt;
 
@@ -41,13 +42,15 @@ public final class Journal implements AutoCloseable {
     /**
      * Continues a recovered journal.
      *
+     * @param gatherer begins each frame on the writer, perhaps after a moment in which more batches can arrive
      * @param writer runs the writes and flushes, and should run nothing else
      * @param preparer creates, recycles and deletes segments
      */
-    public Journal(Folder folder, Recovery recovered, Executor writer, Executor preparer) {
+    public Journal(Folder folder, Recovery recovered, Executor gatherer, Executor writer, Executor preparer) {
         recovered.requireIntact();
         this.geometry = recovered.geometry();
         this.salt = recovered.salt();
+        this.gatherer = gatherer;
         this.writer = writer;
         durablePosition = recovered.end();
         frame = new byte[geometry.frameBytes()];
@@ -95,7 +98,7 @@ public final class Journal implements AutoCloseable {
 
     private void wake() {
         if (!queue.isEmpty() && busy.compareAndSet(false, true)) {
-            writer.execute(this::write);
+            gatherer.execute(this::write);
         }
     }
 

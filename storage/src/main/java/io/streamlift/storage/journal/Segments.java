@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Segments {
     private static final String PREFIX = "journal-";
     private static final String DRAFT = "segment.draft";
-    private static final int ZERO_FILL_BYTES = 1 << 20;
+    private static final int ZERO_FILL_BYTES = 256 << 10;
 
     private final Folder folder;
     private final Geometry geometry;

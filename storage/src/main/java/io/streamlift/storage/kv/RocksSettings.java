@@ -23,10 +23,11 @@ final class RocksSettings implements AutoCloseable {
     private static final long MIB = 1 << 20;
     private static final int CORES = Math.min(4, Runtime.getRuntime().availableProcessors());
 
-    /** On a one-core machine, about half of what its disk can write: the rest is for the journal. */
+    /** The most that flushes and compactions write: on a one-core machine, about half of what its disk can. The limiter
+     * starts lower and rises only while it is the bottleneck, so a light load is written as a trickle, not in bursts. */
     private static final long BACKGROUND_BYTES_PER_SECOND = 128 * MIB * CORES;
 
-    private static final long REFILL_MICROS = 10_000;
+    private static final long REFILL_MICROS = 2_000;
     private static final long SHORT_LIFE_SECONDS = 2 * Limits.ID_MEMORY_MILLIS / 1000;
 
     private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
@@ -49,8 +50,14 @@ final class RocksSettings implements AutoCloseable {
                 .setAvoidUnnecessaryBlockingIO(true)
                 .setDbWriteBufferSize(memoryBytes / 3)
                 // Written out in small steps at a steady pace, or the journal's flush queues behind a whole file.
-                .setBytesPerSync(MIB)
-                .setRateLimiter(own(new RateLimiter(BACKGROUND_BYTES_PER_SECOND, REFILL_MICROS)))
+                .setBytesPerSync(MIB / 4)
+                .setWritableFileMaxBufferSize(MIB / 4)
+                .setRateLimiter(own(new RateLimiter(
+                        BACKGROUND_BYTES_PER_SECOND,
+                        REFILL_MICROS,
+                        RateLimiter.DEFAULT_FAIRNESS,
+                        RateLimiter.DEFAULT_MODE,
+                        true)))
                 .setMaxBackgroundJobs(1 + CORES)
                 .setMaxCompactionTriggerWakeupSeconds(60)
                 // Expiring whole files by age requires every file to stay open: about 16 for each GiB.

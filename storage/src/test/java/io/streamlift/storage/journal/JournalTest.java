@@ -129,7 +129,7 @@ class JournalTest {
     }
 
     private Journal resume() {
-        return new Journal(folder, Recovery.scan(folder, GEOMETRY, SALT, 0), tasks, tasks);
+        return new Journal(folder, Recovery.scan(folder, GEOMETRY, SALT, 0), tasks, tasks, tasks);
     }
 
     private byte[] append(Journal journal, int size) {
