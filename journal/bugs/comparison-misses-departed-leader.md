@@ -11,7 +11,7 @@ Shunning had the same hole. If B shuns D, then A can commit x on B and D; B forg
 confirms both (`JOINT_COMPARES_EQUAL`, `JOINS_SHUNNED_NEXT`).
 
 **Fix.** A peer whose promise is a joint ballot always casts doubt (`Summary.castsDoubtOn`). A node takes no part in a joint ballot
-whose `next` has a peer that it shuns (`Peers.mayTakePart`). Asking former members as well was rejected on paper: in a repair the
+whose `next` has a peer that it shuns (`ShardContext.mayTakePart`). Asking former members as well was rejected on paper: in a repair the
 former member is the dead one.
 
 **What it taught.** Both rules assumed that whoever counts a replica's answers is in its quorum, and so gets asked. A joint ballot

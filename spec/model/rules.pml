@@ -5,7 +5,7 @@ mtype = {
   ASKS_BEFORE_PROMISING, COMMITS_INHERITED, READS_PAST_COMMIT,
   SYNC_NODE_KEEPS_COPY, RESUMES_OLD_PLAN, PLAN_UNWITNESSED,
   NO_JOINT, PROMOTES_EARLY, JOINT_SKIPS_OLD, JOINT_SKIPS_NEW, JOINT_READS_LOCALLY, NO_TOMBSTONE,
-  PROMOTES_UNPROVEN_OWNER, NO_BOOT_CHECK, NEXT_UNWITNESSED, OLD_UNWITNESSED,
+  PROMOTES_UNPROVEN_OWNER, HEIR_RESUMES_OLD_PLAN, NO_BOOT_CHECK, NEXT_UNWITNESSED, OLD_UNWITNESSED,
   VOTES_IGNORE_NEEDS, ACKS_IGNORE_NEEDS, READS_IGNORE_NEEDS,
   PROOF_BY_MAJORITY, PROOF_TO_COMMIT_POINT,
   COMPARES_POINTS_ONLY, COMPARES_PROMISES_ONLY, JOINT_COMPARES_EQUAL, REPORTS_FLUSHED_ONLY,
@@ -42,8 +42,11 @@ inline carries(b, trusting, skippingOld, skippingNew) {
 /* Shunning. A joint ballot commits on `next` without any member of the old quorum having to stay, so a node
  * that shuns a member of `next` keeps out of it. */
 #define shuns(n, peers) (n == OLD && (shunned & (peers)) && !broken(SHUNS_AND_LISTENS))
+/* So does a node that is to be the whole quorum and found the plan on its disk: it may be that already, and have forgotten a vote. */
+#define isRestartedHeir(n, b) \
+  (isJoint(b) && next(epochOf(b)) == bit(n) && boot[n].foundPlan == epochOf(b) && !broken(HEIR_RESUMES_OLD_PLAN))
 #define hears(n, b) \
-  (!shuns(n, bit(ballot[b].owner)) && !(isJoint(b) && shuns(n, next(epochOf(b)) & ~retired) && !broken(JOINS_SHUNNED_NEXT)))
+  (!isRestartedHeir(n, b) && !shuns(n, bit(ballot[b].owner)) && !(isJoint(b) && shuns(n, next(epochOf(b)) & ~retired) && !broken(JOINS_SHUNNED_NEXT)))
 #define mayShun \
   (SHUN && !shunned && (heartbeatsCommit(OLD) || broken(SHUNS_UNWITNESSED)) \
    && (!(boot[OLD].toCompare & (SHUN)) || broken(SHUNS_UNCOMPARED)))
@@ -54,7 +57,7 @@ inline carries(b, trusting, skippingOld, skippingNew) {
  * when it boots can only abort it. */
 #define planOf(b) (epochOf(b) + !isMoving(epochOf(b)))
 #define planWitnessed(n, e) (heartbeatsCommit(n) || saved.epoch >= e || broken(PLAN_UNWITNESSED))
-#define inherited(n, e) (boot[n].foundPlan == e && !broken(RESUMES_OLD_PLAN))
+#define inherited(n, e) (boot[n].foundPlan == e && quorum[e] == bit(n) && !broken(RESUMES_OLD_PLAN))
 
 /* Taking over. A node may vote again, with fewer needs, and may promise a ballot that it only heard of in a refusal. */
 #define mayLead(n, e, joint) (has(quorum[e], n) && !(isMoving(e) && inherited(n, e)) && (!joint || planWitnessed(n, e)))
