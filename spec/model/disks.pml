@@ -19,7 +19,7 @@ inline restart(n) {
   };
   if :: report.pending && report.to == n -> forgetReport() :: else fi;
   if :: broken(DOUBT_IN_MEMORY) -> disk[n].waitsFor = 0 :: else fi;
-  boot[n].foundPlan = (isMoving(disk[n].epoch) && (quorum[disk[n].epoch] == bit(n) || next(disk[n].epoch) == bit(n)) -> disk[n].epoch : 0);
+  boot[n].foundPlan = (isMoving(disk[n].epoch) && (quorum[disk[n].epoch] == bit(n) || (next(disk[n].epoch) == bit(n) && epoch > disk[n].epoch)) -> disk[n].epoch : 0);
   boot[n].prover = 0; boot[n].due = 0; boot[n].toCompare = 0;
   boot[n].excused = (n == OLD -> shunned : 0)
 }

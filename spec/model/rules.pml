@@ -42,7 +42,8 @@ inline carries(b, trusting, skippingOld, skippingNew) {
 /* Shunning. A joint ballot commits on `next` without any member of the old quorum having to stay, so a node
  * that shuns a member of `next` keeps out of it. */
 #define shuns(n, peers) (n == OLD && (shunned & (peers)) && !broken(SHUNS_AND_LISTENS))
-/* So does a node that is to be the whole quorum and found the plan on its disk: it may be that already, and have forgotten a vote. */
+/* So does a node that is to be the whole quorum and found the plan on its disk: it may be that already, and have forgotten a vote.
+ * It asks the registry, and may take part after all if the plan is still the current epoch: see `restart`. */
 #define isRestartedHeir(n, b) \
   (isJoint(b) && next(epochOf(b)) == bit(n) && boot[n].foundPlan == epochOf(b) && !broken(HEIR_RESUMES_OLD_PLAN))
 #define hears(n, b) \

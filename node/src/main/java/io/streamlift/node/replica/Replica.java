@@ -45,7 +45,7 @@ public final class Replica {
         return state.record();
     }
 
-    /** Whether the record was learnt since the replica was loaded, and so certainly in this boot. */
+    /** Whether the record was learnt or confirmed since the replica was loaded, and so certainly in this boot. */
     public boolean isRecordFresh() {
         return recordIsFresh;
     }

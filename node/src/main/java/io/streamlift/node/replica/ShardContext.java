@@ -110,14 +110,21 @@ public final class ShardContext {
 
     /**
      * Whether this node may vote or acknowledge under the ballot. A joint ballot's leader may leave the record, and then
-     * nobody asks it what this disk forgot. So some other member of the next quorum must be able to tell: none may be
-     * shunned, and if there is none, this node must not have restarted since the plan.
+     * nobody asks it what this disk forgot. So another member of the next quorum must be able to tell, and none may be
+     * shunned. If there is no other, this node must know that it had not been promoted already when it booted.
      */
     public boolean mayTakePart(Replica replica, Ballot ballot) {
         NodeList next = replica.record().next();
-        return !ballot.joint()
-                || (next.count(peers::isShunned) == 0
-                        && (replica.isRecordFresh() || !next.equals(NodeList.of(self()))));
+        if (ballot.joint() && !replica.recordIsFresh && next.equals(NodeList.of(self()))) {
+            if (!registrar.isOverloaded()) {
+                registrar.lookUpFresh(replica.stream(), record -> {
+                    replica.recordIsFresh |= replica.record().equals(record);
+                    replicas.learn(replica.stream(), record);
+                });
+            }
+            return false;
+        }
+        return !ballot.joint() || next.count(peers::isShunned) == 0;
     }
 
     /** Asks the registry for the stream's record, and takes it if it is newer. */
