@@ -14,7 +14,9 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A local cluster that lives for one run, and what is done to the machine around it. */
 final class OwnCluster implements AutoCloseable {
@@ -25,16 +27,23 @@ final class OwnCluster implements AutoCloseable {
     private final Site.Own site;
     private final Display display;
 
-    /** A run may leave many gigabytes, and an interrupted one should not. */
-    private final Thread onInterrupt = new Thread(this::tidy);
+    /** A run may leave many gigabytes. One that was interrupted has not failed, so not even its logs are kept. */
+    private final Thread onInterrupt = new Thread(() -> tidy(false));
+
+    private final CompletableFuture<@Nullable LocalCluster> started = new CompletableFuture<>();
 
     private volatile boolean keepLogs = true;
 
-    private OwnCluster(LocalCluster cluster, Site.Own site, Display display) {
-        this.cluster = cluster;
+    private OwnCluster(Path dir, ClusterOptions options, Site.Own site, Display display) {
         this.site = site;
         this.display = display;
         Runtime.getRuntime().addShutdownHook(onInterrupt);
+        try {
+            cluster = LocalCluster.start(dir, options);
+            started.complete(cluster);
+        } finally {
+            started.complete(null);
+        }
     }
 
     static OwnCluster start(Workload workload, Site.Own site, Display display) throws IOException {
@@ -48,7 +57,7 @@ final class OwnCluster implements AutoCloseable {
         }
         display.say("Starting " + workload.nodes() + " nodes and a registry of " + options.registryMembers() + " in "
                 + dir + ".");
-        return new OwnCluster(LocalCluster.start(dir, options), site, display);
+        return new OwnCluster(dir, options, site, display);
     }
 
     LocalCluster processes() {
@@ -93,15 +102,23 @@ final class OwnCluster implements AutoCloseable {
 
     @Override
     public void close() {
-        Runtime.getRuntime().removeShutdownHook(onInterrupt);
-        tidy();
+        try {
+            Runtime.getRuntime().removeShutdownHook(onInterrupt);
+        } catch (IllegalStateException shuttingDown) {
+            return; // The hook is at work.
+        }
+        tidy(keepLogs);
     }
 
-    private void tidy() {
+    /** Waits for a start that is under way, which would otherwise go on making files. One that failed keeps its logs. */
+    private void tidy(boolean keepingLogs) {
+        if (started.join() == null) {
+            return;
+        }
         cluster.close();
         if (site.keep()) {
             display.say("The data and logs are in " + cluster.dir() + ".");
-        } else if (keepLogs) {
+        } else if (keepingLogs) {
             cluster.processes().forEach(LocalProcess::wipe);
             display.say("The logs are in " + cluster.dir() + ".");
         } else {
