@@ -63,6 +63,7 @@ public final class RaftDivision implements AutoCloseable {
             String id,
             List<Peer> founders,
             long snapshotEntries,
+            int slowness,
             RatisStateMachine machine)
             throws IOException {
         this.machine = machine;
@@ -73,7 +74,7 @@ public final class RaftDivision implements AutoCloseable {
                 .setServerId(RaftPeerId.valueOf(id))
                 .setGroup(RaftGroup.valueOf(group, founder ? toRatis(founders) : List.of()))
                 .setOption(RaftStorage.StartupOption.RECOVER)
-                .setProperties(RaftTuning.properties(directory, snapshotEntries))
+                .setProperties(RaftTuning.properties(directory, snapshotEntries, slowness))
                 .setStateMachine(machine)
                 .build();
         try {
@@ -106,6 +107,11 @@ public final class RaftDivision implements AutoCloseable {
 
     public boolean knowsLeader() {
         return isAlive() && division.getInfo().getLeaderId() != null;
+    }
+
+    /** Rises several times a second while there is a leader with a majority, since it commits ticks. */
+    public long appliedIndex() {
+        return division.getInfo().getLastAppliedIndex();
     }
 
     public List<Peer> voters() {

@@ -16,7 +16,8 @@ import org.apache.ratis.util.TimeDuration;
 final class RaftTuning {
     private RaftTuning() {}
 
-    static RaftProperties properties(Path directory, long snapshotEntries) {
+    /** {@code slowness} multiplies the timeouts by which members give up on each other. */
+    static RaftProperties properties(Path directory, long snapshotEntries, int slowness) {
         RaftProperties properties = new RaftProperties();
         RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
 
@@ -26,14 +27,17 @@ final class RaftTuning {
         GrpcConfigKeys.Server.setPort(properties, 0);
 
         // With the default 150 to 300 ms and a saturated disk, a start could go 20 s without a leader.
-        Rpc.setTimeoutMin(properties, millis(500));
-        Rpc.setTimeoutMax(properties, millis(1000));
-        Rpc.setFirstElectionTimeoutMin(properties, millis(200));
-        Rpc.setFirstElectionTimeoutMax(properties, millis(800));
+        Rpc.setTimeoutMin(properties, millis(500L * slowness));
+        Rpc.setTimeoutMax(properties, millis(1000L * slowness));
+        Rpc.setFirstElectionTimeoutMin(properties, millis(200L * slowness));
+        Rpc.setFirstElectionTimeoutMax(properties, millis(800L * slowness));
 
+        Rpc.setRequestTimeout(properties, millis(3000L * slowness));
+        // A follower that oversleeps by more than this starts no election, and a starved one always does.
+        properties.setTimeDuration(RaftServerConfigKeys.SLEEP_DEVIATION_THRESHOLD_KEY, millis(300L * slowness));
         // By default a server closes itself after a pause of a minute, and a deposed leader stands aside for 10 s.
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
-        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(1500));
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(1500L * slowness));
 
         // By default the leader tries a member that was away only every 5 s.
         Log.Appender.setRetryPolicy(properties, "10ms,10, 250ms,1000000000");

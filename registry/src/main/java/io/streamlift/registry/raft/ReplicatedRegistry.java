@@ -52,6 +52,7 @@ public final class ReplicatedRegistry implements AutoCloseable {
      * Starts Ratis on the directory. Under an id that its log does not name, it holds no election and only listens.
      *
      * @param founders the members to assume if the log names none
+     * @param slowness what to multiply the election timeouts by
      * @param onFailure told when this member must stop
      */
     public ReplicatedRegistry(
@@ -60,11 +61,12 @@ public final class ReplicatedRegistry implements AutoCloseable {
             String id,
             List<Peer> founders,
             long snapshotEntries,
+            int slowness,
             BiConsumer<String, Throwable> onFailure)
             throws IOException {
         this.onFailure = onFailure;
         RatisStateMachine machine = new RatisStateMachine(state, directory, snapshotEntries, onFailure);
-        raft = new RaftDivision(directory.resolve("raft"), group, id, founders, snapshotEntries, machine);
+        raft = new RaftDivision(directory.resolve("raft"), group, id, founders, snapshotEntries, slowness, machine);
         proposer = new Proposer(
                 requests -> raft.commit(new Command(clusterIfFirst, System.currentTimeMillis(), requests)),
                 leaderThread);

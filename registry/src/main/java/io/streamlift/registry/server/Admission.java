@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
  * blank, told to create, and so are all the others   found the registry
  * a leader exists                                    have it end the old membership; catch up and join under a new id
  * no leader                                          wait for every member, then see ColdStart
+ * a majority runs, and commits nothing               start Ratis again with longer timeouts; see Patience
  * left out by the leader, or closed by Ratis         begin again
  * </pre>
  */
@@ -42,6 +43,7 @@ final class Admission implements Runnable {
     private final Member member;
     private final Neighbours neighbours;
     private final BiConsumer<String, Throwable> onFailure;
+    private final Patience patience = new Patience();
     private final CountDownLatch stopped = new CountDownLatch(1);
     private volatile String obstacle = "it is starting";
     private long complainedNanos = System.nanoTime();
@@ -96,9 +98,31 @@ final class Admission implements Runnable {
             stepWithoutData(own);
         } else if (!run.admitted()) {
             stepWaiting(own, run);
+        } else if (!joining && adjustTimeouts(own, run)) {
+            LOG.warn(
+                    "member '{}' sets its election timeouts to {} times the usual",
+                    settings.name(),
+                    patience.slowness());
+            member.resumeWithSlowness(patience.slowness());
         } else if (joining || !run.raft().knowsLeader()) {
             stepRunning(own, run);
         }
+    }
+
+    private boolean adjustTimeouts(Standing own, Member.Run run) {
+        if (patience.observe(run.raft().appliedIndex(), nowMillis())) {
+            long running = ofSameRegistry(own, neighbours.probe(own)).stream()
+                    .filter(Standing::isRunning)
+                    .count();
+            if (2 * running > own.voters().size()) {
+                patience.sawMajority(nowMillis());
+            }
+        }
+        return patience.adjust(run.raft().isLeader(), nowMillis());
+    }
+
+    private static long nowMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
     private void stepWithoutData(Standing own) throws IOException {

@@ -35,6 +35,7 @@ final class Member implements AutoCloseable {
     private final Peer founder;
 
     private volatile @Nullable Run run;
+    private int slowness = 1;
 
     Member(RegistrySettings settings, MemberDirectory directory, BiConsumer<String, Throwable> onFailure) {
         this.settings = settings;
@@ -94,6 +95,12 @@ final class Member implements AutoCloseable {
         start(new Peer(requireNonNull(directory.membership()).id(), settings.advertised()), true);
     }
 
+    /** Ratis fixes its timeouts at its start. The id can be kept: the directory has never left this process's hands. */
+    void resumeWithSlowness(int factor) throws IOException {
+        slowness = factor;
+        resume();
+    }
+
     /** Takes on the new id of a member that stands by, and lets the leader reach it. */
     void admit() throws IOException {
         Run current = requireNonNull(run);
@@ -121,6 +128,7 @@ final class Member implements AutoCloseable {
                     peer.id(),
                     membership.founders(),
                     settings.snapshotEntries(),
+                    slowness,
                     onFailure);
             run = new Run(registry, new MembershipChanges(registry, peer), peer, admitted);
         } catch (IOException | RuntimeException e) {

@@ -1,0 +1,42 @@
+package io.streamlift.registry.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class PatienceTest {
+    private final Patience patience = new Patience();
+    private long nowMillis;
+    private long index;
+
+    @Test
+    void timeoutsGrowWhileAMajorityCommitsNothingAndShrinkAfterACalm() {
+        pass(10, true, true);
+        assertThat(patience.slowness()).isEqualTo(1);
+        pass(15, false, true);
+        assertThat(patience.slowness()).isEqualTo(4);
+        pass(600, false, true);
+        assertThat(patience.slowness()).isEqualTo(Patience.MAX_SLOWNESS);
+        pass(600, true, true);
+        assertThat(patience.slowness()).isEqualTo(1);
+    }
+
+    @Test
+    void anOutageOfTheMajorityDoesNotSlowTheElectionThatEndsIt() {
+        pass(600, false, false);
+        pass(3, false, true);
+        pass(1, true, true);
+        assertThat(patience.slowness()).isEqualTo(1);
+    }
+
+    private void pass(int seconds, boolean committing, boolean majority) {
+        for (int second = 0; second < seconds; second++) {
+            nowMillis += 1000;
+            index += committing ? 5 : 0;
+            if (patience.observe(index, nowMillis) && majority) {
+                patience.sawMajority(nowMillis);
+            }
+            patience.adjust(false, nowMillis);
+        }
+    }
+}
