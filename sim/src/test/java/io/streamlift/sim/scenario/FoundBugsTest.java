@@ -126,8 +126,10 @@ class FoundBugsTest {
             cluster.runFor(ofMillis(1));
             return sent.stream().anyMatch(each -> each.body instanceof StreamMessage.Prepare);
         });
-        runUntilSent(a, StreamMessage.Fetch.class::isInstance);
-        runUntilSent(b, StreamMessage.Mend.class::isInstance);
+        // Both may have been sent within that last millisecond already.
+        cluster.runUntil(() -> sent.stream()
+                .dropWhile(each -> !(each.to.equals(a) && each.body instanceof StreamMessage.Fetch))
+                .anyMatch(each -> each.to.equals(b) && each.body instanceof StreamMessage.Mend));
         cluster.healAndVerify();
 
         stream.moveAndAwaitSettled("a");
