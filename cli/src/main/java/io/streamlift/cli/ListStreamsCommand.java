@@ -14,6 +14,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,6 +36,10 @@ final class ListStreamsCommand implements Runnable {
     @Option(names = "--moving", description = "They are being copied to sync nodes.")
     boolean moving;
 
+    @Option(names = "--wave", paramLabel = "ID", description = "That wave has yet to move them; says why, for each.")
+    @Nullable
+    Long wave;
+
     @Option(names = "--limit", paramLabel = "N", description = "Stop after this many. Default: all of them.")
     long limit = Long.MAX_VALUE;
 
@@ -50,61 +56,17 @@ final class ListStreamsCommand implements Runnable {
             int epoch,
             List<String> quorum,
             List<String> next,
-            List<String> waitsFor) {}
+            List<String> waitsFor,
+            String why) {}
 
-    @Override
-    public void run() {
-        if (!(degraded || waiting || lost || moving)) {
-            throw new IllegalArgumentException("choose at least one of --degraded, --waiting, --lost and --moving");
+    /** A stream, with what the registry and its nodes say of it. */
+    private record Finding(StreamEntry stream, String why, List<Replica> replicas) {
+        boolean hasMajority() {
+            return replicas.stream().filter(Replica::votes).count()
+                    > stream.record().factor() / 2;
         }
-        try (Session session = target.connect()) {
-            ClusterStatus status = session.status();
-            if (lost) {
-                pages(session, StreamCondition.LOST, page -> page.forEach(s -> print(status, s, "lost", List.of())));
-            }
-            if (waiting) {
-                pages(session, StreamCondition.WAITING, page -> printWaiting(session, status, page));
-                // The registry sees only who is up. A majority that is up but unproven waits as well.
-                if (status.nodes().stream()
-                        .anyMatch(node -> node.info().state() == NodeInfo.State.UP && !node.proven())) {
-                    pages(session, StreamCondition.DEGRADED, page -> printWaiting(session, status, page));
-                }
-            }
-            if (degraded) {
-                pages(
-                        session,
-                        StreamCondition.DEGRADED,
-                        page -> page.forEach(s -> print(status, s, "degraded", List.of())));
-            }
-            if (moving) {
-                pages(
-                        session,
-                        StreamCondition.MOVING,
-                        page -> page.forEach(s -> print(status, s, "moving", List.of())));
-            }
-        }
-    }
 
-    private void pages(Session session, StreamCondition condition, Consumer<List<StreamEntry>> action) {
-        StreamName after = null;
-        do {
-            var page = session.ask(
-                    new AdminRequest.ListStreams(condition, after, PAGE_STREAMS), RegistryReply.Streams.class);
-            action.accept(page.streams());
-            after = page.resumeAfter();
-        } while (after != null && limit > 0 && !output.isClosed());
-    }
-
-    private void printWaiting(Session session, ClusterStatus status, List<StreamEntry> page) {
-        List<CompletableFuture<List<Replica>>> inspections = page.stream()
-                .map(stream -> Replica.inspectAll(session, status, stream))
-                .toList();
-        for (int i = 0; i < page.size(); i++) {
-            List<Replica> replicas = inspections.get(i).join();
-            if (replicas.stream().filter(Replica::votes).count()
-                    > page.get(i).record().factor() / 2) {
-                continue;
-            }
+        List<String> awaited() {
             Set<String> awaited = new TreeSet<>();
             for (Replica replica : replicas) {
                 if (replica.waitsFor() != null) {
@@ -113,21 +75,98 @@ final class ListStreamsCommand implements Runnable {
                     awaited.add(replica.node());
                 }
             }
-            print(status, page.get(i), "waiting", List.copyOf(awaited));
+            return List.copyOf(awaited);
         }
     }
 
-    private void print(ClusterStatus status, StreamEntry stream, String condition, List<String> waitsFor) {
+    @Override
+    public void run() {
+        if (!(degraded || waiting || lost || moving || wave != null)) {
+            throw new IllegalArgumentException(
+                    "choose at least one of --degraded, --waiting, --lost, --moving and --wave");
+        }
+        try (Session session = target.connect()) {
+            ClusterStatus status = session.status();
+            Consumer<Finding> printIfWaiting = found -> {
+                if (!found.hasMajority()) {
+                    print(status, found, "waiting", found.awaited());
+                }
+            };
+            if (lost) {
+                each(session, status, in(StreamCondition.LOST), found -> print(status, found, "lost", List.of()));
+            }
+            if (waiting) {
+                each(session, status, in(StreamCondition.WAITING), printIfWaiting);
+                // The registry sees only who is up. A majority that is up but unproven waits as well.
+                if (status.nodes().stream()
+                        .anyMatch(node -> node.info().state() == NodeInfo.State.UP && !node.proven())) {
+                    each(session, status, in(StreamCondition.DEGRADED), printIfWaiting);
+                }
+            }
+            if (degraded) {
+                each(
+                        session,
+                        status,
+                        in(StreamCondition.DEGRADED),
+                        found -> print(status, found, "degraded", List.of()));
+            }
+            if (moving) {
+                each(session, status, in(StreamCondition.MOVING), found -> print(status, found, "moving", List.of()));
+            }
+            if (wave != null) {
+                long id = wave;
+                each(
+                        session,
+                        status,
+                        after -> new AdminRequest.ListPending(id, after, PAGE_STREAMS),
+                        found -> print(status, found, "pending", List.of()));
+            }
+        }
+    }
+
+    private static Function<@Nullable StreamName, AdminRequest> in(StreamCondition condition) {
+        return after -> new AdminRequest.ListStreams(condition, after, PAGE_STREAMS);
+    }
+
+    private void each(
+            Session session,
+            ClusterStatus status,
+            Function<@Nullable StreamName, AdminRequest> pageAfter,
+            Consumer<Finding> action) {
+        StreamName after = null;
+        do {
+            var page = session.ask(pageAfter.apply(after), RegistryReply.Streams.class);
+            List<StreamEntry> streams = page.streams();
+            List<CompletableFuture<List<Replica>>> inspections = streams.stream()
+                    .map(stream -> Replica.inspectAll(session, status, stream))
+                    .toList();
+            List<String> reasons = streams.isEmpty() ? List.of() : session.explain(streams);
+            for (int i = 0; i < streams.size(); i++) {
+                List<Replica> replicas = inspections.get(i).join();
+                action.accept(new Finding(streams.get(i), Replica.explain(reasons.get(i), replicas), replicas));
+            }
+            after = page.resumeAfter();
+        } while (after != null && limit > 0 && !output.isClosed());
+    }
+
+    private void print(ClusterStatus status, Finding found, String condition, List<String> waitsFor) {
         if (limit-- <= 0) {
             return;
         }
-        StreamRecord record = stream.record();
+        StreamName stream = found.stream().stream();
+        StreamRecord record = found.stream().record();
         List<String> quorum = Replica.names(status, record.quorum());
-        List<String> next = Replica.names(status, record.next());
         output.print(
-                new Line(stream.stream().toString(), condition, record.epoch(), quorum, next, waitsFor),
-                stream.stream() + "  " + condition + "  on " + String.join(",", quorum)
-                        + (next.isEmpty() ? "" : "  moving to " + String.join(",", next))
-                        + (waitsFor.isEmpty() ? "" : "  waits for " + String.join(",", waitsFor)));
+                new Line(
+                        stream.toString(),
+                        condition,
+                        record.epoch(),
+                        quorum,
+                        Replica.names(status, record.next()),
+                        waitsFor,
+                        found.why()),
+                stream + "  " + condition + "  on " + String.join(",", quorum)
+                        + (waitsFor.isEmpty() ? "" : "  waits for " + String.join(",", waitsFor))
+                        + "  (" + found.why() + ")");
     }
 }

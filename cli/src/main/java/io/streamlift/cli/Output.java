@@ -36,6 +36,13 @@ final class Output {
         out.flush();
     }
 
+    /** Prints to standard error, where it does not disturb JSON. */
+    void warn(String text) {
+        PrintWriter err = command.commandLine().getErr();
+        err.println(text);
+        err.flush();
+    }
+
     /** Prints a line that, on a terminal, the next one replaces. */
     void progress(Object value, String text) {
         if (json || !CommandLine.Help.Ansi.AUTO.enabled()) {

@@ -7,16 +7,18 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.StreamEntry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One node's copy of a stream, as that node tells it. The last five are null if it was not asked or did not answer.
+ * One node's copy of a stream, as that node tells it. The last six are null if it was not asked or did not answer.
  *
  * @param state {@code up}, {@code down}, {@code retired} or {@code unreachable}
  * @param waitsFor who must vouch for the copy, after a crash, before its vote counts
+ * @param setback why the node gave up the stream's last move, or empty
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record Replica(
@@ -27,7 +29,10 @@ record Replica(
         @Nullable Long committedEnd,
         @Nullable Long end,
         @Nullable List<String> waitsFor,
+        @Nullable String setback,
         @JsonIgnore byte @Nullable [] rank) {
+    static final String HEADINGS = "NODE,ROLE,STATE,EPOCH,COMMITTED,END,WAITS FOR";
+
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
     /** Asks each node of the record that is up, all at once. */
@@ -37,6 +42,24 @@ record Replica(
                 .toList();
         return CompletableFuture.allOf(replicas.toArray(new CompletableFuture<?>[0]))
                 .thenApply(_ -> replicas.stream().map(CompletableFuture::join).toList());
+    }
+
+    /** Adds to the registry's explanation what only the nodes know. */
+    static String explain(String fromRegistry, List<Replica> replicas) {
+        List<String> reasons = new ArrayList<>(List.of(fromRegistry));
+        for (Replica replica : replicas) {
+            if (replica.state.equals("unreachable")) {
+                reasons.add(replica.node + " does not answer");
+            }
+            if (replica.waitsFor != null && !replica.waitsFor.isEmpty()) {
+                reasons.add(replica.node + " has crashed, and waits for " + String.join(", ", replica.waitsFor)
+                        + " to vouch for it");
+            }
+            if (replica.setback != null && !replica.setback.isEmpty()) {
+                reasons.add("on " + replica.node + ", " + replica.setback);
+            }
+        }
+        return String.join("; ", reasons);
     }
 
     static List<String> names(ClusterStatus status, NodeList nodes) {
@@ -82,11 +105,12 @@ record Replica(
                         copy.committedEnd(),
                         copy.end(),
                         names(status, copy.waitsFor()),
+                        copy.setback(),
                         copy.rank()))
                 .exceptionally(_ -> silent(node, role, "unreachable"));
     }
 
     private static Replica silent(NodeInfo node, String role, String state) {
-        return new Replica(node.name(), role, state, null, null, null, null, null);
+        return new Replica(node.name(), role, state, null, null, null, null, null, null);
     }
 }

@@ -5,7 +5,9 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.registry.WaveStatus;
+import java.util.List;
 
 /** One command's connection to a cluster. Every call waits for its answer. */
 record Session(StreamliftClient client) implements AutoCloseable {
@@ -15,6 +17,15 @@ record Session(StreamliftClient client) implements AutoCloseable {
 
     WaveStatus wave(AdminRequest request) {
         return ask(request, RegistryReply.Wave.class).status();
+    }
+
+    /** What the registry is doing for each stream, or why it does nothing. */
+    List<String> explain(List<StreamEntry> streams) {
+        return ask(
+                        new AdminRequest.Explain(
+                                streams.stream().map(StreamEntry::stream).toList()),
+                        RegistryReply.Explanations.class)
+                .sentences();
     }
 
     ClusterStatus status() {

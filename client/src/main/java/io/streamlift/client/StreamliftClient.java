@@ -166,6 +166,15 @@ public final class StreamliftClient implements AutoCloseable {
                 }));
     }
 
+    /** Gives the node of that id part of a lost stream, for an operator's recovery. See {@link Request.Restore}. */
+    public CompletableFuture<Response.Inspected> restore(
+            int node, StreamName stream, int epoch, long firstPosition, EventBlock events) {
+        return viewThat(view -> view.node(node) != null)
+                .thenCompose(view -> call(
+                        (core, timeout, to) -> core.restore(node, stream, epoch, firstPosition, events, timeout, to),
+                        answer -> Answers.expect(Response.Inspected.class, answer)));
+    }
+
     /** Fetches the nodes and the slot table, as some node has them now. Needs no registry. */
     public CompletableFuture<ClusterView> view() {
         return call(

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A local cluster and a client, with the steps that tests share. Closing it keeps each process's log under
@@ -88,6 +89,15 @@ final class TestCluster implements AutoCloseable {
         assertThat(wave.state()).isEqualTo(WaveStatus.State.DONE);
         assertThat(wave.upgraded()).isEqualTo(wave.selected());
         return wave;
+    }
+
+    /** Runs a command against this cluster. */
+    Cli cli(String line) {
+        return Cli.run(line + " --timeout " + PATIENCE.toSeconds() + " --dir " + local.dir());
+    }
+
+    JsonNode json(String line) {
+        return cli(line + " --json").json();
     }
 
     ClusterStatus status() {

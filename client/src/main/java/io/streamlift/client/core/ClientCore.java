@@ -79,6 +79,22 @@ public final class ClientCore {
         dispatcher.dispatch(new NodeCall(node, id -> new Request.Inspect(id, stream), deadline(timeoutMillis), to));
     }
 
+    /** Answers that node's {@code Inspected}, or {@code Failure}. See {@link Request.Restore}. */
+    public void restore(
+            int node,
+            StreamName stream,
+            int epoch,
+            long firstPosition,
+            EventBlock events,
+            long timeoutMillis,
+            Consumer<Response> to) {
+        dispatcher.dispatch(new NodeCall(
+                node,
+                id -> new Request.Restore(id, stream, epoch, firstPosition, events),
+                deadline(timeoutMillis),
+                to));
+    }
+
     /** Answers some node's {@code View}, or {@code Failure}. */
     public void fetchView(long timeoutMillis, Consumer<Response> to) {
         dispatcher.dispatch(new NodeCall(NodeList.NOBODY, Request.FetchView::new, deadline(timeoutMillis), to));

@@ -1,11 +1,13 @@
 package io.streamlift.node.agent;
 
 import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Job;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.WorkItem;
 import io.streamlift.protocol.stream.StreamName;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +42,7 @@ final class Jobs {
                 pause();
             } else if (listed && !asking && !atEnd && pagesOut <= 2 * shards.count()) {
                 asking = true;
-                home.host.ask(new NodeRequest.FindWork(home.self(), job.id(), after, PAGE), this::take);
+                home.host.ask(new NodeRequest.FindWork(home.self(), job.id(), after, PAGE, avoided), this::take);
             }
         }
 
@@ -76,6 +78,7 @@ final class Jobs {
     private final Shards shards;
     private final ShardContext home;
     private final Map<Long, Puller> pullers = new LinkedHashMap<>();
+    private NodeList avoided = NodeList.EMPTY;
     private long capBytesPerSecond;
     private boolean paced = true;
 
@@ -95,6 +98,9 @@ final class Jobs {
             }
         }
         limit(jobs.stream().filter(job -> job.kind() == Job.Kind.WAVE).toList());
+        if (!jobs.isEmpty()) {
+            gatherAvoided();
+        }
         for (Job job : jobs) {
             if (!pullers.containsKey(job.id())) {
                 Puller puller = new Puller(job);
@@ -102,6 +108,16 @@ final class Jobs {
                 puller.pull();
             }
         }
+    }
+
+    private void gatherAvoided() {
+        NodeList[] byShard = new NodeList[shards.count()];
+        shards.ask(
+                (shard, done) -> {
+                    byShard[shard.context().index] = shard.context().setbacks.avoided();
+                    done.run();
+                },
+                () -> avoided = Arrays.stream(byShard).reduce(NodeList.EMPTY, NodeList::union));
     }
 
     /** Waves share one budget, so the strictest limits apply to all. */

@@ -2,9 +2,12 @@ package io.streamlift.node.batch;
 
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.RegistryReply;
+import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** Who this node is, and what one shard currently knows of the cluster and of its own disk's standing. */
 public final class Membership {
@@ -32,6 +35,14 @@ public final class Membership {
 
     public ClusterView view() {
         return view;
+    }
+
+    /** The nodes' names, for an operator. */
+    public String names(NodeList nodes) {
+        return nodes.stream()
+                .mapToObj(id ->
+                        Optional.ofNullable(view.node(id)).map(NodeInfo::name).orElse("#" + id))
+                .collect(Collectors.joining(", "));
     }
 
     /** Takes the view if it is newer. */

@@ -56,6 +56,10 @@ public final class Intake {
         return heldBytes > limitBytes + Limits.MAX_APPEND_BYTES + CALL_OVERHEAD_BYTES;
     }
 
+    public long heldBytes() {
+        return heldBytes;
+    }
+
     public boolean hasTooManySubscriptions() {
         return subscriptions > Math.max(MIN_SUBSCRIPTIONS, 2 * limitBytes / SUBSCRIPTION_BYTES);
     }

@@ -121,7 +121,13 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
 
     public void answered(Sender sender, StreamMessage.Answer answer) {
         switch (answer) {
-            case StreamMessage.Ack ack when term != null -> term.acked(sender, ack);
+            case StreamMessage.Ack ack
+            when term != null -> {
+                if (move != null) {
+                    move.acked(sender.node(), ack.held().position());
+                }
+                term.acked(sender, ack);
+            }
             case StreamMessage.Mismatch mismatch when term != null -> term.mismatched(sender, mismatch);
             case StreamMessage.Vote vote when election != null -> election.voted(sender.node(), vote);
             case StreamMessage.Fetched fetched when election != null -> election.fetched(sender.node(), fetched);
@@ -260,7 +266,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         }
         shard.stats.count(term == null ? Stat.ELECTIONS_FAILED : Stat.LEADERS_ISOLATED);
         if (move != null && canvass == null && replica.state().promised().joint()) {
-            move.abort();
+            move.abort("its leader could not reach a majority");
         }
         // The others may be silent because the stream has moved.
         shard.refresh(replica.stream());

@@ -4,8 +4,12 @@ import io.streamlift.node.ballot.Term;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.RecordChange;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +38,11 @@ final class Move {
     private static final long HOLD_UNTIL_MILLIS = 250;
     private static final long RETRY_MILLIS = 100;
 
+    /** A short stall can be anyone's fault. Only after this many in a row are the sync nodes taken to be the cause. */
+    private static final int SETBACKS_BEFORE_BLAME = 2;
+
+    private static final String RESTARTED = "its only node restarted";
+
     private enum Phase {
         WITNESSING,
         SYNCING,
@@ -52,6 +61,8 @@ final class Move {
      * committed, with nobody to outvote it, so it aborts; the next plan makes them start afresh.
      */
     private final boolean inherited;
+
+    private final Map<Integer, Chase> chases = new HashMap<>();
 
     private Phase phase = Phase.WITNESSING;
     private boolean asking;
@@ -75,7 +86,7 @@ final class Move {
     boolean permits(boolean joint) {
         // An unproven replica may have forgotten a joint ballot, so it must not take a plain one.
         if (inherited || (!joint && !shard.membership.needs(replica.state()).isEmpty())) {
-            abort();
+            abort(inherited ? RESTARTED : "its leader has crashed, and is yet to be vouched for");
             return false;
         }
         ask();
@@ -90,12 +101,15 @@ final class Move {
     /** Takes the next step that the term allows, and says whether that is to go joint. */
     boolean advance(Term term) {
         if (inherited) {
-            abort();
+            abort(RESTARTED);
         }
         if (phase == Phase.SYNCING) {
             if (!term.equals(syncingIn)) {
                 syncingIn = term;
                 term.addSyncNodes(isRepair());
+                plan.next().stream()
+                        .forEach(node ->
+                                chases.put(node, new Chase(replica.log().last().position())));
             }
             // The lag only decides when to try. Safety comes from the joint ballot.
             return plan.next().all(node -> term.isSynced(node) && shard.peers.isAlive(node));
@@ -115,16 +129,20 @@ final class Move {
      */
     void tick(@Nullable Term term, long clientWaitMillis) {
         long jointMillis = phase == Phase.JOINT ? shard.nowMillis() - jointSinceMillis : 0;
-        // Nobody waits for a sync node, so a long copy is not thrown away for a broken connection.
-        long patienceMillis = phase == Phase.SYNCING && replica.log().memoryStart() > 0 ? SYNC_STALL_MILLIS : 0;
-        boolean targetLost = phase != Phase.PROMOTING
-                && !plan.next()
-                        .all(node -> shard.peers.isAlive(node) || shard.peers.isLatelyLost(node, patienceMillis));
-        boolean syncStalled = phase == Phase.SYNCING
-                && term != null
-                && !plan.next().all(node -> term.stalledMillis(node) < SYNC_STALL_MILLIS);
-        if (targetLost || syncStalled || jointMillis > JOINT_STALL_MILLIS || clientWaitMillis > CLIENT_STALL_MILLIS) {
-            abort();
+        if (phase == Phase.SYNCING && term != null) {
+            dismiss(node -> term.stalledMillis(node) >= SYNC_STALL_MILLIS, " took nothing for a long time");
+            dismiss(node -> isFallingBehind(node, term), " could not keep up with its appends");
+        }
+        if (phase != Phase.PROMOTING && !plan.next().all(this::isWithinReach)) {
+            abort(shard.membership.names(plan.next().filter(node -> !isWithinReach(node))) + " did not answer");
+        }
+        if (jointMillis > JOINT_STALL_MILLIS || clientWaitMillis > CLIENT_STALL_MILLIS) {
+            if (phase == Phase.JOINT && shard.setbacks.count(replica.stream()) >= SETBACKS_BEFORE_BLAME) {
+                dismiss(
+                        node -> !plan.quorum().contains(node) && (term == null || !term.isCaughtUp(node)),
+                        " held up the joint ballot");
+            }
+            abort("the joint ballot took too long");
         }
         if (term != null) {
             boolean hold = jointMillis >= HOLD_AFTER_MILLIS
@@ -137,14 +155,43 @@ final class Move {
         ask();
     }
 
+    void acked(int node, long position) {
+        Chase chase = chases.get(node);
+        if (chase != null) {
+            chase.acked(position);
+        }
+    }
+
     /** Any member of the quorum may do this, elected or not. If a promotion is on its way too, the first one wins. */
-    void abort() {
+    void abort(String reason) {
         if (phase != Phase.ABORTING) {
+            shard.setbacks.note(replica.stream(), plan.epoch(), reason);
             shard.stats.count(Stat.MOVES_ABORTED);
             asking = false;
             decide(Phase.ABORTING, new RecordChange.Abort(replica.stream(), plan.epoch()));
             ask();
         }
+    }
+
+    /** If any member of next is at fault, aborts, and has later plans pass it over. */
+    private void dismiss(IntPredicate atFault, String fault) {
+        if (plan.next().count(atFault) > 0) {
+            NodeList culprits = plan.next().filter(atFault);
+            shard.setbacks.avoid(culprits);
+            abort(shard.membership.names(culprits) + fault);
+        }
+    }
+
+    private boolean isFallingBehind(int node, Term term) {
+        Chase chase = chases.get(node);
+        return chase != null
+                && chase.isHopeless(replica.log().last().position(), term.isSynced(node), shard.nowMillis());
+    }
+
+    private boolean isWithinReach(int node) {
+        // Nobody waits for a sync node, so a long copy is not thrown away for a broken connection.
+        long patienceMillis = phase == Phase.SYNCING && replica.log().memoryStart() > 0 ? SYNC_STALL_MILLIS : 0;
+        return shard.peers.isAlive(node) || shard.peers.isLatelyLost(node, patienceMillis);
     }
 
     /** The only member of a quorum has nobody left to vouch for it, so it must be proven while it still has. */
@@ -183,15 +230,16 @@ final class Move {
 
     private void answered(RecordChange change, @Nullable StreamRecord record) {
         if (record != null && record.epoch() > plan.epoch()) {
-            shard.stats.add(
-                    Stat.MOVES_PROMOTED,
-                    change instanceof RecordChange.Promote && record.quorum().equals(plan.next()) ? 1 : 0);
+            if (change instanceof RecordChange.Promote && record.quorum().equals(plan.next())) {
+                shard.stats.count(Stat.MOVES_PROMOTED);
+                shard.setbacks.forget(replica.stream());
+            }
             shard.replicas.learn(replica.stream(), record);
         } else if (change.equals(verdict)) {
             pause();
             if (record != null) {
                 // The promotion was refused: a node that it relied on has restarted or been retired.
-                abort();
+                abort("one of its nodes restarted or was retired");
             }
         }
     }

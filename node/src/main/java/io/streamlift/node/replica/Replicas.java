@@ -12,6 +12,7 @@ import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.function.Consumer;
@@ -108,6 +109,22 @@ public final class Replicas {
             stats.count(Stat.LOGS_CUT);
         }
         change(replica, new Change.Write(lacking));
+    }
+
+    /**
+     * Adds salvaged events, as committed, to a replica that its lost record leaves out. They go under the promise of a
+     * tombstone of that epoch, which is below any ballot that can follow.
+     */
+    public void restore(Replica replica, long firstPosition, EventBlock events) {
+        StreamRecord record = replica.record();
+        if (replica.state().promised().epoch() < record.epoch()) {
+            change(replica, new Change.Drop(record.epoch(), record));
+        }
+        Point last = replica.log().last();
+        Run run = new Run(Ballot.floorOf(record.epoch()), firstPosition, events);
+        if (run.endPosition() > last.position()) {
+            change(replica, new Change.Write(new Piece(last, List.of(run.from(last.position())), run.end())));
+        }
     }
 
     /** Raises the commit point. That is not journalled: it can always be learnt again. */

@@ -38,6 +38,7 @@ public final class ShardContext {
     public final Sealer sealer;
     public final Replicas replicas;
     public final History history;
+    public final Setbacks setbacks;
 
     private long round;
 
@@ -67,6 +68,7 @@ public final class ShardContext {
         registrar = new Registrar(
                 host, turn, () -> new Witness(membership.self(), membership.boot(), journal.durablePosition()));
         replies = new Replies(turn);
+        setbacks = new Setbacks(turn);
         cache = new ReplicaCache(storage, turn, stats, memoryBytes / 2);
         sealer = new Sealer(storage, journal, cache, turn, stats, memoryBytes / 5);
         replicas = new Replicas(membership, journal, cache, sealer, stats);

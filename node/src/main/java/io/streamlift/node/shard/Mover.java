@@ -4,6 +4,7 @@ import io.streamlift.node.leader.Leaders;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.Job;
 import io.streamlift.protocol.registry.RecordChange;
@@ -23,6 +24,9 @@ public final class Mover {
 
     /** A move that takes longer gives up its place, so that giants and stragglers hold up nobody. */
     private static final long PLACE_MILLIS = 5_000;
+
+    /** A target is waited for this long, so that a blip does not send streams away from their usual nodes. */
+    private static final long SILENT_MILLIS = 5_000;
 
     private record Task(WorkItem item, boolean urgent, Runnable done) {}
 
@@ -64,6 +68,13 @@ public final class Mover {
         if (move != null
                 && !replica.record().isMoving()
                 && replica.record().epoch() > move.task().item().record().epoch()) {
+            WorkItem item = move.task().item();
+            if (replica.record().quorum().equals(item.record().quorum())) {
+                // Another member may have aborted it, and then nothing has been noted here.
+                shard.setbacks.note(item.stream(), replica.record().epoch() - 1, "another of its nodes aborted it");
+            } else {
+                shard.setbacks.forget(item.stream());
+            }
             close(move.task());
         }
     }
@@ -95,18 +106,45 @@ public final class Mover {
 
     private void start(Task task) {
         WorkItem item = task.item();
-        boolean reachable =
-                item.target().all(node -> shard.membership.view().node(node) != null && shard.peers.isAlive(node));
-        if (!reachable || open.putIfAbsent(item.stream(), new Open(task, shard.nowMillis())) != null) {
+        boolean plans = !item.record().isMoving() && !item.target().isEmpty();
+        if ((plans && !mayPlan(item)) || open.putIfAbsent(item.stream(), new Open(task, shard.nowMillis())) != null) {
             task.done().run();
         } else if (item.target().isEmpty()) {
             drive(task, item.record());
+        } else if (item.record().isMoving()) {
+            retreat(task);
         } else {
             shard.stats.count(Stat.MOVES_PLANNED);
             shard.registrar.change(
                     new RecordChange.Plan(item.stream(), item.record().epoch(), item.target()),
                     record -> drive(task, record));
         }
+    }
+
+    private boolean mayPlan(WorkItem item) {
+        if (shard.setbacks.isResting(item.stream())
+                || !item.target().all(node -> shard.membership.view().node(node) != null)) {
+            return false;
+        }
+        if (item.target().all(shard.peers::isAlive)) {
+            return true;
+        }
+        // The registry may well hear from a node that this one cannot reach, and would offer it for ever.
+        NodeList silent = item.target().filter(node -> !shard.peers.isAlive(node));
+        shard.setbacks.avoid(silent.filter(node -> !shard.peers.isLatelyLost(node, SILENT_MILLIS)));
+        return false;
+    }
+
+    /** Gives up a move whose sync nodes have run out of room. */
+    private void retreat(Task task) {
+        WorkItem item = task.item();
+        NodeList full = item.record().next().filter(node -> !item.target().contains(node));
+        // Dropping this copy may give them room enough to be chosen again.
+        shard.setbacks.avoid(full);
+        shard.setbacks.note(item.stream(), item.record().epoch(), shard.membership.names(full) + " ran out of room");
+        shard.stats.count(Stat.MOVES_ABORTED);
+        shard.registrar.change(
+                new RecordChange.Abort(item.stream(), item.record().epoch()), record -> drive(task, record));
     }
 
     private void drive(Task task, @Nullable StreamRecord record) {

@@ -14,6 +14,7 @@ import io.streamlift.node.peer.Sender;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import java.util.List;
@@ -29,6 +30,7 @@ public final class Shard {
     private final Router router;
     private final Mover mover;
     private final Auditor auditor;
+    private final Restorer restorer;
     private boolean stopped;
 
     public Shard(ShardContext context, long requestBytes) {
@@ -39,6 +41,7 @@ public final class Shard {
         router = new Router(context, leaders, intake);
         mover = new Mover(context, leaders);
         auditor = new Auditor(context, leaders);
+        restorer = new Restorer(context);
         context.replicas.onRecord(replica -> {
             if (replica.record().isMoving()) {
                 context.strain.observeMove();
@@ -75,6 +78,8 @@ public final class Shard {
             case Request.Routed routed -> router.accept(caller, routed);
             case Request.Credit credit -> caller.credit(credit.id(), credit.bytes());
             case Request.Unsubscribe unsubscribe -> caller.unsubscribe(unsubscribe.id());
+            case Request.Restore restore ->
+                restorer.take(caller, restore, replica -> caller.send(inspect(restore.id(), replica)));
             case Request.Inspect inspect ->
                 context.cache.with(inspect.stream(), replica -> caller.send(inspect(inspect.id(), replica)));
         }
@@ -164,9 +169,11 @@ public final class Shard {
         context.peers.tick(TICK_MILLIS);
         context.strain.tick(TICK_MILLIS);
         context.pacer.tick(TICK_MILLIS, context.strain.permille());
+        context.stats.set(Stat.REQUEST_BYTES, intake.heldBytes());
         router.tick();
         leaders.tick();
         mover.tick();
+        context.setbacks.tick();
         context.sealer.tick();
         context.cache.tick();
     }
@@ -182,6 +189,7 @@ public final class Shard {
                 log.committed().position(),
                 log.last().position(),
                 log.last().rank(),
-                context.membership.needs(replica.state()));
+                context.membership.needs(replica.state()),
+                context.setbacks.describe(replica.stream()));
     }
 }

@@ -52,6 +52,7 @@ public enum Stat {
     PACER_CUTS,
     CACHED_REPLICAS(true),
     CACHED_BYTES(true),
+    REQUEST_BYTES(true),
     SUBSCRIPTIONS(true),
     MOVES_OPEN(true),
     COPY_BUDGET_BYTES_PER_SECOND(true),

@@ -55,6 +55,15 @@ public sealed interface Request {
     /** Asks what this very node holds of the stream. */
     record Inspect(long id, StreamName stream) implements ForStream {}
 
+    /**
+     * Gives this very node part of a lost stream, with the events' own times, ahead of a recovery onto that node. The
+     * part must not begin beyond what the node has been given so far, and what it has already is skipped. Answered by
+     * {@code Inspected} once it is durable.
+     *
+     * @param epoch that of the lost record
+     */
+    record Restore(long id, StreamName stream, int epoch, long firstPosition, EventBlock events) implements ForStream {}
+
     /** Answered by {@code Pong}; shows that the node is alive. */
     record Ping(long id) implements Request {}
 

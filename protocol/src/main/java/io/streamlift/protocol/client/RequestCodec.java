@@ -20,6 +20,7 @@ final class RequestCodec {
     private static final int PING = 7;
     private static final int FETCH_VIEW = 8;
     private static final int ADMINISTER = 9;
+    private static final int RESTORE = 10;
 
     private static final int INSIST = 1;
     private static final int HAS_POSITION = 2;
@@ -53,6 +54,11 @@ final class RequestCodec {
         } else if (request instanceof Request.Subscribe subscribe) {
             writeRouted(SUBSCRIBE, subscribe, 0, subscribe.from(), out);
             out.varint(subscribe.creditBytes());
+        } else if (request instanceof Request.Restore restore) {
+            writeHead(RESTORE, request, out);
+            out.varint(restore.epoch());
+            out.varint(restore.firstPosition());
+            restore.events().write(out);
         } else if (request instanceof Request.Credit credit) {
             writeHead(CREDIT, credit, out);
             out.varint(credit.bytes());
@@ -78,11 +84,20 @@ final class RequestCodec {
             }
             case UNSUBSCRIBE -> new Request.Unsubscribe(id, name(id, in.bytes()));
             case INSPECT -> new Request.Inspect(id, name(id, in.bytes()));
+            case RESTORE -> readRestore(id, in);
             case PING -> new Request.Ping(id);
             case FETCH_VIEW -> new Request.FetchView(id);
             case ADMINISTER -> new Request.Administer(id, RegistryCodec.readAdminRequest(in));
             default -> throw new MalformedException("unknown kind of request " + kind);
         };
+    }
+
+    private static Request readRestore(long id, WireReader in) {
+        byte[] name = in.bytes();
+        int epoch = in.varint();
+        long firstPosition = in.varlong();
+        EventBlock events = EventBlock.read(in);
+        return new Request.Restore(id, name(id, name), epoch, firstPosition, events);
     }
 
     private static void writeHead(int kind, Request request, WireWriter out) {

@@ -44,9 +44,17 @@ public sealed interface Response {
      *
      * @param rank orders copies: the best has the highest, compared as unsigned bytes
      * @param waitsFor the members that must vouch for this copy before its vote counts; empty once it is proven
+     * @param setback why the last move that this node drove was given up, if that was lately; otherwise empty
      */
     record Inspected(
-            long id, StreamRecord record, boolean leading, long committedEnd, long end, byte[] rank, NodeList waitsFor)
+            long id,
+            StreamRecord record,
+            boolean leading,
+            long committedEnd,
+            long end,
+            byte[] rank,
+            NodeList waitsFor,
+            String setback)
             implements Response {}
 
     record Pong(long id, long viewVersion) implements Response {}

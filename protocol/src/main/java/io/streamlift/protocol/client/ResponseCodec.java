@@ -64,6 +64,7 @@ final class ResponseCodec {
             out.varint(inspected.end());
             out.bytes(inspected.rank());
             inspected.waitsFor().write(out);
+            out.string(inspected.setback());
         } else if (response instanceof Response.Pong pong) {
             writeHead(PONG, response, out);
             out.varint(pong.viewVersion());
@@ -95,7 +96,8 @@ final class ResponseCodec {
                         in.varlong(),
                         in.varlong(),
                         in.bytes(),
-                        NodeList.read(in));
+                        NodeList.read(in),
+                        in.string());
             case PONG -> new Response.Pong(id, in.varlong());
             case VIEW -> new Response.View(id, ClusterView.read(in));
             case ADMINISTERED -> new Response.Administered(id, RegistryCodec.readReply(in));

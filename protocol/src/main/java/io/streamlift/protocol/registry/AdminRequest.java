@@ -1,6 +1,7 @@
 package io.streamlift.protocol.registry;
 
 import io.streamlift.protocol.stream.StreamName;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,12 @@ public sealed interface AdminRequest extends RegistryRequest {
 
     /** The streams with the node of this id in their quorum. Answered {@code Streams}, in name order. */
     record ListStreamsOn(int node, @Nullable StreamName after, int limit) implements AdminRequest {}
+
+    /** The streams that a wave has yet to bring to its goal. Answered {@code Streams}, in name order, or {@code NotFound}. */
+    record ListPending(long wave, @Nullable StreamName after, int limit) implements AdminRequest {}
+
+    /** Asks what is being done for each stream, or why nothing is. Answered {@code Explanations}. */
+    record Explain(List<StreamName> streams) implements AdminRequest {}
 
     /**
      * Makes one node the whole quorum of a lost stream, accepting the loss of whatever its copy lacks. Applies only to

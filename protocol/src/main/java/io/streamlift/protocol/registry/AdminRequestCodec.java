@@ -6,7 +6,9 @@ import io.streamlift.protocol.registry.AdminRequest.CheckRestart;
 import io.streamlift.protocol.registry.AdminRequest.Describe;
 import io.streamlift.protocol.registry.AdminRequest.Drain;
 import io.streamlift.protocol.registry.AdminRequest.DryRun;
+import io.streamlift.protocol.registry.AdminRequest.Explain;
 import io.streamlift.protocol.registry.AdminRequest.GetWave;
+import io.streamlift.protocol.registry.AdminRequest.ListPending;
 import io.streamlift.protocol.registry.AdminRequest.ListStreams;
 import io.streamlift.protocol.registry.AdminRequest.ListStreamsOn;
 import io.streamlift.protocol.registry.AdminRequest.ListWaves;
@@ -111,6 +113,20 @@ final class AdminRequestCodec {
                     out.fixed32(recover.epoch());
                     out.string(recover.node());
                 });
+        codec.add(
+                81,
+                ListPending.class,
+                in -> new ListPending(in.fixed64(), Optionals.readName(in), in.fixed32()),
+                (list, out) -> {
+                    out.fixed64(list.wave());
+                    Optionals.writeName(list.after(), out);
+                    out.fixed32(list.limit());
+                });
+        codec.add(
+                82,
+                Explain.class,
+                in -> new Explain(in.list(StreamName::read)),
+                (explain, out) -> out.list(explain.streams(), StreamName::write));
         codec.add(
                 80,
                 ListStreamsOn.class,

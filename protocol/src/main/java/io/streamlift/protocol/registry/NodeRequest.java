@@ -71,6 +71,10 @@ public sealed interface NodeRequest extends RegistryRequest {
      */
     record Change(Witness sender, List<RecordChange> changes) implements NodeRequest {}
 
-    /** Asks for the node's next streams in a job, in name order after {@code after}. Answered {@code Work}. */
-    record FindWork(int node, long job, @Nullable StreamName after, int limit) implements NodeRequest {}
+    /**
+     * Asks for the node's next streams in a job, in name order after {@code after}. Answered {@code Work}.
+     *
+     * @param avoid nodes that it cannot reach or has found too slow; they get new copies only if no others can
+     */
+    record FindWork(int node, long job, @Nullable StreamName after, int limit, NodeList avoid) implements NodeRequest {}
 }

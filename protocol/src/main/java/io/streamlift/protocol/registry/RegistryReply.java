@@ -53,6 +53,9 @@ public sealed interface RegistryReply {
     /** One page of a listing, perhaps empty. {@code resumeAfter} is null on the last. */
     record Streams(List<StreamEntry> streams, @Nullable StreamName resumeAfter) implements RegistryReply {}
 
+    /** A sentence for each stream that was asked about, in order. */
+    record Explanations(List<String> sentences) implements RegistryReply {}
+
     /** Whether stopping a node would leave every stream that has a majority now with one, and if not, why. */
     record RestartSafety(boolean safe, long streamsInterrupted, String reason) implements RegistryReply {}
 

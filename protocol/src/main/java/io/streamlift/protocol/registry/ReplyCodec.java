@@ -7,6 +7,7 @@ import io.streamlift.protocol.registry.RegistryReply.Booted;
 import io.streamlift.protocol.registry.RegistryReply.Cluster;
 import io.streamlift.protocol.registry.RegistryReply.Done;
 import io.streamlift.protocol.registry.RegistryReply.Estimate;
+import io.streamlift.protocol.registry.RegistryReply.Explanations;
 import io.streamlift.protocol.registry.RegistryReply.NotFound;
 import io.streamlift.protocol.registry.RegistryReply.Pulse;
 import io.streamlift.protocol.registry.RegistryReply.Records;
@@ -108,6 +109,11 @@ final class ReplyCodec {
                     out.varint(reply.streamsInterrupted());
                     out.string(reply.reason());
                 });
+        codec.add(
+                40,
+                Explanations.class,
+                in -> new Explanations(in.list(WireReader::string)),
+                (reply, out) -> out.list(reply.sentences(), (sentence, to) -> to.string(sentence)));
     }
 
     private static Job readJob(WireReader in) {

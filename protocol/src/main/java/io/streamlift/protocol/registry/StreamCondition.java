@@ -1,6 +1,6 @@
 package io.streamlift.protocol.registry;
 
-/** What can be the matter with a stream. The first three exclude each other; a stream in any of them may be moving. */
+/** What can be the matter with a stream. The first three exclude each other; a stream that is not lost may also be moving. */
 public enum StreamCondition {
     /** A member of its quorum is down or retired, but a majority is up. */
     DEGRADED,

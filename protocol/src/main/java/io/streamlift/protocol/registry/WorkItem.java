@@ -7,6 +7,7 @@ import io.streamlift.protocol.stream.StreamName;
 /**
  * One stream of a job.
  *
- * @param target the quorum to plan; empty if the record is already moving, or only has to be learnt
+ * @param target the quorum to plan; empty if the record is already moving, or only has to be learnt. A moving record
+ *     has one only if the move should be given up, since sync nodes have filled up: it is the record's other nodes
  */
 public record WorkItem(StreamName stream, StreamRecord record, NodeList target) {}

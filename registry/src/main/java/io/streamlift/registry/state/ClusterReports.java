@@ -121,7 +121,7 @@ final class ClusterReports {
             case DEGRADED -> quorum.majority(nodes::isUp) && !quorum.all(nodes::isUp);
             case WAITING -> !quorum.majority(nodes::isUp) && !nodes.isLost(quorum);
             case LOST -> nodes.isLost(quorum);
-            case MOVING -> shape.isMoving();
+            case MOVING -> shape.isMoving() && !nodes.isLost(quorum);
         };
     }
 }

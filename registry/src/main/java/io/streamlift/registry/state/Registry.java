@@ -11,7 +11,9 @@ import io.streamlift.protocol.registry.AdminRequest.CheckRestart;
 import io.streamlift.protocol.registry.AdminRequest.Describe;
 import io.streamlift.protocol.registry.AdminRequest.Drain;
 import io.streamlift.protocol.registry.AdminRequest.DryRun;
+import io.streamlift.protocol.registry.AdminRequest.Explain;
 import io.streamlift.protocol.registry.AdminRequest.GetWave;
+import io.streamlift.protocol.registry.AdminRequest.ListPending;
 import io.streamlift.protocol.registry.AdminRequest.ListStreams;
 import io.streamlift.protocol.registry.AdminRequest.ListStreamsOn;
 import io.streamlift.protocol.registry.AdminRequest.ListWaves;
@@ -133,7 +135,9 @@ public final class Registry {
                     ListWaves _,
                     CheckRestart _,
                     ListStreams _,
-                    ListStreamsOn _ -> true;
+                    ListStreamsOn _,
+                    ListPending _,
+                    Explain _ -> true;
             default -> false;
         };
     }
@@ -218,6 +222,8 @@ public final class Registry {
             case CheckRestart(String node) -> reports.checkRestart(node);
             case ListStreams list -> reports.list(list);
             case ListStreamsOn list -> reports.listOn(list);
+            case ListPending list -> waveCommands.pending(list);
+            case Explain explain -> waveCommands.explain(explain);
             case DryRun run -> waveCommands.dryRun(run);
             case GetWave(long id) -> waveCommands.get(id);
             case ListWaves _ -> waveCommands.list();

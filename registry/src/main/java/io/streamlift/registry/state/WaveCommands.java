@@ -6,6 +6,8 @@ import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest.Drain;
 import io.streamlift.protocol.registry.AdminRequest.DryRun;
+import io.streamlift.protocol.registry.AdminRequest.Explain;
+import io.streamlift.protocol.registry.AdminRequest.ListPending;
 import io.streamlift.protocol.registry.AdminRequest.Rebalance;
 import io.streamlift.protocol.registry.AdminRequest.StartWave;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -17,6 +19,7 @@ import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Tables;
+import io.streamlift.registry.work.StreamReports;
 import io.streamlift.registry.work.Wave;
 import io.streamlift.registry.work.WaveReports;
 import io.streamlift.registry.work.Waves;
@@ -30,6 +33,9 @@ import java.util.function.Supplier;
 
 /** An operator's requests about waves, checked and carried out. */
 final class WaveCommands {
+    /** Each costs a random read. */
+    private static final int MAX_EXPLAINED = 1024;
+
     private final Tables tables;
     private final NodeTable nodes;
     private final Waves waves;
@@ -118,6 +124,19 @@ final class WaveCommands {
 
     RegistryReply list() {
         return new RegistryReply.Waves(waves.all().stream().map(reports::status).toList());
+    }
+
+    RegistryReply pending(ListPending request) {
+        require(request.limit() >= 1, "the limit must be at least 1");
+        Wave wave = waves.get(request.wave());
+        return wave == null
+                ? new RegistryReply.NotFound("there is no wave " + request.wave())
+                : new StreamReports(tables, waves).pending(wave, request.after(), request.limit());
+    }
+
+    RegistryReply explain(Explain request) {
+        require(request.streams().size() <= MAX_EXPLAINED, "ask about at most " + MAX_EXPLAINED + " streams at a time");
+        return new StreamReports(tables, waves).explain(request.streams());
     }
 
     RegistryReply dryRun(DryRun request) {

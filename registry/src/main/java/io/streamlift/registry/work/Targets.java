@@ -17,8 +17,16 @@ final class Targets {
     private final Map<Long, Placement> pools = new HashMap<>();
 
     Targets(NodeTable nodes) {
+        this(nodes, NodeList.EMPTY);
+    }
+
+    /** Targets that add none of these nodes to a quorum. */
+    Targets(NodeTable nodes, NodeList avoided) {
         this.nodes = nodes;
-        anywhere = nodes.placement();
+        Placement usual = nodes.placement();
+        anywhere = avoided.isEmpty()
+                ? usual
+                : nodes.placement(node -> usual.accepts(node.id()) && !avoided.contains(node.id()));
     }
 
     /** The first of a slot's nodes, or none if it has too few. */

@@ -108,27 +108,28 @@ public final class WaveReports {
                 shape -> targets.worker(shape.quorum()) == NodeList.NOBODY && !nodes.isLost(shape.quorum());
         long waiting = waves.remaining(wave, waits);
         if (waiting > 0) {
-            obstacles.add(waiting + " streams wait for nodes that are down: " + names(node -> !node.isUp()));
+            obstacles.add(waiting + " streams wait for nodes that are down: " + names(nodes, node -> !node.isUp()));
         }
         long unplaced = waves.remaining(
                 wave,
                 shape -> targets.worker(shape.quorum()) != NodeList.NOBODY
                         && !shape.isMoving()
                         && !targets.canAdvance(wave, shape.quorum()));
-        String unable =
-                names(node -> wave.allows(node.id()) && !nodes.placement().accepts(node.id()));
+        String unable = names(
+                nodes, node -> wave.allows(node.id()) && !nodes.placement().accepts(node.id()));
         if (unplaced > 0) {
             obstacles.add(unplaced + " streams have too few nodes to go to"
                     + (unable.isEmpty() ? "" : "; down, draining or nearly full: " + unable));
         }
-        String awaited = names(node -> !node.draining && !nodes.placement().accepts(node.id()));
+        String awaited =
+                names(nodes, node -> !node.draining && !nodes.placement().accepts(node.id()));
         if (wave.kind == WaveStatus.Kind.REBALANCE && !awaited.isEmpty()) {
             obstacles.add("streams that belong on these nodes wait until they are up and have room: " + awaited);
         }
         return obstacles;
     }
 
-    private String names(Predicate<NodeEntry> test) {
+    static String names(NodeTable nodes, Predicate<NodeEntry> test) {
         List<String> names = nodes.all().stream()
                 .filter(node -> !node.isRetired() && test.test(node))
                 .map(NodeEntry::name)

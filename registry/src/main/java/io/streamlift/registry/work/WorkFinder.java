@@ -12,7 +12,6 @@ import io.streamlift.registry.table.Row;
 import io.streamlift.registry.table.Tables;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 
 /** Answers one {@link FindWork} from a bounded stretch of the node's streams. */
@@ -22,9 +21,14 @@ public final class WorkFinder {
     /** Each of these costs a random read. */
     private static final int MAX_DROPS = 1024;
 
+    private interface Choice {
+        NodeList target(Targets among, StreamName stream, NodeList quorum);
+    }
+
     private final Tables tables;
     private final Waves waves;
     private final Targets targets;
+    private final Targets preferred;
     private final FindWork request;
 
     public WorkFinder(Tables tables, Waves waves, FindWork request) {
@@ -32,6 +36,7 @@ public final class WorkFinder {
         this.waves = waves;
         this.request = request;
         targets = new Targets(tables.nodes);
+        preferred = new Targets(tables.nodes, request.avoid());
     }
 
     public Work find() {
@@ -40,10 +45,10 @@ public final class WorkFinder {
         }
         if (request.job() == JobBoard.REPAIR) {
             return scan(
-                    NameRange.ALL, (_, row) -> targets.needsRepair(row.record().quorum()), targets::forRepair);
+                    NameRange.ALL, (_, row) -> targets.needsRepair(row.record().quorum()), Targets::forRepair);
         }
         if (request.job() == JobBoard.FINISH) {
-            return scan(NameRange.ALL, this::isAbandoned, (_, _) -> NodeList.EMPTY);
+            return scan(NameRange.ALL, this::isAbandoned, (_, _, _) -> NodeList.EMPTY);
         }
         Wave wave = waves.get(request.job());
         if (wave == null || wave.state != WaveStatus.State.RUNNING) {
@@ -52,17 +57,16 @@ public final class WorkFinder {
         return scan(
                 wave.range,
                 (stream, row) -> waves.isPending(wave, stream, row),
-                (stream, quorum) -> targets.forWave(wave, stream, quorum));
+                (among, stream, quorum) -> among.forWave(wave, stream, quorum));
     }
 
-    private Work scan(
-            NameRange range, BiPredicate<StreamName, Row> inJob, BiFunction<StreamName, NodeList, NodeList> targetOf) {
+    private Work scan(NameRange range, BiPredicate<StreamName, Row> inJob, Choice choice) {
         int limit = Math.clamp(request.limit(), 1, MAX_ITEMS);
         List<WorkItem> items = new ArrayList<>();
         StreamName last = tables.records.scanNode(request.node(), range.after(request.after()), (stream, row) -> {
             StreamRecord record = row.record();
             if (targets.worker(record.quorum()) == request.node() && inJob.test(stream, row)) {
-                NodeList target = record.isMoving() ? NodeList.EMPTY : targetOf.apply(stream, record.quorum());
+                NodeList target = record.isMoving() ? retreatOf(record) : choose(choice, stream, record.quorum());
                 if (record.isMoving() || !target.isEmpty()) {
                     items.add(new WorkItem(stream, record, target));
                 }
@@ -70,6 +74,20 @@ public final class WorkFinder {
             return items.size() < limit;
         });
         return new Work(items, last);
+    }
+
+    /** A slow node is better than none. */
+    private NodeList choose(Choice choice, StreamName stream, NodeList quorum) {
+        NodeList target = choice.target(preferred, stream, quorum);
+        return target.isEmpty() && !request.avoid().isEmpty() ? choice.target(targets, stream, quorum) : target;
+    }
+
+    /** A node stops when its disk is full, so a copy must not go on until then. See {@link WorkItem#target}. */
+    private NodeList retreatOf(StreamRecord record) {
+        NodeList roomy = record.nodes()
+                .filter(id ->
+                        record.quorum().contains(id) || !tables.nodes.get(id).isNearlyFull());
+        return roomy.size() < record.nodes().size() ? roomy : NodeList.EMPTY;
     }
 
     private boolean isAbandoned(StreamName stream, Row row) {

@@ -168,7 +168,7 @@ final class RegistryBenchmark {
     /** Each node in turn fetches a page, plans it and promotes it, as they would side by side. */
     private void upgrade(long wave) {
         Deque<FindWork> pages = new ArrayDeque<>();
-        disks.forEach(disk -> pages.add(new FindWork(disk.node(), wave, null, BATCH)));
+        disks.forEach(disk -> pages.add(new FindWork(disk.node(), wave, null, BATCH, NodeList.EMPTY)));
         while (!pages.isEmpty()) {
             List<FindWork> round = Stream.generate(pages::remove)
                     .limit(Math.min(8, pages.size()))
@@ -194,7 +194,7 @@ final class RegistryBenchmark {
                                                 .toList()))
                                 .toList());
                 if (work.resumeAfter() != null) {
-                    pages.add(new FindWork(node, wave, work.resumeAfter(), BATCH));
+                    pages.add(new FindWork(node, wave, work.resumeAfter(), BATCH, NodeList.EMPTY));
                 }
             }
         }

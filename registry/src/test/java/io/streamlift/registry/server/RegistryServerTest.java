@@ -189,7 +189,7 @@ class RegistryServerTest {
                                     members.node(), 1, NodeList.EMPTY, false, true, 0, 0, 0, 0)))
                             .jobs()));
             Work work = (Work)
-                    members.ask(new NodeRequest.FindWork(1, jobs.getFirst().id(), null, 10));
+                    members.ask(new NodeRequest.FindWork(1, jobs.getFirst().id(), null, 10, NodeList.EMPTY));
             assertThat(work.items()).extracting(WorkItem::stream).containsExactly(StreamName.of("s7"));
         }
     }

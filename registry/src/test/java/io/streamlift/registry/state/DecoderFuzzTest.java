@@ -10,7 +10,9 @@ import io.streamlift.protocol.registry.AdminRequest.CheckRestart;
 import io.streamlift.protocol.registry.AdminRequest.Describe;
 import io.streamlift.protocol.registry.AdminRequest.Drain;
 import io.streamlift.protocol.registry.AdminRequest.DryRun;
+import io.streamlift.protocol.registry.AdminRequest.Explain;
 import io.streamlift.protocol.registry.AdminRequest.GetWave;
+import io.streamlift.protocol.registry.AdminRequest.ListPending;
 import io.streamlift.protocol.registry.AdminRequest.ListStreams;
 import io.streamlift.protocol.registry.AdminRequest.ListWaves;
 import io.streamlift.protocol.registry.AdminRequest.PauseWave;
@@ -80,9 +82,11 @@ class DecoderFuzzTest {
                 new StartWave(scene.token(), spec),
                 new Drain(scene.token(), "n1", 0),
                 scene.heartbeatOf(node, NodeList.of(3), false, true),
-                new FindWork(1, 1, StreamName.of("a"), 10),
+                new FindWork(1, 1, StreamName.of("a"), 10, NodeList.EMPTY),
                 new Lookup(List.of(STREAM), true),
                 new Describe(STREAM),
+                new Explain(List.of(STREAM)),
+                new ListPending(1, null, 5),
                 new Status(),
                 new SetDefaultFactor(-1),
                 new SetGracePeriod(5),

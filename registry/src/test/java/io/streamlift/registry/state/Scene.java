@@ -251,7 +251,7 @@ final class Scene {
         List<WorkItem> items = new ArrayList<>();
         StreamName after = null;
         do {
-            Work page = (Work) ask(new FindWork(node.id, job.id(), after, 100));
+            Work page = (Work) ask(new FindWork(node.id, job.id(), after, 100, NodeList.EMPTY));
             items.addAll(page.items());
             after = page.resumeAfter();
         } while (after != null);
@@ -267,7 +267,7 @@ final class Scene {
         if (!record.isMoving()) {
             return new Plan(item.stream(), record.epoch(), item.target());
         }
-        return record.next().all(id -> node(id).running)
+        return item.target().isEmpty() && record.next().all(id -> node(id).running)
                 ? promotion(item.stream(), record)
                 : new Abort(item.stream(), record.epoch());
     }

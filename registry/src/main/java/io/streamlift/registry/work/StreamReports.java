@@ -1,0 +1,113 @@
+package io.streamlift.registry.work;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.RegistryReply.Explanations;
+import io.streamlift.protocol.registry.RegistryReply.Streams;
+import io.streamlift.protocol.registry.StreamEntry;
+import io.streamlift.protocol.registry.WaveStatus;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.Row;
+import io.streamlift.registry.table.Tables;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Says of single streams what is being done for them, or why nothing is. Made for one query, and changes nothing. */
+public final class StreamReports {
+    private final Tables tables;
+    private final Waves waves;
+    private final NodeTable nodes;
+    private final Targets targets;
+
+    public StreamReports(Tables tables, Waves waves) {
+        this.tables = tables;
+        this.waves = waves;
+        nodes = tables.nodes;
+        targets = new Targets(nodes);
+    }
+
+    public Explanations explain(List<StreamName> streams) {
+        return new Explanations(streams.stream()
+                .map(stream -> explain(stream, tables.records.stored(stream)))
+                .toList());
+    }
+
+    /** One page of the streams that are short of a wave's goal. A wave that has ended wants nothing of any. */
+    public Streams pending(Wave wave, @Nullable StreamName after, int limit) {
+        List<StreamEntry> found = new ArrayList<>();
+        if (!wave.isActive()) {
+            return new Streams(found, null);
+        }
+        StreamName last = tables.records.scan(wave.range.after(after), (stream, row) -> {
+            if (waves.isPending(wave, stream, row)) {
+                found.add(new StreamEntry(stream, row.record()));
+            }
+            return found.size() < limit;
+        });
+        return new Streams(found, last);
+    }
+
+    private String explain(StreamName stream, Row row) {
+        StreamRecord record = row.record();
+        NodeList quorum = record.quorum();
+        if (!record.exists()) {
+            return "there is no such stream";
+        }
+        if (nodes.isLost(quorum)) {
+            return "it is lost, since these are retired: "
+                    + names(quorum.filter(id -> nodes.get(id).isRetired()));
+        }
+        if (targets.worker(quorum) == NodeList.NOBODY) {
+            return "it waits for nodes that are down: " + names(down(quorum));
+        }
+        if (record.isMoving()) {
+            return "it is being moved to " + names(record.next());
+        }
+        List<String> reasons = new ArrayList<>();
+        if (targets.needsRepair(quorum)) {
+            reasons.add(prospect("repair", quorum, targets.forRepair(stream, quorum)));
+        } else if (!down(quorum).isEmpty()) {
+            reasons.add("repair waits out the grace period of " + names(down(quorum)));
+        }
+        for (Wave wave : waves.active()) {
+            if (waves.isPending(wave, stream, row)) {
+                reasons.add(
+                        wave.state == WaveStatus.State.PAUSED
+                                ? "wave " + wave.id + " is paused"
+                                : prospect("wave " + wave.id, quorum, targets.forWave(wave, stream, quorum)));
+            }
+        }
+        return reasons.isEmpty() ? atRest(stream, row) : String.join("; ", reasons);
+    }
+
+    private String prospect(String job, NodeList quorum, NodeList target) {
+        if (!target.isEmpty()) {
+            return job + " will move it to " + names(target) + " when its turn comes on "
+                    + nodes.get(targets.worker(quorum)).name();
+        }
+        String unable = WaveReports.names(nodes, node -> !nodes.placement().accepts(node.id()));
+        return job + " has too few nodes for it"
+                + (unable.isEmpty() ? "" : " (down, draining or nearly full: " + unable + ")");
+    }
+
+    private String atRest(StreamName stream, Row row) {
+        Wave last = waves.get(waves.ruler(stream, row));
+        if (last == null) {
+            return "no wave wants it elsewhere";
+        }
+        return last.state == WaveStatus.State.CANCELLED && last.isShort(stream, row.record())
+                ? "wave " + last.id + " was cancelled"
+                : "no wave wants it elsewhere; the last to select it was wave " + last.id;
+    }
+
+    private NodeList down(NodeList quorum) {
+        return quorum.filter(id -> !nodes.isUp(id) && !nodes.get(id).isRetired());
+    }
+
+    private String names(NodeList ids) {
+        return ids.stream().mapToObj(id -> nodes.get(id).name()).collect(Collectors.joining(", "));
+    }
+}

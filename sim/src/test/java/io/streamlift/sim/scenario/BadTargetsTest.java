@@ -1,0 +1,88 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import org.junit.jupiter.api.Test;
+
+/** A target that the registry takes for healthy, but that a move cannot use, is replaced and never blocks the wave. */
+class BadTargetsTest {
+    private static final long SEED = 5;
+
+    private final SimulatedCluster cluster = SimulatedCluster.of(SEED, "a", "b", "c", "d");
+    private final SimStream stream = cluster.createStreamOn("a");
+
+    /** The node that placement picks first. */
+    private final SimNode usual =
+            cluster.machineOf(cluster.registry().view().slotOf(stream.name()).get(1));
+
+    @Test
+    void oneThatOnlyTheOwnerCannotReach() {
+        stream.appendAndAwaitAck("first");
+        cluster.cut(cluster.node("a").endpoint(), usual.endpoint());
+
+        awaitWaveThatAvoidsTheUsualNode(3);
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void oneThatAnswersButCannotKeepUpWithAHotStream() {
+        usual.disk().slowTo(ofMillis(300));
+        Traffic.fill(stream, 3_000);
+        String large = "x".repeat(100_000);
+        cluster.world().every(ofMillis(25), () -> {
+            if (stream.record().factor() == 1) {
+                var _ = stream.append(large);
+            }
+        });
+        long wave = cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 2));
+
+        cluster.runUntil(() -> stream.record().epoch() > 2);
+        assertThat(stream.inspectOn("a").setback()).contains(usual.name() + " could not keep up");
+        cluster.runUntil(() -> cluster.wave(wave).hasEnded());
+        assertThat(stream.quorum()).hasSize(2).doesNotContain(usual.name());
+    }
+
+    @Test
+    void oneThatIsTooSlowForAJointBallot() {
+        usual.disk().slowTo(ofMillis(380));
+        var traffic = new Traffic(cluster, stream, ofMillis(20));
+
+        awaitWaveThatAvoidsTheUsualNode(2);
+        traffic.finishWithNothingLost();
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aMoveThatKeepsFailingIsTriedLessAndLessOftenAndSaysWhy() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        stream.appendAndAwaitAck("first");
+        cluster.runFor(ofSeconds(1));
+        // After its crash the owner needs c's word, and cannot get it.
+        cluster.cut(cluster.node("a").endpoint(), cluster.node("c").endpoint());
+        cluster.node("a").crash();
+        cluster.node("a").start();
+        cluster.runUntil(cluster.node("a")::isServing);
+        int before = stream.record().epoch();
+        stream.moveTo("a", "b", "d");
+
+        cluster.runFor(ofSeconds(30));
+        assertThat((stream.record().epoch() - before) / 2).as("plans in 30 s").isBetween(3, 10);
+        assertThat(stream.inspectOn("a").setback()).contains("moves were given up", "vouched");
+
+        cluster.healAndVerify();
+        assertThat(stream.isSettledOn("a", "b", "d")).isTrue();
+    }
+
+    private void awaitWaveThatAvoidsTheUsualNode(int factor) {
+        long wave = cluster.startWave(WaveSpec.of(Selection.EVERYTHING, factor));
+        cluster.runUntil(() -> cluster.wave(wave).hasEnded());
+        assertThat(stream.quorum()).hasSize(factor).doesNotContain(usual.name());
+    }
+}

@@ -1,0 +1,136 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.sim.cluster.Hardware;
+import io.streamlift.sim.cluster.SimClient;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimTail;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import io.streamlift.sim.world.Wire;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Overload of any kind gives refusals that may be retried, and bounded memory. It needs no help to pass. */
+class OverloadTest {
+    private static final long SEED = 9;
+    private static final long MEMORY_BYTES = 8 << 20;
+
+    /** A fifth of the memory, and room for the largest append. */
+    private static final long MAX_REQUEST_BYTES = MEMORY_BYTES / 5 + Limits.MAX_APPEND_BYTES + 1024;
+
+    private final SimulatedCluster cluster = SimulatedCluster.of(SEED);
+    private final SimNode node = cluster.addNode("a", new Hardware("zone", 1, MEMORY_BYTES, false));
+    private final Map<String, Long> peaks = new HashMap<>();
+    private final SimStream stream;
+
+    OverloadTest() {
+        cluster.startAll();
+        stream = cluster.createStreamOn("a");
+        cluster.world()
+                .every(ofMillis(25), () -> node.stats().forEach((name, value) -> peaks.merge(name, value, Math::max)));
+    }
+
+    @Test
+    void moreAppendsThanTheDiskTakes() {
+        node.disk().slowTo(ofMillis(200));
+        String text = "x".repeat(50_000);
+        List<CompletableFuture<Response>> answers = new ArrayList<>();
+        for (int sent = 0; sent < 1_000; sent++) {
+            answers.add(node.door().append(stream, stream.prepare(Request.ANY_POSITION, text), false));
+            cluster.runFor(ofMillis(1));
+        }
+
+        requireSomeRefusedAndNoneFailed(answers);
+        assertThat(peaks.get("request_bytes")).isBetween(MAX_REQUEST_BYTES / 2, MAX_REQUEST_BYTES);
+        assertThat(peaks.get("cached_bytes")).isLessThan(2 * MEMORY_BYTES);
+        // The disk is as slow as it was.
+        stream.appendAndAwaitAck("after");
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void moreCreationsThanTheRegistryTakes() {
+        cluster.registry().lagBy(ofMillis(700));
+        String text = "x".repeat(2_000);
+        List<CompletableFuture<Response>> answers = IntStream.range(0, 8_000)
+                .mapToObj(number -> cluster.stream("new/" + number))
+                .map(fresh -> node.door().append(fresh, fresh.prepare(0, text), false))
+                .toList();
+
+        requireSomeRefusedAndNoneFailed(answers);
+        assertThat(peaks.get("request_bytes")).isBetween(MAX_REQUEST_BYTES / 2, MAX_REQUEST_BYTES);
+        assertThat(peaks.get("cached_bytes")).isLessThan(MEMORY_BYTES);
+        cluster.runFor(ofSeconds(10));
+        cluster.stream("new/7999").appendAndAwaitAck("after");
+        assertThat(cluster.stream("new/7999").readAll()).containsExactly("after");
+    }
+
+    @Test
+    void subscribersThatTakeNothing() {
+        SimClient slow = cluster.addClient();
+        List<SimTail> tails =
+                IntStream.range(0, 3).mapToObj(_ -> slow.subscribe(stream, 0)).toList();
+        cluster.runFor(ofSeconds(1));
+        node.endpoint().to(slow.endpoint()).cut(Wire.Cut.HOLDS);
+        long deliveries = node.stats().getOrDefault("deliveries_total", 0L);
+
+        String text = "x".repeat(100_000);
+        for (int sent = 0; sent < 200; sent++) {
+            stream.appendAndAwaitAck(text);
+        }
+
+        assertThat(node.stats().getOrDefault("deliveries_total", 0L) - deliveries)
+                .as("of 600 that are due")
+                .isLessThan(10);
+        assertThat(peaks.get("cached_bytes")).isLessThan(MEMORY_BYTES);
+        cluster.network().heal();
+        cluster.runUntil(() -> tails.stream().allMatch(tail -> tail.nextPosition() == 200));
+    }
+
+    @Test
+    void aStormOfMoreReconnectsThanTheNodeHasRoomFor() {
+        long room = 2 * (MEMORY_BYTES / 5) / 1024;
+        List<SimClient> clients =
+                IntStream.range(0, 10).mapToObj(_ -> cluster.addClient()).toList();
+        List<SimTail> tails = IntStream.range(0, 4_000)
+                .mapToObj(number -> clients.get(number % 10).subscribe(stream, 0))
+                .toList();
+        for (int storm = 0; storm < 3; storm++) {
+            cluster.runFor(ofMillis(700));
+            node.resetConnections();
+            stream.appendAndAwaitAck("during storm " + storm);
+        }
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(node.stats().get("requests_overloaded_total")).isPositive();
+        assertThat(peaks.get("subscriptions")).isBetween(room / 2, room + 1);
+        tails.subList(3_000, 4_000).forEach(SimTail::close);
+        stream.appendAndAwaitAck("after");
+        cluster.runUntil(() -> tails.subList(0, 3_000).stream().allMatch(tail -> tail.nextPosition() == 4));
+    }
+
+    private void requireSomeRefusedAndNoneFailed(List<CompletableFuture<Response>> answers) {
+        List<ErrorCode> failures = answers.stream()
+                .map(cluster::await)
+                // One that was taken but timed out is redirected, which a client retries too.
+                .filter(answer -> !(answer instanceof Response.Appended || answer instanceof Response.Redirect))
+                .map(answer -> ((Response.Failure) answer).code())
+                .toList();
+        assertThat(failures).contains(ErrorCode.REFUSED).isSubsetOf(ErrorCode.REFUSED, ErrorCode.UNKNOWN);
+        assertThat(answers).anyMatch(answer -> answer.join() instanceof Response.Appended);
+        assertThat(node.stats().get("requests_overloaded_total")).isPositive();
+    }
+}

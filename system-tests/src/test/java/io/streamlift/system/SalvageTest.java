@@ -1,0 +1,90 @@
+package io.streamlift.system;
+
+import static io.streamlift.system.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.client.AppendResult;
+import io.streamlift.client.Events;
+import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.stream.Event;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A stream at factor 1 is lost when its node's disk is set aside. An operator can bring back what that disk holds. */
+class SalvageTest {
+    @Test
+    void streamsComeBackFromAnOldDiskAndFromADamagedOne() throws Exception {
+        try (TestCluster cluster = new TestCluster("salvage", 1)) {
+            LocalProcess node = cluster.local.process("node-1");
+            List<String> streams = new ArrayList<>(TestCluster.names("chat/", 100));
+            streams.add("large");
+            for (int i = 0; i < 30; i++) {
+                cluster.blocking.append("large", List.of(Events.json("big", "\"" + "x".repeat(50_000) + "\"")));
+            }
+            // A start seals everything, so that the copy has both history and a journal.
+            node.stop();
+            node.start();
+            cluster.appendToEach(streams);
+            List<Event> last = TestCluster.oneEvent();
+            AppendResult stored = cluster.blocking.append("large", last);
+            List<String> before = contents(cluster, streams);
+            node.kill();
+            Path backup = cluster.local.dir().resolve("backup");
+            node.copyDataTo(backup);
+            node.start();
+            cluster.appendToEach(List.of("chat/0", "newer"));
+            node.stop();
+            node.restoreDataFrom(backup);
+            node.start();
+            eventually("all is lost", () -> cluster.status().lost() == 102);
+
+            String fromOld = "stream recover --all --from-dir " + node.dataDir().resolve("set-aside-1");
+            cluster.cli(fromOld)
+                    .failedSaying("large would, with --accept-data-loss, be recovered on node-1 with 32 events");
+            assertThat(cluster.status().lost()).isEqualTo(102);
+            cluster.cli(fromOld + " --accept-data-loss").failedSaying("newer stays lost: no copy survives");
+            assertThat(contents(cluster, streams)).isEqualTo(before);
+            assertThat(cluster.blocking.append("large", last))
+                    .as("a retry is still known")
+                    .isEqualTo(stored);
+
+            assertThat(cluster.json("stream recover newer --empty-on node-1 --accept-data-loss")
+                            .get("end")
+                            .asLong())
+                    .isZero();
+            assertThat(cluster.blocking.append("newer", 0, TestCluster.oneEvent()))
+                    .isInstanceOf(AppendResult.Appended.class);
+
+            node.kill();
+            Files.writeString(node.dataDir().resolve("node/identity"), "rot");
+            node.start();
+            eventually("all is lost again", () -> cluster.status().lost() == 102);
+            cluster.cli("stream recover --all --accept-data-loss --from-dir "
+                            + node.dataDir().resolve("set-aside-2"))
+                    .succeeded();
+
+            cluster.local.addNodes(1);
+            cluster.wave("", 1, "node-2");
+            node.kill();
+            assertThat(contents(cluster, streams)).isEqualTo(before);
+            assertThat(cluster.readAll("newer")).hasSize(1);
+        }
+    }
+
+    private static List<String> contents(TestCluster cluster, List<String> streams) {
+        return streams.stream()
+                .flatMap(stream -> cluster.readAll(stream).stream()
+                        .map(stored -> "%s %d %d %s %d"
+                                .formatted(
+                                        stream,
+                                        stored.position(),
+                                        stored.timeMillis(),
+                                        stored.event().id(),
+                                        Arrays.hashCode(stored.event().data()))))
+                .toList();
+    }
+}
