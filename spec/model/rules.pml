@@ -43,9 +43,11 @@ inline carries(b, trusting, skippingOld, skippingNew) {
  * that shuns a member of `next` keeps out of it. */
 #define shuns(n, peers) (n == OLD && (shunned & (peers)) && !broken(SHUNS_AND_LISTENS))
 /* So does a node that is to be the whole quorum and found the plan on its disk: it may be that already, and have forgotten a vote.
- * It asks the registry, and may take part after all if the plan is still the current epoch: see `restart`. */
+ * It asks the registry, and may take part after all if the plan is still the current epoch: see `restart`.
+ * Once it knows of a later epoch it keeps out too. The code does that for every ballot; only here is it needed. */
 #define isRestartedHeir(n, b) \
-  (isJoint(b) && next(epochOf(b)) == bit(n) && boot[n].foundPlan == epochOf(b) && !broken(HEIR_RESUMES_OLD_PLAN))
+  (isJoint(b) && next(epochOf(b)) == bit(n) \
+   && (disk[n].epoch > epochOf(b) || (boot[n].foundPlan == epochOf(b) && !broken(HEIR_RESUMES_OLD_PLAN))))
 #define hears(n, b) \
   (!isRestartedHeir(n, b) && !shuns(n, bit(ballot[b].owner)) && !(isJoint(b) && shuns(n, next(epochOf(b)) & ~retired) && !broken(JOINS_SHUNNED_NEXT)))
 #define mayShun \
