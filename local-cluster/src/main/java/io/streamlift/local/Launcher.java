@@ -95,16 +95,17 @@ final class Launcher {
                 "-XX:ActiveProcessorCount=" + processors,
                 "-Xmx" + heapMib + "m"));
         if (overrides.stream().noneMatch(flag -> flag.matches("-XX:\\+Use\\w+GC"))) {
-            flags.add("-XX:+UseZGC");
+            // Left alone, the collector walks through gigabytes of fresh pages, and each fault stalls a loop.
+            flags.addAll(List.of("-XX:+UseZGC", "-XX:ZCollectionIntervalMinor=2"));
         }
         flags.addAll(overrides);
         return flags;
     }
 
-    /** Half of the cores go to loops; the rest to disks, collectors, the registry and clients. */
+    /** A quarter of the cores go to the registry and clients. Of the rest, half go to disks and collectors. */
     private int loops() {
 
-        return options.loops() != 0 ? options.loops() : Math.clamp(cores() / (2L * options.nodes()), 1, MAX_LOOPS);
+        return options.loops() != 0 ? options.loops() : Math.clamp(3L * cores() / (8L * options.nodes()), 1, MAX_LOOPS);
     }
 
     private int nodeHeapMib() {

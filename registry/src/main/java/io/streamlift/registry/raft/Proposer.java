@@ -30,7 +30,7 @@ final class Proposer {
     /** Enough to keep the log's flush and the state machine busy at once. */
     private static final int IN_FLIGHT = 3;
 
-    private static final long SPACING_NANOS = 8_000_000;
+    private static final long SPACING_NANOS = 15_000_000;
 
     private record Entry(RegistryRequest request, int weight, CompletableFuture<RegistryReply> reply) {}
 

@@ -75,6 +75,8 @@ final class RocksSettings implements AutoCloseable {
                 .setPinL0FilterAndIndexBlocksInCache(true);
         ColumnFamilyOptions options = own(new ColumnFamilyOptions())
                 .setWriteBufferSize(memoryBytes / 4)
+                // The rate limiter takes some seconds to rise to a burst.
+                .setMaxWriteBufferNumber(3)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setTargetFileSizeBase(64 * MIB)
                 // Compaction yields the processor to everything else, so give it slack before writes are held up.
