@@ -13,11 +13,6 @@ import org.jspecify.annotations.Nullable;
 public final class Pacer {
     private static final double FLOOR_BYTES_PER_SECOND = 4 << 20;
 
-    /** The floor gives way only to a node that is stalled most of the time, such as one with a failing disk. */
-    private static final double DISTRESS_FLOOR_BYTES_PER_SECOND = 512 << 10;
-
-    private static final int DISTRESS_PERMILLE = 800;
-
     private static final double START_BYTES_PER_SECOND = 16 << 20;
     private static final double UNPACED_BYTES_PER_SECOND = 1L << 40;
 
@@ -91,10 +86,7 @@ public final class Pacer {
         // The rate never runs far ahead of what is used, or a cut would take many ticks to bite.
         double ceiling = Math.max(START_BYTES_PER_SECOND, 2e3 * usedBytes / elapsedMillis);
         if (factor < 1 && usedBytes > 0) {
-            double floor = permille > DISTRESS_PERMILLE
-                    ? DISTRESS_FLOOR_BYTES_PER_SECOND
-                    : Math.min(FLOOR_BYTES_PER_SECOND, bytesPerSecond * (1 + GAIN_PER_TICK));
-            bytesPerSecond = Math.max(floor, Math.min(bytesPerSecond, ceiling) * factor);
+            bytesPerSecond = Math.max(FLOOR_BYTES_PER_SECOND, Math.min(bytesPerSecond, ceiling) * factor);
             stats.count(Stat.PACER_CUTS);
         } else if (factor > 1 && limited && bytesPerSecond < ceiling) {
             bytesPerSecond *= factor;
