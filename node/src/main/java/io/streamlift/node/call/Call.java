@@ -46,6 +46,10 @@ public sealed class Call permits Subscription {
         maybeStored = true;
     }
 
+    public boolean isWritten() {
+        return maybeStored;
+    }
+
     /** Gives the final answer. */
     public void answer(Response response) {
         release();

@@ -96,12 +96,15 @@ final class Appends {
             shard.stats.count(Stat.APPENDS);
             shard.strain.observeAppend();
             lastTimeMillis = Math.max(lastTimeMillis, shard.host.wallMillis());
-            events.stamp(lastTimeMillis);
-            known.addAll(end, events);
+            // If an earlier ballot wrote this call, its bytes may still be in a log, and must not change there.
+            EventBlock stamped =
+                    call.isWritten() ? EventBlock.decode(events.bytes().clone()) : events;
+            stamped.stamp(lastTimeMillis);
+            known.addAll(end, stamped);
             call.markWritten();
             written.add(new Written(call, end, end + events.count(), events.sizeBytes()));
             uncommittedBytes += events.sizeBytes();
-            term.append(events);
+            term.append(stamped);
         }
     }
 
@@ -162,8 +165,8 @@ final class Appends {
                 lastTimeMillis = Math.max(lastTimeMillis, run.events().lastTimeMillis());
             }
         }
-        known.forgetBefore(shard.host.wallMillis() - Limits.ID_MEMORY_MILLIS);
         ids = known;
+        forgetOldIds();
         return known;
     }
 
@@ -220,8 +223,9 @@ final class Appends {
         return waiting.isEmpty() && written.isEmpty();
     }
 
+    /** Not while an append is unanswered: a jump of the clock must not make a change of ballot store it twice. */
     void forgetOldIds() {
-        if (ids != null) {
+        if (ids != null && written.isEmpty() && waiting.stream().noneMatch(Call::isWritten)) {
             ids.forgetBefore(shard.host.wallMillis() - Limits.ID_MEMORY_MILLIS);
         }
     }

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a client's request to the stream's leader if that is here, or can be, and otherwise says where to go. */
@@ -140,6 +141,10 @@ final class Router {
             left.addAll(inquiry.covered);
         }
         left.addAll(inquiry.later);
+        // A second question gets a full measure of patience too, so those who have waited long are answered now (P4).
+        Predicate<Call> tooOld = call -> call.ageMillis(shard.nowMillis()) > REGISTRY_PATIENCE_MILLIS / 2;
+        left.stream().filter(tooOld).forEach(Router::refuseUnknown);
+        left.removeIf(tooOld);
         if (!left.isEmpty()) {
             inquire(replica, left);
         }

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkloadFileTest {
     @ParameterizedTest
-    @ValueSource(strings = {"hearthline", "hearthline-faults", "saturate", "short-streams"})
+    @ValueSource(strings = {"hearthline", "hearthline-brief", "hearthline-faults", "saturate", "short-streams"})
     void theProjectsFilesParse(String name) {
         assertThat(Examples.file(name).name()).isEqualTo(name);
     }
