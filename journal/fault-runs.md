@@ -21,6 +21,15 @@ runs were written from the documents alone, to catch what it cannot. Results are
 3. *"Any unknown during a single fault is an outage."* The client documents a prompt "unknown" for an append that expects a position
    beyond the end after a broken connection. Only that case is now allowed, and it must still come within 5 s.
 
+**Review of those three**, by someone who wrote none of them.
+
+1. As strict as the promises: each stream's own record is checked too, and only an excused loss may be left in mid-move. The registry
+   has since stopped listing lost streams as moving, so the first form of the check is back.
+2. As strict as a reader can be: it cannot tell a dead machine from a mute one. With `--connect`, a live node that sent neither events nor
+   comments would pass, so that part of P7 rests on the local runs. Resumed tails are still checked for gaps, repeats and catching up.
+3. **Too loose, and tightened.** It allowed *any* "unknown", even with no fault, for a position beyond what was known beforehand. Now the
+   answer must be that very conflict, name a fresh end short of the position, and come during a fault.
+
 **Faults that missed.** `slightly_old_disk` at first almost never reached the rules it was meant for: the registry recognised the disk,
 presumably by the heartbeat that follows a pause. Cutting the node from the registry just before made 4 of 23 pass for good disks, and
 letting the cut take hold first, 8 of 13. A node can outlive a full disk for 25 s, so it is now also started on one. The verdict counts

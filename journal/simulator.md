@@ -51,6 +51,18 @@ numbers are good to about two. It was also mended between the columns.
 - The scenario for KAFKA-14704 passed with that very bug planted: its follower was never sent a commit point without entries.
   It was rewritten until it failed.
 
+## Review of the changed checks
+
+By someone who wrote none of them, against `docs/guarantees.md`.
+
+- The fence and KIP-903 scenarios only gained a direct request each, and the first an assertion. Nothing was taken out or eased. The
+  wait in the scenario of mended history still demands both messages, in order.
+- The excuses became narrower: a conflict with one's own event is never excused, wild clocks waive P6 only until they agree again, a
+  late duplicate must be 150 s apart rather than 140, and a rollback excuses only the positions from the loss on.
+- **One change was looser, and is tightened.** After a rollback all of the stream's tails were closed, so none had to catch up any more.
+  Now only those past the loss are closed.
+- Still weaker than the promise: what is acknowledged between an unnoticed rollback and the next rest goes unchecked. The fault runs check it.
+
 ## Cost
 
 8,000 seeds took 695 CPU-seconds on a busy 32-core machine: 0.09 s for a seed, which simulates 21 s on average. The weakest rows

@@ -12,6 +12,8 @@ import io.streamlift.faults.history.Promise;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Every check of one stream. */
 final class StreamCheck {
@@ -19,6 +21,9 @@ final class StreamCheck {
 
     /** The documents say "about a second at worst" for the takeover; the client must also notice, and find it. */
     private static final long FAILOVER_MICROS = 5_000_000;
+
+    private static final Pattern CONFLICT_IN_DOUBT =
+            Pattern.compile("the stream ends at (\\d+), but an earlier attempt");
 
     private final RunFacts run;
     private final History history;
@@ -84,11 +89,20 @@ final class StreamCheck {
         return outcome == Outcome.REFUSED || outcome == Outcome.UNKNOWN;
     }
 
-    /** After a broken connection, the client rightly says "unknown" for a conflict with a stream that is too short. */
-    private static boolean isConflictInDoubt(Append call, Sequence sequence) {
+    /**
+     * After a broken connection, the client rightly says "unknown" for a conflict with a stream that is too short. The
+     * stream was served then, so the answer must name a fresh end. Only its sentence tells it from any other "unknown".
+     */
+    private boolean isConflictInDoubt(Append call, Sequence sequence) {
+        Matcher conflict = CONFLICT_IN_DOUBT.matcher(call.detail());
+        if (call.outcome() != Outcome.UNKNOWN || !conflict.find()) {
+            return false;
+        }
+        long end = Long.parseLong(conflict.group(1));
         long known =
                 sequence.knownBefore(call.start()).map(Sequence.Known::length).orElse(0L);
-        return call.outcome() == Outcome.UNKNOWN && call.expected() > known;
+        boolean calm = run.spanAt(call.start()).filter(Span::calm).isPresent();
+        return !calm && known <= end && end < call.expected();
     }
 
     private void checkDelay(Entry answer, String via, long start, boolean turnedAway) {

@@ -17,7 +17,6 @@ import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -112,9 +111,9 @@ public final class Operator implements AutoCloseable {
         return client;
     }
 
-    /** A stream that is lost in mid-move stays so until an operator recovers it. */
-    boolean onlyLostStreamsAreMoving() throws InterruptedException {
-        return new HashSet<>(streamsThatAre(StreamCondition.LOST)).containsAll(streamsThatAre(StreamCondition.MOVING));
+    /** A stream that was lost in mid-move is listed as lost instead, and needs an excuse for that. */
+    boolean noStreamIsMoving() throws InterruptedException {
+        return streamsThatAre(StreamCondition.MOVING).isEmpty();
     }
 
     /** Whether every look at the cluster since then has shown it healthy. */

@@ -39,7 +39,7 @@ public final class ReadBack {
     }
 
     public void run(Population population, Traffic traffic) throws InterruptedException {
-        boolean still = Operator.eventually(operator::onlyLostStreamsAreMoving);
+        boolean still = Operator.eventually(operator::noStreamIsMoving);
         recorder.expect(Promise.RECOVERY, still, "every move ends; the cluster shows " + operator.summary());
         List<Tail> tails = traffic.openTails();
         forEach(population.all(), this::measure);

@@ -113,9 +113,16 @@ class DoctoredRecordsTest {
         breaks("AVAILABILITY", slowAppend(6 * SECOND, 20 * SECOND, false));
         breaks("AVAILABILITY", story().add(new Entry.Span(0, SECOND, false)).failed(3, 1, ANY, REFUSED));
         breaks("AVAILABILITY", story().add(new Entry.Span(0, SECOND, false)).failed(3, 1, 3, UNKNOWN));
-        passes(story().add(new Entry.Span(0, SECOND, false))
-                .failed(3, 1, 4, UNKNOWN)
-                .endsWith(0, 1, 2));
+    }
+
+    @Test
+    void onlyAFreshConflictDuringAFaultMayBeInDoubt() {
+        Entry fault = new Entry.Span(0, SECOND, false);
+        passes(story().add(fault).conflictInDoubt(3, 4, 3).endsWith(0, 1, 2));
+        breaks("AVAILABILITY", story().add(fault).failed(3, 1, 4, UNKNOWN));
+        breaks("AVAILABILITY", story().add(fault).conflictInDoubt(3, 4, 1));
+        breaks("AVAILABILITY", story().add(fault).conflictInDoubt(3, 2, 3));
+        breaks("AVAILABILITY", story().add(new Entry.Span(0, SECOND, true)).conflictInDoubt(3, 4, 3));
     }
 
     @Test

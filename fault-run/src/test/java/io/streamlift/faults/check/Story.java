@@ -66,6 +66,11 @@ final class Story {
         return call("java", event, 1, expected, Outcome.CONFLICT, ANY, next);
     }
 
+    Story conflictInDoubt(long event, long expected, long end) {
+        String detail = "the stream ends at " + end + ", but an earlier attempt may yet be stored at " + expected;
+        return add(new Append(STREAM, "java", tick(), tick(), event, 1, expected, Outcome.UNKNOWN, ANY, ANY, detail));
+    }
+
     Story failed(long event, int count, long expected, Outcome outcome) {
         return call("java", event, count, expected, outcome, ANY, ANY);
     }

@@ -1,5 +1,6 @@
 package io.streamlift.sim.cluster;
 
+import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.DamagedException;
@@ -112,11 +113,14 @@ final class Excuses {
         return stream.isLost() || mayBeUnreadable(stream);
     }
 
-    /** Subscribers may have been given what is now lost, and cannot go on from there. */
+    /** Subscribers that are past the loss, or may yet be told an end that is, cannot go on. The others must. */
     private void checkAgain(SimStream stream, List<UUID> kept) {
         cluster.clients().stream()
                 .flatMap(client -> client.tails().stream())
                 .filter(tail -> tail.stream().equals(stream))
+                .filter(tail -> stream.isLost()
+                        || tail.nextPosition() == Request.END
+                        || !stream.history().isChecked(tail.nextPosition() - 1))
                 .toList()
                 .forEach(SimTail::close);
         stream.history().checkAgain(kept);
