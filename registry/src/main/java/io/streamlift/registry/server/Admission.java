@@ -38,6 +38,9 @@ final class Admission implements Runnable {
     private static final long WATCH_MILLIS = 500;
     private static final long COMPLAINT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** Members that are too slow to elect a leader are too slow for the usual probe as well. */
+    private static final long SLOW_PROBE_MILLIS = 8_000;
+
     private final RegistrySettings settings;
     private final MemberDirectory directory;
     private final Member member;
@@ -111,7 +114,7 @@ final class Admission implements Runnable {
 
     private boolean adjustTimeouts(Standing own, Member.Run run) {
         if (patience.observe(run.raft().appliedIndex(), nowMillis())) {
-            long running = ofSameRegistry(own, neighbours.probe(own)).stream()
+            long running = ofSameRegistry(own, neighbours.probe(own, SLOW_PROBE_MILLIS)).stream()
                     .filter(Standing::isRunning)
                     .count();
             if (2 * running > own.voters().size()) {

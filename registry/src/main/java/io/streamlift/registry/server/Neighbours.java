@@ -32,9 +32,13 @@ final class Neighbours {
 
     /** The standing of every member that answers in time, this one's among them. Returns early if one leads. */
     Collection<Standing> probe(Standing own) {
+        return probe(own, PROBE_MILLIS);
+    }
+
+    Collection<Standing> probe(Standing own, long timeoutMillis) {
         own.allVoters().forEach(peer -> addresses.add(peer.address()));
         List<CompletableFuture<Optional<Answer>>> calls = addresses.stream()
-                .map(address -> call(address, new Call.Probe(), PROBE_MILLIS))
+                .map(address -> call(address, new Call.Probe(), timeoutMillis))
                 .toList();
         CompletableFuture<Void> enough = CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new));
         for (CompletableFuture<Optional<Answer>> call : calls) {
