@@ -16,4 +16,21 @@ and 46 nodes the interleaving slips, and some nodes fall in more windows. Choosi
 two variants, so one node's failure would land on two neighbours.
 
 With the chosen rule, the busiest of 1,000 nodes has 54 replicas against a mean of 49, and no node has more than 14 peers.
-Placement does not look at bytes or traffic, beyond avoiding nearly full disks.
+
+## Hot streams
+
+Equal shares of slots even out millions of ordinary streams, but one stream at 4,000 appends/s outweighs all the others on its node
+(1,560 among 140 nodes). So nodes report their busiest slots, and a rebalance deals those out first. Shrinking the share of
+whichever node is busiest was rejected on paper: it might move the hot slot itself, and chase it from node to node.
+
+Computed, not run, for 140 nodes, 218,000 ordinary appends/s and eight hot streams of which three share a node (`SlotTablesTest`):
+
+| appends/s on the busiest node | by slots alone | with hot slots |
+|---|---|---|
+| factor 1 | 13,570 | 4,705 |
+| factor 3 | 16,378 | 8,098 |
+
+The first version reached only 11,153 at factor 3: it forgot that a hot slot's home should not be chosen as another's replica.
+The price is in bytes: the hot nodes keep 53 slots where the others have up to 121.
+
+Sizes are not weighed, beyond avoiding nearly full disks. Storage is keyed by name, so a node cannot tell a slot's bytes without a scan.

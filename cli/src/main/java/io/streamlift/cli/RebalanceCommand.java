@@ -9,7 +9,8 @@ import picocli.CommandLine.Mixin;
 @Command(
         name = "rebalance",
         header = "Spread streams evenly over all nodes.",
-        description = "Run it after adding nodes. It starts a wave that keeps each stream's factor.")
+        description = "Run it after adding nodes, or when hot streams share one. It starts a wave that keeps each"
+                + " stream's factor.")
 final class RebalanceCommand implements Callable<Integer> {
     @Mixin
     Cap cap;

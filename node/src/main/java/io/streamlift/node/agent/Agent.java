@@ -8,6 +8,7 @@ import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.Traffic;
 import io.streamlift.protocol.registry.Witness;
 import io.streamlift.storage.Identity;
 import io.streamlift.storage.NodeStorage;
@@ -120,9 +121,11 @@ public final class Agent {
         NodeList shunned = shunning.report(number);
         boolean proven = comparison.isComplete();
         long[] positions = new long[shards.count()];
+        Traffic[] traffic = new Traffic[shards.count()];
         shards.ask(
                 (shard, done) -> {
                     positions[shard.context().index] = shard.context().journal.durablePosition();
+                    traffic[shard.context().index] = shard.context().meter.traffic();
                     done.run();
                 },
                 () -> {
@@ -140,7 +143,8 @@ public final class Agent {
                                     viewVersion,
                                     registryPosition,
                                     storage.usedBytes(),
-                                    storage.freeBytes()),
+                                    storage.freeBytes(),
+                                    Arrays.stream(traffic).reduce(Traffic.NONE, Traffic::plus)),
                             reply -> {
                                 if (reply instanceof RegistryReply.Pulse) {
                                     shunning.committed(number);

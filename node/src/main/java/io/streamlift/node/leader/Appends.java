@@ -94,6 +94,7 @@ final class Appends {
             reads.addConflict(call, term, end);
         } else {
             shard.stats.count(Stat.APPENDS);
+            shard.meter.appended(append.stream());
             shard.strain.observeAppend();
             lastTimeMillis = Math.max(lastTimeMillis, shard.host.wallMillis());
             // If an earlier ballot wrote this call, its bytes may still be in a log, and must not change there.

@@ -12,6 +12,7 @@ import io.streamlift.node.host.Host;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.node.stats.SlotMeter;
 import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Witness;
@@ -39,6 +40,7 @@ public final class ShardContext {
     public final Replicas replicas;
     public final History history;
     public final Setbacks setbacks;
+    public final SlotMeter meter = new SlotMeter();
 
     private long round;
 

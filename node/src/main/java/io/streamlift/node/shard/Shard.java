@@ -174,6 +174,7 @@ public final class Shard {
         leaders.tick();
         mover.tick();
         context.setbacks.tick();
+        context.meter.tick(TICK_MILLIS);
         context.sealer.tick();
         context.cache.tick();
     }

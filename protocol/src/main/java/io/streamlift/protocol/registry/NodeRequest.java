@@ -55,7 +55,8 @@ public sealed interface NodeRequest extends RegistryRequest {
             long viewVersion,
             long registryPosition,
             long usedBytes,
-            long freeBytes)
+            long freeBytes,
+            Traffic traffic)
             implements NodeRequest {}
 
     /**

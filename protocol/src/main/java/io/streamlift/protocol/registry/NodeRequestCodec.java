@@ -121,7 +121,8 @@ final class NodeRequestCodec {
                 in.varlong(),
                 in.varlong(),
                 in.varlong(),
-                in.varlong());
+                in.varlong(),
+                Traffic.read(in));
     }
 
     private static void writeHeartbeat(Heartbeat beat, WireWriter out) {
@@ -134,6 +135,7 @@ final class NodeRequestCodec {
         out.varint(beat.registryPosition());
         out.varint(beat.usedBytes());
         out.varint(beat.freeBytes());
+        beat.traffic().write(out);
     }
 
     private static Witness readWitness(WireReader in) {

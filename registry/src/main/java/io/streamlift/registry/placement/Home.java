@@ -31,7 +31,7 @@ final class Home {
      * use alone is not enough: where zones differ in size, some nodes are in more windows than others. Nodes of the old
      * row count as a little lighter, since keeping them moves no data.
      */
-    NodeList takeRow(NodeList old, int[] replicas) {
+    NodeList takeRow(NodeList old, int weight, int[] replicas) {
         int best = 0;
         int least = Integer.MAX_VALUE;
         for (int variant = 0; variant < variants.length; variant++) {
@@ -47,7 +47,7 @@ final class Home {
         }
         uses[best]++;
         for (int place = 1; place < Math.min(USUAL_FACTOR, variants[best].size()); place++) {
-            replicas[variants[best].get(place)]++;
+            replicas[variants[best].get(place)] += weight;
         }
         return variants[best];
     }

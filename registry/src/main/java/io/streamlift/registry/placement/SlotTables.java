@@ -1,17 +1,20 @@
 package io.streamlift.registry.placement;
 
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 
 /** The ways a slot table changes. A row is a home and its usual replicas, as many as the highest factor needs. */
@@ -22,20 +25,31 @@ public final class SlotTables {
 
     /** Gives each accepting node an equal share of the slots. Moves few homes, and keeps replicas where it can. */
     public static List<NodeList> spread(List<NodeList> old, Placement placement) {
+        return spread(old, placement, Heat.NONE);
+    }
+
+    /** As above, but hot slots are kept apart, and their nodes get fewer of the others. */
+    public static List<NodeList> spread(List<NodeList> old, Placement placement, Heat heat) {
         NodeList nodes = placement.accepting();
         if (nodes.isEmpty()) {
             return old;
         }
         List<Home> homes = new ArrayList<>();
-        dealHomes(old, nodes).forEach((id, slots) -> homes.add(new Home(id, slots, placement)));
         NodeList[] rows = new NodeList[StreamName.SLOTS];
         int[] replicas = new int[nodes.stream().max().orElseThrow() + 1];
+        // More than a node's whole share could not be made up for.
+        IntUnaryOperator extra = slot -> (int) Math.min(heat.extra(slot), StreamName.SLOTS / nodes.size());
+        dealHomes(old, nodes, heat).forEach((id, slots) -> {
+            homes.add(new Home(id, slots, placement));
+            replicas[id] = slots.stream().mapToInt(extra::applyAsInt).sum();
+        });
+        int rounds = homes.stream().mapToInt(home -> home.slots().size()).max().orElseThrow();
         // Homes take turns, so that each sees the load that its neighbours have placed so far.
-        for (int round = 0; round < Math.ceilDiv(StreamName.SLOTS, nodes.size()); round++) {
+        for (int round = 0; round < rounds; round++) {
             for (Home home : homes) {
                 if (round < home.slots().size()) {
                     int slot = home.slots().get(round);
-                    rows[slot] = home.takeRow(old.get(slot), replicas);
+                    rows[slot] = home.takeRow(old.get(slot), 1 + extra.applyAsInt(slot), replicas);
                 }
             }
         }
@@ -79,15 +93,23 @@ public final class SlotTables {
         return List.copyOf(rows);
     }
 
-    private static Map<Integer, List<Integer>> dealHomes(List<NodeList> old, NodeList nodes) {
+    private static Map<Integer, List<Integer>> dealHomes(List<NodeList> old, NodeList nodes, Heat heat) {
         Map<Integer, List<Integer>> slotsByHome = new LinkedHashMap<>();
-        Map<Integer, Integer> quotas = new HashMap<>();
+        Map<Integer, Long> extras = new LinkedHashMap<>();
         for (int i = 0; i < nodes.size(); i++) {
             slotsByHome.put(nodes.get(i), new ArrayList<>());
-            quotas.put(nodes.get(i), share(StreamName.SLOTS, nodes.size(), i));
+            extras.put(nodes.get(i), 0L);
         }
+        BitSet dealt = new BitSet();
+        for (int slot : heat.hottestFirst()) {
+            int home = homeForHot(old.get(slot).first(_ -> true), heat.extra(slot), extras);
+            requireNonNull(slotsByHome.get(home)).add(slot);
+            extras.merge(home, heat.extra(slot), Long::sum);
+            dealt.set(slot);
+        }
+        Map<Integer, Integer> quotas = quotas(extras);
         Deque<Integer> homeless = new ArrayDeque<>();
-        for (int slot = 0; slot < StreamName.SLOTS; slot++) {
+        for (int slot = dealt.nextClearBit(0); slot < StreamName.SLOTS; slot = dealt.nextClearBit(slot + 1)) {
             int home = old.get(slot).first(_ -> true);
             List<Integer> slots = slotsByHome.get(home);
             if (slots != null && slots.size() < quotas.getOrDefault(home, 0)) {
@@ -97,14 +119,33 @@ public final class SlotTables {
             }
         }
         slotsByHome.forEach((home, slots) -> {
-            for (int missing = quotas.getOrDefault(home, 0) - slots.size(); missing > 0; missing--) {
+            // A home with more hot slots than its quota leaves fewer for the rest.
+            while (slots.size() < quotas.getOrDefault(home, 0) && !homeless.isEmpty()) {
                 slots.add(homeless.remove());
             }
         });
         return slotsByHome;
     }
 
-    private static int share(int total, int parts, int part) {
-        return total / parts + (part < total % parts ? 1 : 0);
+    /** Moving a hot stream is the dearest move there is, so it stays unless the coolest node is clearly better. */
+    private static int homeForHot(int oldHome, long extra, Map<Integer, Long> extras) {
+        Map.Entry<Integer, Long> coolest = Collections.min(extras.entrySet(), Map.Entry.comparingByValue());
+        Long there = extras.get(oldHome);
+        return there != null && there - coolest.getValue() <= extra / 2 ? oldHome : coolest.getKey();
+    }
+
+    /** Slots are also what evens out bytes, so heat changes a node's share by no more than about half. */
+    private static Map<Integer, Integer> quotas(Map<Integer, Long> extras) {
+        long share = Math.ceilDiv(StreamName.SLOTS, extras.size());
+        long meanExtra = extras.values().stream().mapToLong(Long::longValue).sum() / extras.size();
+        Map<Integer, Long> wishes = new LinkedHashMap<>();
+        extras.forEach((home, extra) -> wishes.put(home, share + Math.clamp(meanExtra - extra, -share / 2, share / 2)));
+        long wished = wishes.values().stream().mapToLong(Long::longValue).sum();
+        Map<Integer, Integer> quotas = new LinkedHashMap<>();
+        wishes.forEach((home, wish) -> quotas.put(home, (int) (wish * StreamName.SLOTS / wished)));
+        int left = StreamName.SLOTS
+                - quotas.values().stream().mapToInt(Integer::intValue).sum();
+        wishes.keySet().stream().limit(left).forEach(home -> quotas.merge(home, 1, Integer::sum));
+        return quotas;
     }
 }

@@ -147,6 +147,7 @@ final class Boots {
             node.shunned = beat.shunned();
             node.farewell = beat.farewell();
             node.proven = beat.proven();
+            node.traffic = beat.traffic();
             nodes.setDiskUse(id, beat.usedBytes(), beat.freeBytes());
             if (beat.farewell()) {
                 roster.markDown(id);

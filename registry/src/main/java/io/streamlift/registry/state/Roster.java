@@ -2,6 +2,7 @@ package io.streamlift.registry.state;
 
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.registry.placement.Heat;
 import io.streamlift.registry.placement.Placement;
 import io.streamlift.registry.placement.SlotTables;
 import io.streamlift.registry.table.NodeEntry;
@@ -77,7 +78,11 @@ final class Roster {
     }
 
     void spreadSlots() {
-        setSlots(SlotTables.spread(nodes.slots(), nodes.placement()));
+        Heat heat = Heat.of(nodes.all().stream()
+                .filter(NodeEntry::isUp)
+                .map(node -> node.traffic)
+                .toList());
+        setSlots(SlotTables.spread(nodes.slots(), nodes.placement(), heat));
     }
 
     private void markRetired(int id) {

@@ -2,6 +2,7 @@ package io.streamlift.registry.table;
 
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.Traffic;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.UUID;
@@ -39,6 +40,7 @@ public final class NodeEntry {
     public boolean proven;
     public long usedBytes;
     public long freeBytes;
+    public Traffic traffic = Traffic.NONE;
 
     /** By {@link Globals#nowMillis}. */
     public long heardMillis;
@@ -88,6 +90,7 @@ public final class NodeEntry {
         node.proven = in.bool();
         node.usedBytes = in.varlong();
         node.freeBytes = in.varlong();
+        node.traffic = Traffic.read(in);
         node.heardMillis = in.varlong();
         node.downMillis = in.varlong();
         return node;
@@ -110,6 +113,7 @@ public final class NodeEntry {
         out.bool(proven);
         out.varint(usedBytes);
         out.varint(freeBytes);
+        traffic.write(out);
         out.varint(heardMillis);
         out.varint(downMillis);
     }

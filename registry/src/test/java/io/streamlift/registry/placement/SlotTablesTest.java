@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.Traffic;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -78,5 +79,52 @@ class SlotTablesTest {
             }
         }
         assertThat(heirs).hasSize(6);
+    }
+
+    @Test
+    void hotSlotsArePartedAndTheirNodesGetFewerOthers() {
+        Placement placement = nodes(140, 3);
+        List<NodeList> before = SlotTables.spread(SlotTables.EMPTY, placement);
+        // Eight hot streams, of which three have the bad luck to share a node.
+        int[] hot = IntStream.concat(
+                        slotsOf(before, 1).limit(3),
+                        IntStream.of(20, 40, 60, 80, 100)
+                                .flatMap(home -> slotsOf(before, home).limit(1)))
+                .toArray();
+        Heat heat = Heat.of(List.of(
+                Traffic.of(250_000, Arrays.stream(hot).mapToObj(slot -> new Traffic.Hot(slot, 4_000)))));
+
+        List<NodeList> after = SlotTables.spread(before, placement, heat);
+
+        assertThat(busiest(before, hot, 1)).isGreaterThan(13_000);
+        assertThat(busiest(after, hot, 1))
+                .as("one hot stream, and half a share of the rest")
+                .isLessThan(4_000 + 800);
+        assertThat(busiest(after, hot, 3)).isLessThan(0.6 * busiest(before, hot, 3));
+        assertThat(IntStream.rangeClosed(1, 140)
+                        .map(home -> (int) slotsOf(after, home).count()))
+                .allMatch(slots -> slots >= 50 && slots <= 125);
+        assertThat(Arrays.stream(hot)
+                        .filter(slot ->
+                                after.get(slot).get(0) != before.get(slot).get(0)))
+                .hasSizeLessThanOrEqualTo(3);
+        List<NodeList> again = SlotTables.spread(after, placement, heat);
+        assertThat(IntStream.range(0, StreamName.SLOTS))
+                .as("no home moves a second time")
+                .allMatch(slot -> again.get(slot).get(0) == after.get(slot).get(0));
+    }
+
+    private static IntStream slotsOf(List<NodeList> table, int home) {
+        return IntStream.range(0, StreamName.SLOTS)
+                .filter(slot -> table.get(slot).get(0) == home);
+    }
+
+    /** Appends a second on the busiest node. */
+    private static double busiest(List<NodeList> table, int[] hot, int factor) {
+        double[] load = new double[141];
+        table.forEach(row -> row.stream().limit(factor).forEach(id -> load[id] += 218_000.0 / StreamName.SLOTS));
+        Arrays.stream(hot)
+                .forEach(slot -> table.get(slot).stream().limit(factor).forEach(id -> load[id] += 4_000));
+        return Arrays.stream(load).max().orElseThrow();
     }
 }

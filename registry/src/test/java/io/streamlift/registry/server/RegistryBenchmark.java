@@ -26,6 +26,7 @@ import io.streamlift.protocol.registry.RegistryReply.Wave;
 import io.streamlift.protocol.registry.RegistryReply.Work;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.Traffic;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.protocol.registry.Witness;
@@ -217,8 +218,8 @@ final class RegistryBenchmark {
             beatNanos = System.nanoTime();
             sequence++;
             disks.stream()
-                    .map(disk -> registry.apply(
-                            new Heartbeat(disk, sequence, NodeList.EMPTY, false, true, viewVersion, 0, 0, 0)))
+                    .map(disk -> registry.apply(new Heartbeat(
+                            disk, sequence, NodeList.EMPTY, false, true, viewVersion, 0, 0, 0, Traffic.NONE)))
                     .toList()
                     .forEach(this::note);
         }

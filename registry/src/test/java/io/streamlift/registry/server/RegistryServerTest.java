@@ -18,6 +18,7 @@ import io.streamlift.protocol.registry.RegistryReply.Records;
 import io.streamlift.protocol.registry.RegistryReply.Rejected;
 import io.streamlift.protocol.registry.RegistryReply.Unavailable;
 import io.streamlift.protocol.registry.RegistryReply.Work;
+import io.streamlift.protocol.registry.Traffic;
 import io.streamlift.protocol.registry.WorkItem;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.link.RegistryLink;
@@ -164,7 +165,8 @@ class RegistryServerTest {
     @Test
     void aLeaderStopsWhenANodeHasSeenMoreThanItsLogHolds() throws IOException {
         try (Members members = new Members(root, "a")) {
-            var beat = new NodeRequest.Heartbeat(members.node(), 1, NodeList.EMPTY, false, true, 0, 1_000_000, 0, 0);
+            var beat = new NodeRequest.Heartbeat(
+                    members.node(), 1, NodeList.EMPTY, false, true, 0, 1_000_000, 0, 0, Traffic.NONE);
             assertThat(members.link.ask(beat).join()).isInstanceOf(Unavailable.class);
             members.await("the alarm", () -> !members.failures.isEmpty());
             assertThat(members.failures.getFirst()).contains("has lost data");
@@ -186,7 +188,7 @@ class RegistryServerTest {
             members.await(
                     "a job",
                     () -> jobs.addAll(((Pulse) members.ask(new NodeRequest.Heartbeat(
-                                    members.node(), 1, NodeList.EMPTY, false, true, 0, 0, 0, 0)))
+                                    members.node(), 1, NodeList.EMPTY, false, true, 0, 0, 0, 0, Traffic.NONE)))
                             .jobs()));
             Work work = (Work)
                     members.ask(new NodeRequest.FindWork(1, jobs.getFirst().id(), null, 10, NodeList.EMPTY));

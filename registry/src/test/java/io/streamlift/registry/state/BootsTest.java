@@ -15,6 +15,7 @@ import io.streamlift.protocol.registry.RecordChange.Promote;
 import io.streamlift.protocol.registry.RegistryReply.Booted;
 import io.streamlift.protocol.registry.RegistryReply.Retired;
 import io.streamlift.protocol.registry.RegistryReply.Unavailable;
+import io.streamlift.protocol.registry.Traffic;
 import io.streamlift.protocol.registry.Witness;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
@@ -164,10 +165,10 @@ class BootsTest {
     @Test
     void aRegistryBehindWhatANodeHasSeenRefusesEverythingEvenAfterARestart() {
         long seen = scene.beat(node).registryPosition();
-        scene.ask(new Heartbeat(node.disk(), 9, NodeList.EMPTY, false, true, 0, seen, 0, 0));
+        scene.ask(new Heartbeat(node.disk(), 9, NodeList.EMPTY, false, true, 0, seen, 0, 0, Traffic.NONE));
         assertThat(scene.registry.failure()).isNull();
 
-        scene.ask(new Heartbeat(node.disk(), 10, NodeList.EMPTY, false, true, 0, seen + 2, 0, 0));
+        scene.ask(new Heartbeat(node.disk(), 10, NodeList.EMPTY, false, true, 0, seen + 2, 0, 0, Traffic.NONE));
         scene.registry = new Registry(scene.store);
         assertThat(scene.ask(new Describe(STREAM))).isInstanceOf(Unavailable.class);
         assertThat(scene.ask(new Change(node.disk(), List.of(new Create(STREAM)))))

@@ -34,6 +34,7 @@ import io.streamlift.protocol.registry.RegistryReply.Rejected;
 import io.streamlift.protocol.registry.RegistryReply.Wave;
 import io.streamlift.protocol.registry.RegistryReply.Work;
 import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.registry.Traffic;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.protocol.registry.Witness;
@@ -61,6 +62,7 @@ final class Scene {
         long position;
         long sequence;
         long freeBytes = 1000;
+        Traffic traffic = Traffic.NONE;
         boolean running;
 
         Node(UUID token, String name, String zone) {
@@ -133,7 +135,8 @@ final class Scene {
     }
 
     Heartbeat heartbeatOf(Node node, NodeList shunned, boolean farewell, boolean proven) {
-        return new Heartbeat(node.disk(), ++node.sequence, shunned, farewell, proven, 0, 0, 1000, node.freeBytes);
+        return new Heartbeat(
+                node.disk(), ++node.sequence, shunned, farewell, proven, 0, 0, 1000, node.freeBytes, node.traffic);
     }
 
     Pulse beat(Node node) {
