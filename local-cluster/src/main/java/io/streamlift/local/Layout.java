@@ -1,23 +1,15 @@
 package io.streamlift.local;
 
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import tools.jackson.databind.json.JsonMapper;
 
 /** What {@code cluster.json} holds: the processes of a cluster and their ports, which never change. */
 record Layout(ClusterOptions options, List<Entry> entries) {
     private static final String FILE = "cluster.json";
     private static final JsonMapper JSON = new JsonMapper();
-
-    // Below the range the kernel gives to outgoing connections, so that none takes the port of a stopped process.
-    private static final int LOWEST_PORT = 10_000;
-    private static final int HIGHEST_PORT = 32_000;
 
     /** One process. It serves HTTP on the port after its own. */
     record Entry(String name, boolean registry, String zone, int port) {
@@ -65,25 +57,16 @@ record Layout(ClusterOptions options, List<Entry> entries) {
     private int nextPort(List<Entry> taken) {
         if (options.basePort() != 0) {
             int port = options.basePort() + 2 * taken.size();
-            if (!isFree(port) || !isFree(port + 1)) {
+            if (!Ports.isPairFree(port)) {
                 throw new IllegalStateException("port " + port + " or the next is in use; choose another base port");
             }
             return port;
         }
         while (true) {
-            int port = ThreadLocalRandom.current().nextInt(LOWEST_PORT / 2, HIGHEST_PORT / 2) * 2;
-            if (taken.stream().noneMatch(entry -> entry.port == port) && isFree(port) && isFree(port + 1)) {
+            int port = Ports.nextPair();
+            if (taken.stream().noneMatch(entry -> entry.port == port)) {
                 return port;
             }
-        }
-    }
-
-    private static boolean isFree(int port) {
-        try {
-            new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
-            return true;
-        } catch (IOException inUse) {
-            return false;
         }
     }
 }
