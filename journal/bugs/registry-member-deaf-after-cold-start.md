@@ -1,0 +1,10 @@
+# A registry member rejoined after a cold start, and then heard no leader
+
+**What.** All three members are killed and started. Two elect a leader, which removes the third's old id and adds its new one. The third
+logs that it votes, but its log stops short of its own addition, and it stays out for as long as it was watched (3 minutes). The other two
+carry on, with no member to spare. `Admission` does not begin again, since the leader lists it as a voter. Longer timeouts did not help.
+
+**How found.** Fault runs at 52950a3: seeds 21 and 22, and power-loss seed 24. Each time the member had waited over ten seconds for the
+others. 27 such restarts with Ratis's logging on did not show it.
+
+**Open.** The leader seems to stop sending to that member. Why is not known.
