@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * a leader exists                                    have it end the old membership; catch up and join under a new id
  * no leader                                          wait for every member, then see ColdStart
  * a majority runs, and commits nothing               start Ratis again with longer timeouts; see Patience
- * left out by the leader, or closed by Ratis         begin again
+ * left out or behind, or closed by Ratis             begin again
  * </pre>
  */
 final class Admission implements Runnable {
@@ -41,6 +41,8 @@ final class Admission implements Runnable {
     /** Members that are too slow to elect a leader are too slow for the usual probe as well. */
     private static final long SLOW_PROBE_MILLIS = 8_000;
 
+    private static final long SILENCE_MILLIS = 8_000;
+
     private final RegistrySettings settings;
     private final MemberDirectory directory;
     private final Member member;
@@ -50,6 +52,8 @@ final class Admission implements Runnable {
     private final CountDownLatch stopped = new CountDownLatch(1);
     private volatile String obstacle = "it is starting";
     private long complainedNanos = System.nanoTime();
+    private long lastApplied = -1;
+    private long servedMillis = nowMillis();
 
     /** Whether the leader has yet to confirm this member's new id as a voter. */
     private boolean joining;
@@ -101,6 +105,9 @@ final class Admission implements Runnable {
             stepWithoutData(own);
         } else if (!run.admitted()) {
             stepWaiting(own, run);
+        } else if (isLeftBehind(own, run)) {
+            LOG.warn("member '{}' gets nothing from a leader that is running, and joins again", settings.name());
+            standBy();
         } else if (!joining && adjustTimeouts(own, run)) {
             LOG.warn(
                     "member '{}' sets its election timeouts to {} times the usual",
@@ -110,6 +117,23 @@ final class Admission implements Runnable {
         } else if (joining || !run.raft().knowsLeader()) {
             stepRunning(own, run);
         }
+    }
+
+    /** A leader commits ticks all the time. Ratis has been seen to stop sending them to a voter that had just joined. */
+    private boolean isLeftBehind(Standing own, Member.Run run) {
+        long applied = run.raft().appliedIndex();
+        if (joining || applied != lastApplied || run.raft().isLeader()) {
+            lastApplied = applied;
+            servedMillis = nowMillis();
+        } else if (nowMillis() - servedMillis > SILENCE_MILLIS) {
+            if (leaderAmong(ofSameRegistry(own, neighbours.probe(own))).isEmpty()) {
+                // The silence is everyone's. A leader that is elected later gets time of its own.
+                servedMillis = nowMillis() - SILENCE_MILLIS;
+                return false;
+            }
+            return nowMillis() - servedMillis > 2 * SILENCE_MILLIS;
+        }
+        return false;
     }
 
     private boolean adjustTimeouts(Standing own, Member.Run run) {
@@ -222,6 +246,7 @@ final class Admission implements Runnable {
 
     private void voting() {
         joining = false;
+        servedMillis = nowMillis();
         obstacle = "";
         LOG.info("member '{}' votes", settings.name());
     }
