@@ -48,10 +48,14 @@ final class Router {
         }
     }
 
+    /** The same, once it has failed to answer. A client may have several nodes to try before it finds a member. */
+    private static final long SILENT_PATIENCE_MILLIS = 50;
+
     private final ShardContext shard;
     private final Leaders leaders;
     private final Intake intake;
     private final LinkedHashMap<StreamName, Inquiry> inquiries = new LinkedHashMap<>();
+    private boolean registryIsSilent;
 
     Router(ShardContext shard, Leaders leaders, Intake intake) {
         this.shard = shard;
@@ -119,6 +123,7 @@ final class Router {
     }
 
     private void resolve(Inquiry inquiry, Replica replica, @Nullable StreamRecord answer) {
+        registryIsSilent = answer == null;
         if (answer != null) {
             shard.replicas.learn(replica, answer);
         }
@@ -127,7 +132,7 @@ final class Router {
         }
         boolean known = replica.record().exists() && !isLost(replica);
         if (known || answer == null) {
-            Consumer<Call> action = known ? call -> route(call, replica) : Router::refuseUnknown;
+            Consumer<Call> action = known ? call -> route(call, replica) : Router::sendElsewhere;
             inquiry.covered.forEach(action);
             inquiry.later.forEach(action);
             return;
@@ -143,7 +148,7 @@ final class Router {
         left.addAll(inquiry.later);
         // A second question gets a full measure of patience too, so those who have waited long are answered now (P4).
         Predicate<Call> tooOld = call -> call.ageMillis(shard.nowMillis()) > REGISTRY_PATIENCE_MILLIS / 2;
-        left.stream().filter(tooOld).forEach(Router::refuseUnknown);
+        left.stream().filter(tooOld).forEach(Router::sendElsewhere);
         left.removeIf(tooOld);
         if (!left.isEmpty()) {
             inquire(replica, left);
@@ -151,7 +156,7 @@ final class Router {
     }
 
     void tick() {
-        long askedBefore = shard.nowMillis() - REGISTRY_PATIENCE_MILLIS;
+        long askedBefore = shard.nowMillis() - (registryIsSilent ? SILENT_PATIENCE_MILLIS : REGISTRY_PATIENCE_MILLIS);
         List<Map.Entry<StreamName, Inquiry>> overdue = inquiries.entrySet().stream()
                 .takeWhile(entry -> entry.getValue().askedMillis < askedBefore)
                 .map(Map.Entry::copyOf)
@@ -231,7 +236,8 @@ final class Router {
         call.fail(ErrorCode.REFUSED, "the node is overloaded");
     }
 
-    private static void refuseUnknown(Call call) {
-        call.fail(ErrorCode.REFUSED, "the node does not know where this stream is, and the registry is not answering");
+    /** Not a refusal, which a client would wait out here: another node may know the stream without the registry. */
+    private static void sendElsewhere(Call call) {
+        call.redirect(StreamRecord.NONE, NodeList.NOBODY);
     }
 }
