@@ -69,3 +69,6 @@ By someone who wrote none of them, against `docs/guarantees.md`.
 above need thousands of seeds, so the 300 in the ordinary build lean on the scenarios for those.
 
 No search for a linearization is needed, since answers name their positions. We did not try a general checker.
+
+`FoundBugsTest.historyIsMended…` was changed in 96c1913, since it cleared the messages that it then waited for. Someone else read the change and found
+it as strict, and the test was seen to fail with the fix removed.

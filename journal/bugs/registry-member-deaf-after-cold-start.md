@@ -8,3 +8,6 @@ carry on, with no member to spare. `Admission` does not begin again, since the l
 others. 27 such restarts with Ratis's logging on did not show it.
 
 **Open.** The leader seems to stop sending to that member. Why is not known.
+
+**Mitigation, unproven.** A member that has applied nothing for 16 s, while a leader answers its probes, now joins again under a new id
+(`Admission.isLeftBehind`). That treats the symptom. No test provokes the fault, so the cure has not been seen to work.
