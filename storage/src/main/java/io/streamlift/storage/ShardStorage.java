@@ -25,6 +25,12 @@ public interface ShardStorage {
      */
     void seal(List<Seal> seals, long sealedBatches, Runnable applied);
 
+    /**
+     * Calls back once every seal that this shard has made so far would survive a power cut, which takes a few hundred
+     * milliseconds. This is for seals that hold what was never journalled. Calls that wait together share the work.
+     */
+    void afterSealsDurable(Runnable durable);
+
     /** Fetches sealed states, in order; null stands for a stream that has none. */
     void load(List<StreamName> streams, Consumer<List<byte @Nullable []>> loaded);
 
@@ -51,6 +57,12 @@ public interface ShardStorage {
      * perhaps of some earlier ones, reading payloads only of small chunks. Gives null if they are damaged.
      */
     void readIds(StreamName stream, long toExclusive, long sinceMillis, Consumer<@Nullable SealedIds> read);
+
+    /**
+     * Checks a sealed range against its checksums, in the background and a piece at a time. Gives the first position
+     * that cannot be read, or {@code toExclusive} if all can.
+     */
+    void verifyHistory(StreamName stream, long from, long toExclusive, LongConsumer intactEnd);
 
     /** Lists sealed states of all shards in name order, after {@code after}. Fewer than the limit means the end. */
     void scanStates(@Nullable StreamName after, int limit, Consumer<List<SealedState>> scanned);

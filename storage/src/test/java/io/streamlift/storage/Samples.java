@@ -45,11 +45,11 @@ public final class Samples {
     }
 
     public static Seal adding(StreamName stream, List<Chunk> chunks) {
-        return new Seal(stream, stream.utf8(), false, chunks, false, false);
+        return new Seal(stream, stream.utf8(), false, 0, chunks, false, false);
     }
 
     public static Seal dropping(StreamName stream) {
-        return new Seal(stream, new byte[] {0}, true, List.of(), false, false);
+        return new Seal(stream, new byte[] {0}, true, 0, List.of(), false, false);
     }
 
     public static Identity identity(int boot) {

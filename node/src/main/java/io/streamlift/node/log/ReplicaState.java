@@ -63,7 +63,7 @@ public final class ReplicaState {
         scratch.bool(promiseIsOwn);
         scratch.bool(inSync);
         log.write(scratch, promised);
-        Seal seal = new Seal(stream, scratch.toByteArray(), historyDropped, chunks, isUnsettled(), sealedUnsettled);
+        Seal seal = new Seal(stream, scratch.toByteArray(), historyDropped, 0, chunks, isUnsettled(), sealedUnsettled);
         historyDropped = false;
         sealedUnsettled = seal.unsettled();
         return seal;

@@ -90,7 +90,13 @@ public final class Sealer {
         all.addAll(seal.chunks());
         submit(
                 List.of(new Seal(
-                        seal.stream(), seal.state(), seal.dropHistory(), all, seal.unsettled(), seal.wasUnsettled())),
+                        seal.stream(),
+                        seal.state(),
+                        seal.dropHistory(),
+                        seal.truncateBelow(),
+                        all,
+                        seal.unsettled(),
+                        seal.wasUnsettled())),
                 sealing);
     }
 

@@ -3,10 +3,14 @@ package io.streamlift.storage.engine;
 import io.streamlift.storage.journal.Journal;
 import io.streamlift.storage.kv.KeyValueStore;
 import io.streamlift.storage.sealed.Progress;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Flushes the store, which is what lets the journal's segments be reused. An idle node has no timer running. */
 final class Flusher {
+    private static final long GATHER_MILLIS = 100;
+
     private final KeyValueStore store;
     private final Journal journal;
     private final SealWriter writer;
@@ -18,6 +22,7 @@ final class Flusher {
     private boolean flushing;
     private boolean timerSet;
     private boolean overdue;
+    private List<Runnable> waiting = new ArrayList<>();
 
     Flusher(KeyValueStore store, Journal journal, SealWriter writer, EngineSettings settings, Workers workers) {
         this.store = store;
@@ -40,6 +45,24 @@ final class Flusher {
             timerSet = true;
             workers.scheduler().schedule(settings.flushMillis(), this::timeUp);
         }
+    }
+
+    /** Runs the task once all that has been written so far is durable. */
+    synchronized void afterFlush(Runnable task) {
+        waiting.add(task);
+        if (waiting.size() == 1) {
+            workers.scheduler().schedule(GATHER_MILLIS, () -> workers.flusher().execute(this::flushForWaiting));
+        }
+    }
+
+    private void flushForWaiting() {
+        List<Runnable> served;
+        synchronized (this) {
+            served = waiting;
+            waiting = new ArrayList<>();
+        }
+        store.flush();
+        served.forEach(Runnable::run);
     }
 
     private synchronized void timeUp() {

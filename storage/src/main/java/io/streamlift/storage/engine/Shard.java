@@ -23,11 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One shard's access. Its fields belong to the shard's loop. */
 final class Shard implements ShardStorage {
+    private static final int VERIFY_BYTES = 256 << 10;
+
     private record WaitingSeal(long afterBatches, Runnable submit) {}
 
     private final Executor loop;
     private final Journal journal;
     private final Sealer sealer;
+    private final Flusher flusher;
     private final Holds holds;
     private final States states;
     private final History history;
@@ -37,10 +40,11 @@ final class Shard implements ShardStorage {
     private long journalledBatches;
     private long durableBatches;
 
-    Shard(Executor loop, Journal journal, Sealer sealer, KeyValueStore store, Workers workers) {
+    Shard(Executor loop, Journal journal, Sealer sealer, Flusher flusher, KeyValueStore store, Workers workers) {
         this.loop = loop;
         this.journal = journal;
         this.sealer = sealer;
+        this.flusher = flusher;
         this.workers = workers;
         holds = sealer.addShard();
         states = new States(store);
@@ -74,6 +78,11 @@ final class Shard implements ShardStorage {
     }
 
     @Override
+    public void afterSealsDurable(Runnable durable) {
+        seal(List.of(), 0, () -> flusher.afterFlush(() -> loop.execute(durable)));
+    }
+
+    @Override
     public void load(List<StreamName> streams, Consumer<List<byte @Nullable []>> loaded) {
         List<StreamName> fixed = List.copyOf(streams);
         read(workers.foreground(), () -> states.load(fixed), loaded);
@@ -99,6 +108,19 @@ final class Shard implements ShardStorage {
         workers.foreground().execute(() -> {
             SealedIds ids = history.readIds(stream, toExclusive, sinceMillis);
             loop.execute(() -> read.accept(ids));
+        });
+    }
+
+    @Override
+    public void verifyHistory(StreamName stream, long from, long toExclusive, LongConsumer intactEnd) {
+        workers.background().execute(() -> {
+            List<Chunk> chunks = history.read(stream, from, toExclusive, false, VERIFY_BYTES);
+            long reached = chunks.isEmpty() ? from : chunks.getLast().endPosition();
+            if (reached > from && reached < toExclusive) {
+                verifyHistory(stream, reached, toExclusive, intactEnd);
+            } else {
+                loop.execute(() -> intactEnd.accept(Math.min(reached, toExclusive)));
+            }
         });
     }
 

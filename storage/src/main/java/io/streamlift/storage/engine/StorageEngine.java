@@ -35,7 +35,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
     private record Replayed(Recovery recovery, SealWriter writer) {}
 
     /** What the shards share. */
-    private record Running(Journal journal, Sealer sealer) {}
+    private record Running(Journal journal, Sealer sealer, Flusher flusher) {}
 
     private final Volume volume;
     private final EngineSettings settings;
@@ -141,7 +141,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         if (running == null) {
             running = start(requireNonNull(replayed, "shards are opened after the journal is replayed"));
         }
-        return new Shard(loop, running.journal(), running.sealer(), store(), workers);
+        return new Shard(loop, running.journal(), running.sealer(), running.flusher(), store(), workers);
     }
 
     @Override
@@ -210,7 +210,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
             reclaimer.consider();
         };
         tidy.run();
-        return new Running(journal, new Sealer(journal, writer, workers.sealer(), tidy));
+        return new Running(journal, new Sealer(journal, writer, workers.sealer(), tidy), flusher);
     }
 
     private KeyValueStore store() {

@@ -45,6 +45,13 @@ public final class SealBatch {
         for (Chunk chunk : seal.chunks()) {
             add(stream, chunk);
         }
+        if (seal.truncateBelow() > 0) {
+            byte[] from = HistoryFormat.endKey(stream, 0);
+            byte[] to = HistoryFormat.endKey(stream, seal.truncateBelow() + 1);
+            batch.deleteRange(Families.CHUNKS, from, to);
+            batch.deleteRange(Families.IDS, from, to);
+            droppedBytes += store.approximateBytes(Families.CHUNKS, from, to);
+        }
         batch.put(Families.STATES, stream.utf8(), seal.state());
         if (seal.unsettled() && !seal.wasUnsettled()) {
             batch.put(Families.UNSETTLED, stream.utf8(), NOTHING);

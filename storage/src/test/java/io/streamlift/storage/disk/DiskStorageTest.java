@@ -207,7 +207,7 @@ class DiskStorageTest {
     }
 
     private static Seal inline(StreamName stream, int bytes) {
-        return new Seal(stream, Samples.chunk(stream, 0, 1, bytes).events().bytes(), false, List.of(), false, false);
+        return new Seal(stream, Samples.chunk(stream, 0, 1, bytes).events().bytes(), false, 0, List.of(), false, false);
     }
 
     private NodeStorage assertDamaged() throws IOException {

@@ -129,7 +129,7 @@ class HistoryTest {
     void sealsInOneBatchApplyInOrder() {
         seal(
                 Samples.adding(STREAM, List.of(Samples.chunk(STREAM, 0, 9, DATA_BYTES))),
-                new Seal(STREAM, new byte[1], true, List.of(Samples.chunk(STREAM, 0, 4, DATA_BYTES)), false, false));
+                new Seal(STREAM, new byte[1], true, 0, List.of(Samples.chunk(STREAM, 0, 4, DATA_BYTES)), false, false));
         assertThat(read(0, 9, false, ALL)).isEqualTo("0-4");
         assertThat(read(4, 9, false, ALL)).isEmpty();
     }
