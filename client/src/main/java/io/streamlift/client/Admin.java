@@ -5,6 +5,7 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.RegistryCodec;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.Timeline;
 import io.streamlift.protocol.registry.WaveEstimate;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
@@ -31,6 +32,12 @@ public final class Admin {
 
     public CompletableFuture<ClusterStatus> status() {
         return send(new AdminRequest.Status(), RegistryReply.Cluster.class).thenApply(RegistryReply.Cluster::status);
+    }
+
+    /** Append latency and the progress of waves over that time, at most a day, and each node's load. */
+    public CompletableFuture<Timeline> activity(int seconds) {
+        return send(new AdminRequest.GetActivity(seconds), RegistryReply.Recent.class)
+                .thenApply(RegistryReply.Recent::timeline);
     }
 
     public CompletableFuture<WaveStatus> startWave(WaveSpec spec) {

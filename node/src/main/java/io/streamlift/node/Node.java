@@ -95,7 +95,7 @@ public final class Node {
             all.add(new Shard(context, memoryBytes / 5));
         }
         Shards shards = new Shards(all);
-        Agent agent = new Agent(shards, storage, identity, booted, listener::failed);
+        Agent agent = new Agent(shards, storage, stats, identity, booted, listener::failed);
         shards.tell(Shard::start);
         running = new Running(shards, agent);
         agent.start();

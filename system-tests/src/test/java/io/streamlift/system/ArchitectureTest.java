@@ -22,6 +22,7 @@ class ArchitectureTest {
     private static final String[] CORE = {
         "io.streamlift.node..",
         "io.streamlift.client.core..",
+        "io.streamlift.registry.activity..",
         "io.streamlift.registry.state..",
         "io.streamlift.registry.table..",
         "io.streamlift.registry.work..",

@@ -4,6 +4,8 @@ import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.shard.Shard;
+import io.streamlift.node.stats.ActivityMeter;
+import io.streamlift.node.stats.NodeStats;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.NodeRequest;
@@ -32,6 +34,7 @@ public final class Agent {
     private final Shunning shunning;
     private final Jobs jobs;
     private final Sweeper sweeper;
+    private final ActivityMeter activity;
     private final Identity identity;
     private long sequence;
     private long journalPosition;
@@ -42,6 +45,7 @@ public final class Agent {
     public Agent(
             Shards shards,
             NodeStorage storage,
+            NodeStats stats,
             Identity identity,
             RegistryReply.Booted booted,
             Consumer<String> retired) {
@@ -55,6 +59,7 @@ public final class Agent {
         shunning = new Shunning(shards, comparison, booted.shunned());
         jobs = new Jobs(shards);
         sweeper = new Sweeper(shards);
+        activity = new ActivityMeter(stats, home.nowMillis());
         registryPosition = identity.registryPosition();
         savedMillis = home.nowMillis();
     }
@@ -144,7 +149,8 @@ public final class Agent {
                                     registryPosition,
                                     storage.usedBytes(),
                                     storage.freeBytes(),
-                                    Arrays.stream(traffic).reduce(Traffic.NONE, Traffic::plus)),
+                                    Arrays.stream(traffic).reduce(Traffic.NONE, Traffic::plus),
+                                    activity.take(home.nowMillis())),
                             reply -> {
                                 if (reply instanceof RegistryReply.Pulse) {
                                     shunning.committed(number);

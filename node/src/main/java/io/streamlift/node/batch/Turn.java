@@ -41,6 +41,10 @@ public final class Turn {
         return Math.floorDiv(host.nanoTime(), 1_000_000);
     }
 
+    public long nowNanos() {
+        return host.nanoTime();
+    }
+
     private void end() {
         for (Runnable task = deferred.poll(); task != null; task = deferred.poll()) {
             task.run();

@@ -14,14 +14,14 @@ public sealed class Call permits Subscription {
 
     final Caller caller;
     private final Request.Routed request;
-    private final long arrivedMillis;
+    private final long arrivedNanos;
     private int heldBytes;
     private boolean maybeStored;
 
-    Call(Caller caller, Request.Routed request, long arrivedMillis, int heldBytes) {
+    Call(Caller caller, Request.Routed request, long arrivedNanos, int heldBytes) {
         this.caller = caller;
         this.request = request;
-        this.arrivedMillis = arrivedMillis;
+        this.arrivedNanos = arrivedNanos;
         this.heldBytes = heldBytes;
     }
 
@@ -34,7 +34,7 @@ public sealed class Call permits Subscription {
     }
 
     public long ageMillis(long nowMillis) {
-        return nowMillis - arrivedMillis;
+        return nowMillis - Math.floorDiv(arrivedNanos, 1_000_000);
     }
 
     public boolean isWritable() {
@@ -52,6 +52,9 @@ public sealed class Call permits Subscription {
 
     /** Gives the final answer. */
     public void answer(Response response) {
+        if (response instanceof Response.Appended || response instanceof Response.WrongPosition) {
+            countLatency();
+        }
         release();
         caller.send(response);
     }
@@ -66,6 +69,9 @@ public sealed class Call permits Subscription {
         boolean overdue = ageMillis(nowMillis) >= DEADLINE_MILLIS;
         if (overdue) {
             caller.intake.stats.count(Stat.REQUESTS_TIMED_OUT);
+            if (request instanceof Request.Append) {
+                countLatency();
+            }
             redirect(record, NodeList.NOBODY);
         }
         return overdue;
@@ -84,6 +90,10 @@ public sealed class Call permits Subscription {
         } else {
             fail(ErrorCode.REFUSED, "this copy of " + request.stream() + " is being mended");
         }
+    }
+
+    private void countLatency() {
+        caller.intake.stats.appendTook(caller.intake.turn.nowNanos() - arrivedNanos);
     }
 
     final void release() {

@@ -21,8 +21,8 @@ public final class Intake {
     private static final int MIN_SUBSCRIPTIONS = 1024;
 
     final Stats stats;
+    final Turn turn;
     private final Replies replies;
-    private final Turn turn;
     private final long limitBytes;
     private long heldBytes;
     private int subscriptions;
@@ -47,8 +47,8 @@ public final class Intake {
                 };
         heldBytes += bytes;
         return request instanceof Request.Subscribe subscribe
-                ? new Subscription(caller, subscribe, turn.nowMillis(), bytes)
-                : new Call(caller, request, turn.nowMillis(), bytes);
+                ? new Subscription(caller, subscribe, turn.nowNanos(), bytes)
+                : new Call(caller, request, turn.nowNanos(), bytes);
     }
 
     /** Whether the calls accepted so far take too much. The largest append always fits alone. */

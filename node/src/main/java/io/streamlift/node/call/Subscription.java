@@ -22,8 +22,8 @@ public final class Subscription extends Call {
     private boolean ended;
     private boolean reading;
 
-    Subscription(Caller caller, Request.Subscribe request, long arrivedMillis, int heldBytes) {
-        super(caller, request, arrivedMillis, heldBytes);
+    Subscription(Caller caller, Request.Subscribe request, long arrivedNanos, int heldBytes) {
+        super(caller, request, arrivedNanos, heldBytes);
         this.from = request.from();
         this.creditBytes = request.creditBytes();
         caller.unsubscribe(request.id());

@@ -1,5 +1,6 @@
 package io.streamlift.node.stats;
 
+import io.streamlift.protocol.registry.Latencies;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,10 +11,19 @@ public record NodeStats(List<Stats> shards) {
     public Map<String, Long> snapshot() {
         Map<String, Long> sums = new TreeMap<>();
         for (Stat stat : Stat.values()) {
-            sums.put(
-                    stat.label(),
-                    shards.stream().mapToLong(shard -> shard.get(stat)).sum());
+            sums.put(stat.label(), sum(stat));
         }
         return sums;
+    }
+
+    /** From when a shard took each append up until it answered, or gave up. Their sum is {@link Stat#APPEND_NANOS}. */
+    public Latencies appends() {
+        Latencies all = new Latencies();
+        shards.forEach(shard -> all.add(shard.appends));
+        return all;
+    }
+
+    long sum(Stat stat) {
+        return shards.stream().mapToLong(shard -> shard.get(stat)).sum();
     }
 }

@@ -16,6 +16,9 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Answered {@code Cluster}. */
     record Status() implements AdminRequest {}
 
+    /** Answered {@code Recent}, for that long a time, or as much of it as the registry remembers. */
+    record GetActivity(int seconds) implements AdminRequest {}
+
     /** Sets the factor of streams created from now on. Answered {@code Done}. */
     record SetDefaultFactor(int factor) implements AdminRequest {}
 

@@ -7,6 +7,7 @@ import io.streamlift.protocol.registry.AdminRequest.Describe;
 import io.streamlift.protocol.registry.AdminRequest.Drain;
 import io.streamlift.protocol.registry.AdminRequest.DryRun;
 import io.streamlift.protocol.registry.AdminRequest.Explain;
+import io.streamlift.protocol.registry.AdminRequest.GetActivity;
 import io.streamlift.protocol.registry.AdminRequest.GetWave;
 import io.streamlift.protocol.registry.AdminRequest.ListPending;
 import io.streamlift.protocol.registry.AdminRequest.ListStreams;
@@ -37,6 +38,7 @@ final class AdminRequestCodec {
 
     private static void addCluster(Union<RegistryRequest> codec) {
         codec.add(32, Status.class, in -> new Status(), (status, out) -> {});
+        codec.add(90, GetActivity.class, in -> new GetActivity(in.fixed32()), (get, out) -> out.fixed32(get.seconds()));
         codec.add(
                 33,
                 SetDefaultFactor.class,

@@ -56,7 +56,8 @@ public sealed interface NodeRequest extends RegistryRequest {
             long registryPosition,
             long usedBytes,
             long freeBytes,
-            Traffic traffic)
+            Traffic traffic,
+            Activity activity)
             implements NodeRequest {}
 
     /**

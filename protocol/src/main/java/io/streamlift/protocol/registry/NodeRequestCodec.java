@@ -122,7 +122,8 @@ final class NodeRequestCodec {
                 in.varlong(),
                 in.varlong(),
                 in.varlong(),
-                Traffic.read(in));
+                Traffic.read(in),
+                Activity.read(in));
     }
 
     private static void writeHeartbeat(Heartbeat beat, WireWriter out) {
@@ -136,6 +137,7 @@ final class NodeRequestCodec {
         out.varint(beat.usedBytes());
         out.varint(beat.freeBytes());
         beat.traffic().write(out);
+        beat.activity().write(out);
     }
 
     private static Witness readWitness(WireReader in) {

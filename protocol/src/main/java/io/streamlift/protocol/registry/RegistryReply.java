@@ -42,6 +42,8 @@ public sealed interface RegistryReply {
 
     record Cluster(ClusterStatus status) implements RegistryReply {}
 
+    record Recent(Timeline timeline) implements RegistryReply {}
+
     record Wave(WaveStatus status) implements RegistryReply {}
 
     /** Oldest first. */

@@ -10,6 +10,7 @@ import io.streamlift.protocol.registry.RegistryReply.Estimate;
 import io.streamlift.protocol.registry.RegistryReply.Explanations;
 import io.streamlift.protocol.registry.RegistryReply.NotFound;
 import io.streamlift.protocol.registry.RegistryReply.Pulse;
+import io.streamlift.protocol.registry.RegistryReply.Recent;
 import io.streamlift.protocol.registry.RegistryReply.Records;
 import io.streamlift.protocol.registry.RegistryReply.Rejected;
 import io.streamlift.protocol.registry.RegistryReply.RestartSafety;
@@ -71,6 +72,11 @@ final class ReplyCodec {
 
     private static void addForOperators(Union<RegistryReply> codec) {
         codec.add(32, Done.class, in -> new Done(in.string()), (reply, out) -> out.string(reply.message()));
+        codec.add(
+                90,
+                Recent.class,
+                in -> new Recent(Timeline.read(in)),
+                (reply, out) -> reply.timeline().write(out));
         codec.add(33, NotFound.class, in -> new NotFound(in.string()), (reply, out) -> out.string(reply.reason()));
         codec.add(
                 34,

@@ -12,6 +12,7 @@ import io.streamlift.protocol.registry.AdminRequest.Describe;
 import io.streamlift.protocol.registry.AdminRequest.Drain;
 import io.streamlift.protocol.registry.AdminRequest.DryRun;
 import io.streamlift.protocol.registry.AdminRequest.Explain;
+import io.streamlift.protocol.registry.AdminRequest.GetActivity;
 import io.streamlift.protocol.registry.AdminRequest.GetWave;
 import io.streamlift.protocol.registry.AdminRequest.ListPending;
 import io.streamlift.protocol.registry.AdminRequest.ListStreams;
@@ -39,6 +40,7 @@ import io.streamlift.protocol.registry.RegistryReply.Unavailable;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.activity.ActivityLog;
 import io.streamlift.registry.table.Globals;
 import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.work.JobBoard;
@@ -77,6 +79,7 @@ public final class Registry {
     private final WaveCommands waveCommands;
     private final ClusterCommands clusterCommands;
     private final ClusterReports reports;
+    private final ActivityLog activity = new ActivityLog();
     private volatile @Nullable String failure;
 
     /** Takes up the state in the store, as of its last command. */
@@ -130,6 +133,7 @@ public final class Registry {
                     FindWork _,
                     Describe _,
                     Status _,
+                    GetActivity _,
                     DryRun _,
                     GetWave _,
                     ListWaves _,
@@ -163,6 +167,7 @@ public final class Registry {
         if (command.requests().isEmpty()) {
             roster.tick();
             waves.tick();
+            activity.tick(globals.wallMillis, waves::progress);
             jobs.invalidate();
         }
         List<RegistryReply> replies = new ArrayList<>(command.requests().size());
@@ -194,7 +199,11 @@ public final class Registry {
         }
         return switch (request) {
             case Boot boot -> boots.boot(boot);
-            case Heartbeat beat -> boots.heartbeat(beat);
+            case Heartbeat beat -> {
+                RegistryReply reply = boots.heartbeat(beat);
+                activity.take(beat.disk(), beat.sequence(), beat.activity());
+                yield reply;
+            }
             case Change change -> changes.apply(change);
             case StartWave start -> waveCommands.start(start);
             case Drain drain -> waveCommands.drain(drain);
@@ -219,6 +228,7 @@ public final class Registry {
             case Describe(StreamName stream) -> records(List.of(stream));
             case FindWork find -> new WorkFinder(tables, waves, find).find();
             case Status _ -> reports.status();
+            case GetActivity(int seconds) -> new RegistryReply.Recent(activity.last(seconds, tables.nodes::isUp));
             case CheckRestart(String node) -> reports.checkRestart(node);
             case ListStreams list -> reports.list(list);
             case ListStreamsOn list -> reports.listOn(list);

@@ -1,6 +1,7 @@
 package io.streamlift.registry.work;
 
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.Timeline;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus.Kind;
 import io.streamlift.protocol.registry.WaveStatus.State;
@@ -60,6 +61,14 @@ public final class Waves {
 
     public List<Wave> active() {
         return active;
+    }
+
+    /** How far each active wave has come, once it has been counted. */
+    public List<Timeline.Progress> progress() {
+        return active.stream()
+                .filter(wave -> wave.counted)
+                .map(wave -> new Timeline.Progress(wave.id, Math.max(0, wave.selected - remaining(wave, _ -> true))))
+                .toList();
     }
 
     public @Nullable Wave get(long id) {

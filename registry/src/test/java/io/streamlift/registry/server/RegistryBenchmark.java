@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.Activity;
 import io.streamlift.protocol.registry.AdminRequest.GetWave;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
 import io.streamlift.protocol.registry.AdminRequest.StartWave;
@@ -219,7 +220,17 @@ final class RegistryBenchmark {
             sequence++;
             disks.stream()
                     .map(disk -> registry.apply(new Heartbeat(
-                            disk, sequence, NodeList.EMPTY, false, true, viewVersion, 0, 0, 0, Traffic.NONE)))
+                            disk,
+                            sequence,
+                            NodeList.EMPTY,
+                            false,
+                            true,
+                            viewVersion,
+                            0,
+                            0,
+                            0,
+                            Traffic.NONE,
+                            Activity.NONE)))
                     .toList()
                     .forEach(this::note);
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.Activity;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus.MemberStatus;
 import io.streamlift.protocol.registry.Job;
@@ -166,7 +167,7 @@ class RegistryServerTest {
     void aLeaderStopsWhenANodeHasSeenMoreThanItsLogHolds() throws IOException {
         try (Members members = new Members(root, "a")) {
             var beat = new NodeRequest.Heartbeat(
-                    members.node(), 1, NodeList.EMPTY, false, true, 0, 1_000_000, 0, 0, Traffic.NONE);
+                    members.node(), 1, NodeList.EMPTY, false, true, 0, 1_000_000, 0, 0, Traffic.NONE, Activity.NONE);
             assertThat(members.link.ask(beat).join()).isInstanceOf(Unavailable.class);
             members.await("the alarm", () -> !members.failures.isEmpty());
             assertThat(members.failures.getFirst()).contains("has lost data");
@@ -188,7 +189,17 @@ class RegistryServerTest {
             members.await(
                     "a job",
                     () -> jobs.addAll(((Pulse) members.ask(new NodeRequest.Heartbeat(
-                                    members.node(), 1, NodeList.EMPTY, false, true, 0, 0, 0, 0, Traffic.NONE)))
+                                    members.node(),
+                                    1,
+                                    NodeList.EMPTY,
+                                    false,
+                                    true,
+                                    0,
+                                    0,
+                                    0,
+                                    0,
+                                    Traffic.NONE,
+                                    Activity.NONE)))
                             .jobs()));
             Work work = (Work)
                     members.ask(new NodeRequest.FindWork(1, jobs.getFirst().id(), null, 10, NodeList.EMPTY));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.Activity;
 import io.streamlift.protocol.registry.AdminRequest.Describe;
 import io.streamlift.protocol.registry.NodeRequest.Boot;
 import io.streamlift.protocol.registry.NodeRequest.Change;
@@ -165,10 +166,12 @@ class BootsTest {
     @Test
     void aRegistryBehindWhatANodeHasSeenRefusesEverythingEvenAfterARestart() {
         long seen = scene.beat(node).registryPosition();
-        scene.ask(new Heartbeat(node.disk(), 9, NodeList.EMPTY, false, true, 0, seen, 0, 0, Traffic.NONE));
+        scene.ask(
+                new Heartbeat(node.disk(), 9, NodeList.EMPTY, false, true, 0, seen, 0, 0, Traffic.NONE, Activity.NONE));
         assertThat(scene.registry.failure()).isNull();
 
-        scene.ask(new Heartbeat(node.disk(), 10, NodeList.EMPTY, false, true, 0, seen + 2, 0, 0, Traffic.NONE));
+        scene.ask(new Heartbeat(
+                node.disk(), 10, NodeList.EMPTY, false, true, 0, seen + 2, 0, 0, Traffic.NONE, Activity.NONE));
         scene.registry = new Registry(scene.store);
         assertThat(scene.ask(new Describe(STREAM))).isInstanceOf(Unavailable.class);
         assertThat(scene.ask(new Change(node.disk(), List.of(new Create(STREAM)))))

@@ -98,6 +98,7 @@ class DecoderFuzzTest {
                 new CancelWave(1),
                 new Rebalance(scene.token(), 0),
                 new CheckRestart("n1"),
+                new AdminRequest.GetActivity(60),
                 new AdminRequest.ListStreamsOn(1, null, 5),
                 new ListStreams(StreamCondition.MOVING, null, 5),
                 new Recover(STREAM, 2, "n2"),

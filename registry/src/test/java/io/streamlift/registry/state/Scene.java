@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.Activity;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.Describe;
 import io.streamlift.protocol.registry.AdminRequest.GetWave;
@@ -136,7 +137,17 @@ final class Scene {
 
     Heartbeat heartbeatOf(Node node, NodeList shunned, boolean farewell, boolean proven) {
         return new Heartbeat(
-                node.disk(), ++node.sequence, shunned, farewell, proven, 0, 0, 1000, node.freeBytes, node.traffic);
+                node.disk(),
+                ++node.sequence,
+                shunned,
+                farewell,
+                proven,
+                0,
+                0,
+                1000,
+                node.freeBytes,
+                node.traffic,
+                Activity.NONE);
     }
 
     Pulse beat(Node node) {
