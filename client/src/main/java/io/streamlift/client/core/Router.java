@@ -9,7 +9,7 @@ import io.streamlift.protocol.stream.StreamName;
 /**
  * Decides which node a stream's call goes to next. In order: the leader last heard of, or else the slot's home; the
  * other members of the quorum, or else of the slot; one node from outside, which will ask the registry; and round
- * again. Any choice but the first insists.
+ * again. Any choice but the first insists. A leader that was passed over is asked again whenever another member names it.
  */
 final class Router {
     /** One redirect is usual, and a second follows a move. More look like a circle. */
@@ -41,7 +41,9 @@ final class Router {
         Route route = call.route;
         boolean bySlot = route.quorum().isEmpty();
         int first = route.leader() == NodeList.NOBODY && bySlot ? homeOf(call.stream, view) : route.leader();
-        if (!call.tried.contains(first) && links.isUsable(first)) {
+        boolean hasTurn = call.vouchedFor || !call.tried.contains(first);
+        call.vouchedFor = false;
+        if (hasTurn && links.isUsable(first)) {
             return first;
         }
         call.insist = true;
@@ -50,7 +52,12 @@ final class Router {
         if (member != NodeList.NOBODY || !call.tried.all(members::contains)) {
             return member;
         }
-        return links.anyUsable(call.stream.slot() + call.setbacks, node -> !members.contains(node));
+        int outsider = links.anyUsable(call.stream.slot() + call.detours++, node -> !members.contains(node));
+        if (outsider != NodeList.NOBODY) {
+            // It gets one attempt, whatever it answers: an outsider can do nothing without the registry.
+            passOver(call, outsider);
+        }
+        return outsider;
     }
 
     /** Takes in a redirect that is not {@link #isStale}. Returns whether it names a leader in a newer epoch. */
@@ -58,11 +65,14 @@ final class Router {
         StreamRecord record = redirect.record();
         boolean newer = record.epoch() > call.route.epoch();
         boolean onward = redirect.leader() != from && links.isUsable(redirect.leader());
+        // Only a fresh voice can send the call back, so two nodes that name each other cannot hold it for ever.
+        boolean secondOpinion = from != call.route.leader() && !call.tried.contains(from);
         call.route = new Route(record.epoch(), redirect.leader(), record.quorum());
         if (newer) {
             call.tried = NodeList.EMPTY;
         }
-        if (!onward || (!newer && call.setbacks >= TRUSTED_REDIRECTS)) {
+        call.vouchedFor = onward && secondOpinion && call.tried.contains(redirect.leader());
+        if (!onward || call.vouchedFor || (!newer && call.setbacks >= TRUSTED_REDIRECTS)) {
             passOver(call, from);
         }
         if (redirect.leader() != NodeList.NOBODY) {

@@ -16,6 +16,12 @@ abstract class StreamCall extends Call {
 
     boolean insist;
 
+    /** Whether the leader gets the next attempt though it has had its turn, because another member has named it since. */
+    boolean vouchedFor;
+
+    /** How many outsiders have been asked, so that each time it is another. */
+    int detours;
+
     StreamCall(StreamName stream, long deadlineMillis, Consumer<Response> caller) {
         super(deadlineMillis, caller);
         this.stream = stream;

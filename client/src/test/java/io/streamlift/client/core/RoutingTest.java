@@ -54,6 +54,30 @@ class RoutingTest {
     }
 
     @Test
+    void aLeaderThatWasPassedOverIsAskedAgainWhenAMemberNamesIt() {
+        cluster.node(1).answers(request -> {
+            cluster.node(1).appends();
+            return ScriptedCluster.redirect(request.id(), 2, NodeList.NOBODY, 1, 2, 3);
+        });
+        cluster.node(2).redirects(2, 1, 1, 2, 3);
+
+        assertThat(cluster.append()).isInstanceOf(Response.Appended.class);
+        assertThat(cluster.takePath()).containsExactly("1", "2!", "1!");
+    }
+
+    @Test
+    void anOutsiderThatRefusesIsNotWaitedFor() {
+        IntStream.of(1, 2, 3).forEach(id -> cluster.node(id).redirects(2, NodeList.NOBODY, 1, 2, 3));
+        cluster.node(4).answers(request -> {
+            cluster.node(1).appends();
+            return new Response.Failure(request.id(), ErrorCode.REFUSED, "overloaded");
+        });
+
+        assertThat(cluster.append()).isInstanceOf(Response.Appended.class);
+        assertThat(cluster.takePath()).containsExactly("1", "2!", "3!", "4!", "1!");
+    }
+
+    @Test
     void aCircleOfRedirectsIsLeft() {
         cluster.node(1).redirects(2, 2, 1, 2, 3);
         cluster.node(2).redirects(2, 1, 1, 2, 3);

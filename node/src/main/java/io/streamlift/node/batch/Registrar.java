@@ -25,6 +25,12 @@ public final class Registrar {
     private static final int MAX_BATCHES_OUT = 2;
     private static final int MAX_WAITING = 20_000;
 
+    /** How long a request waits for the registry before the node makes do with what it knows. */
+    public static final long PATIENCE_MILLIS = 1_000;
+
+    /** The same, once waiting has proved vain. A client may have several nodes to try before it finds a member. */
+    private static final long SPENT_PATIENCE_MILLIS = 50;
+
     /** Is given the stream's record, or null if the registry did not answer and the outcome is unknown. */
     public interface Outcome extends Consumer<@Nullable StreamRecord> {}
 
@@ -36,6 +42,7 @@ public final class Registrar {
     private final Lane<StreamName> lookups;
     private final Lane<StreamName> freshLookups;
     private final Lane<RecordChange> changes;
+    private boolean silent;
     private boolean closed;
 
     public Registrar(Host host, Turn turn, Supplier<Witness> disk) {
@@ -69,6 +76,18 @@ public final class Registrar {
         return lookups.waiting.size() + freshLookups.waiting.size() + changes.waiting.size() > MAX_WAITING;
     }
 
+    /** Whether the last batch to end was given up on. A registry that answers late is slow, and not silent. */
+    public boolean isSilent() {
+        return silent;
+    }
+
+    /** How long a request should wait for an answer that is asked for now. */
+    public long patienceMillis() {
+        // A lookup waits for no commit, so one that is overdue is the first sign of an outage.
+        boolean overdue = lookups.batchesOut > 0 && turn.nowMillis() - lookups.lastSentMillis > PATIENCE_MILLIS;
+        return silent || overdue ? SPENT_PATIENCE_MILLIS : PATIENCE_MILLIS;
+    }
+
     public void flush() {
         lookups.flush();
         freshLookups.flush();
@@ -83,6 +102,7 @@ public final class Registrar {
         final ArrayDeque<Entry<Q>> waiting = new ArrayDeque<>();
         final Function<List<Q>, NodeRequest> request;
         int batchesOut;
+        long lastSentMillis;
 
         Lane(Function<List<Q>, NodeRequest> request) {
             this.request = request;
@@ -105,6 +125,7 @@ public final class Registrar {
                     }
                 }
                 batchesOut++;
+                lastSentMillis = turn.nowMillis();
                 host.ask(request.apply(questions), reply -> answered(batch, reply));
             }
         }
@@ -112,6 +133,7 @@ public final class Registrar {
         void answered(List<Entry<Q>> batch, RegistryReply reply) {
             batchesOut--;
             turn.open();
+            silent = !(reply instanceof RegistryReply.Records);
             if (reply instanceof RegistryReply.Records(var records)) {
                 Iterator<StreamRecord> each = records.iterator();
                 batch.forEach(

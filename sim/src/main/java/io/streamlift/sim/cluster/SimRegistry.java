@@ -59,6 +59,7 @@ public final class SimRegistry {
     private Registry state = new Registry(store);
     private boolean running = true;
     private long lagNanos;
+    private long slownessNanos;
 
     SimRegistry(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -100,6 +101,11 @@ public final class SimRegistry {
     /** Lets lookups be this stale, and some commands take this long to commit. */
     public void lagBy(Duration lag) {
         lagNanos = lag.toNanos();
+    }
+
+    /** Makes every change of records take this much longer to commit, with nothing else amiss. */
+    public void slowBy(Duration delay) {
+        slownessNanos = delay.toNanos();
     }
 
     /** Tells the listener of each new record, at the step that commits it. */
@@ -159,7 +165,9 @@ public final class SimRegistry {
             }
             long delay =
                     dice.spread(MIN_COMMIT_NANOS, MAX_COMMIT_NANOS) + (late ? dice.spread(lagNanos / 10, lagNanos) : 0);
-            world.afterNanos(delay, () -> commit(request, respond));
+            world.afterNanos(
+                    delay + (request instanceof NodeRequest.Change ? slownessNanos : 0),
+                    () -> commit(request, respond));
         }
     }
 

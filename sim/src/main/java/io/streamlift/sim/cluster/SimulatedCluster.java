@@ -215,6 +215,7 @@ public final class SimulatedCluster {
         network.heal();
         registry.start();
         registry.lagBy(Duration.ZERO);
+        registry.slowBy(Duration.ZERO);
         for (SimNode node : nodes()) {
             node.clock.skewBy(Duration.ZERO);
             node.disk().recover();

@@ -1,0 +1,204 @@
+package io.streamlift.node.shard;
+
+import io.streamlift.node.batch.Registrar;
+import io.streamlift.node.call.Call;
+import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.stats.Stat;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.RecordChange;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Requests that wait for the registry, because this node has no record of their stream or doubts the one it has. There
+ * is one question for each stream at a time, and no request waits for longer than {@link Registrar#patienceMillis}.
+ */
+final class Inquiries {
+    private enum Question {
+        LOOK_UP,
+        /** The answer cannot be stale. Nothing less may tell a client that its stream is lost. */
+        LOOK_UP_FRESH,
+        CREATE
+    }
+
+    private static final class Inquiry {
+        final StreamName stream;
+        final Question question;
+
+        /** The calls that preceded the question. The answer can speak only for these. */
+        final List<Call> covered;
+
+        final List<Call> later = new ArrayList<>(0);
+        long waitingSinceMillis;
+
+        Inquiry(StreamName stream, Question question, List<Call> covered, long nowMillis) {
+            this.stream = stream;
+            this.question = question;
+            this.covered = new ArrayList<>(covered);
+            this.waitingSinceMillis = nowMillis;
+        }
+
+        void endCalls(Consumer<Call> end) {
+            covered.forEach(end);
+            later.forEach(end);
+            covered.clear();
+            later.clear();
+        }
+    }
+
+    private final ShardContext shard;
+    private final BiConsumer<Call, Replica> route;
+
+    /** The longest waiting first. */
+    private final LinkedHashMap<StreamName, Inquiry> open = new LinkedHashMap<>();
+
+    /** {@code route} takes a call on once its stream is known, as well as it is going to be. */
+    Inquiries(ShardContext shard, BiConsumer<Call, Replica> route) {
+        this.shard = shard;
+        this.route = route;
+    }
+
+    void add(Call call, Replica replica) {
+        Inquiry inquiry = open.get(replica.stream());
+        if (inquiry == null) {
+            ask(replica, List.of(call));
+        } else {
+            inquiry.later.add(call);
+        }
+    }
+
+    void tick() {
+        long now = shard.nowMillis();
+        long patienceMillis = shard.registrar.patienceMillis();
+        List<Inquiry> overdue = open.values().stream()
+                .takeWhile(inquiry -> now - inquiry.waitingSinceMillis > patienceMillis)
+                .toList();
+        for (Inquiry inquiry : overdue) {
+            if (inquiry.question != Question.CREATE || !isHome(inquiry.stream) || shard.registrar.isSilent()) {
+                shard.cache.with(inquiry.stream, replica -> resolve(inquiry, replica, null));
+            } else if (now - inquiry.waitingSinceMillis > Registrar.PATIENCE_MILLIS) {
+                // A client waits out a refusal here. Sent elsewhere, it would have the stream created away from home.
+                inquiry.endCalls(call -> call.fail(ErrorCode.REFUSED, "the registry is slow to create the stream"));
+                inquiry.waitingSinceMillis = now;
+                open.putLast(inquiry.stream, inquiry);
+            }
+        }
+    }
+
+    private void ask(Replica replica, List<Call> calls) {
+        if (shard.registrar.isOverloaded()) {
+            shard.stats.add(Stat.REQUESTS_OVERLOADED, calls.size());
+            calls.forEach(call -> call.fail(ErrorCode.REFUSED, "too many requests are waiting for the registry"));
+            return;
+        }
+        StreamName stream = replica.stream();
+        Question question = !replica.record().exists() && calls.stream().anyMatch(this::mayCreate)
+                ? Question.CREATE
+                : isLost(replica) ? Question.LOOK_UP_FRESH : Question.LOOK_UP;
+        Inquiry inquiry = new Inquiry(stream, question, calls, shard.nowMillis());
+        open.put(stream, inquiry);
+        Registrar.Outcome outcome = record -> shard.cache.with(stream, loaded -> resolve(inquiry, loaded, record));
+        switch (question) {
+            case LOOK_UP -> shard.registrar.lookUp(stream, outcome);
+            case LOOK_UP_FRESH -> shard.registrar.lookUpFresh(stream, outcome);
+            case CREATE -> {
+                shard.stats.count(Stat.STREAM_CREATIONS);
+                shard.registrar.change(new RecordChange.Create(stream), outcome);
+            }
+        }
+    }
+
+    private void resolve(Inquiry inquiry, Replica replica, @Nullable StreamRecord answer) {
+        if (answer != null) {
+            shard.replicas.learn(replica, answer);
+        }
+        if (!open.remove(inquiry.stream, inquiry)) {
+            return;
+        }
+        if (replica.record().exists() && !isLost(replica)) {
+            inquiry.endCalls(call -> route.accept(call, replica));
+            return;
+        }
+        if (answer == null) {
+            inquiry.endCalls(Inquiries::sendElsewhere);
+            return;
+        }
+        List<Call> left = new ArrayList<>();
+        if (!replica.record().exists()) {
+            inquiry.covered.forEach(call -> answerAbsent(call, inquiry.question));
+        } else if (inquiry.question == Question.LOOK_UP_FRESH && answer.equals(replica.record())) {
+            inquiry.covered.forEach(Inquiries::answerLost);
+        } else {
+            left.addAll(inquiry.covered);
+        }
+        left.addAll(inquiry.later);
+        // A second question gets a full measure of patience too, so those who have waited long are answered now (P4).
+        Predicate<Call> tooOld = call -> call.ageMillis(shard.nowMillis()) > Registrar.PATIENCE_MILLIS / 2;
+        left.stream().filter(tooOld).forEach(Inquiries::sendElsewhere);
+        left.removeIf(tooOld);
+        if (!left.isEmpty()) {
+            ask(replica, left);
+        }
+    }
+
+    private void answerAbsent(Call call, Question question) {
+        Request.Routed request = call.request();
+        if (createsStream(request) && request.insist() && question == Question.CREATE) {
+            call.fail(ErrorCode.REFUSED, "the cluster has fewer nodes than the default factor");
+        } else if (createsStream(request)) {
+            call.redirect(StreamRecord.NONE, homeOf(request.stream()));
+        } else if (request instanceof Request.Append) {
+            call.answer(new Response.WrongPosition(call.id(), 0));
+        } else {
+            call.fail(ErrorCode.NO_SUCH_STREAM, "there is no stream " + request.stream());
+        }
+    }
+
+    private static void answerLost(Call call) {
+        call.fail(
+                ErrorCode.LOST,
+                "most of the nodes that held " + call.request().stream()
+                        + " are retired; see `streamlift stream recover --help`");
+    }
+
+    /** Not a refusal, which a client would wait out here: another node may know the stream without the registry. */
+    private static void sendElsewhere(Call call) {
+        call.redirect(StreamRecord.NONE, NodeList.NOBODY);
+    }
+
+    /** In an outage clients insist at every node, and whichever the registry heard first would keep the stream. */
+    private boolean mayCreate(Call call) {
+        Request.Routed request = call.request();
+        return createsStream(request)
+                && (isHome(request.stream()) || (request.insist() && !shard.registrar.isSilent()));
+    }
+
+    private static boolean createsStream(Request.Routed request) {
+        return request instanceof Request.Subscribe
+                || (request instanceof Request.Append append && append.expected() <= 0);
+    }
+
+    private boolean isLost(Replica replica) {
+        return shard.membership.view().isLost(replica.record());
+    }
+
+    private boolean isHome(StreamName stream) {
+        return homeOf(stream) == shard.self();
+    }
+
+    private int homeOf(StreamName stream) {
+        NodeList slot = shard.membership.view().slotOf(stream);
+        return slot.isEmpty() ? shard.self() : slot.get(0);
+    }
+}

@@ -1,0 +1,92 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.sim.cluster.SimClient;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a registry that is down, or only slow, may cost. */
+class RegistryOffThePathTest {
+    private static final String[] NODES = {"a", "b", "c", "d", "e", "f"};
+
+    /** The streams are quiet, and flushes take part of a tick: the simulator's usual load and disks are neither. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void appendsToSettledStreamsDoNotNoticeAnOutage(long seed) {
+        var cluster = SimulatedCluster.of(seed, NODES);
+        List<SimStream> streams = settledStreams(cluster, 40);
+        cluster.nodes().forEach(node -> node.disk().slowTo(ofMillis(10)));
+        cluster.registry().stop();
+
+        List<Traffic> writers = IntStream.range(0, streams.size())
+                .mapToObj(index -> new Traffic(cluster, streams.get(index), ofMillis(1_500 + 37L * index)))
+                .toList();
+        cluster.runFor(ofSeconds(12));
+
+        writers.forEach(Traffic::finishWithNothingLost);
+        assertThat(writers).allSatisfy(writer -> assertThat(writer.slowest()).isLessThan(ofMillis(500)));
+        cluster.healAndVerify();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void norDoesAFailover(long seed) {
+        var cluster = SimulatedCluster.of(seed, NODES);
+        List<SimStream> streams = settledStreams(cluster, 40);
+        cluster.registry().stop();
+        List<Traffic> writers = streams.stream()
+                .map(stream -> new Traffic(cluster, stream, ofMillis(130)))
+                .toList();
+        cluster.runFor(ofSeconds(1));
+
+        cluster.node("a").kill();
+        cluster.runFor(ofSeconds(3));
+
+        writers.forEach(Traffic::finishWithNothingLost);
+        assertThat(writers).allSatisfy(writer -> assertThat(writer.slowest()).isLessThan(ofSeconds(1)));
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aSlowRegistryIsWaitedForAtTheHomeOfANewStream() {
+        var cluster = SimulatedCluster.of(1, NODES);
+        cluster.runFor(ofSeconds(2));
+        cluster.registry().slowBy(ofMillis(1_800));
+
+        var appends = IntStream.range(0, 60)
+                .mapToObj(number -> {
+                    cluster.runFor(ofMillis(70));
+                    return cluster.stream("new/" + number).append("first");
+                })
+                .toList();
+
+        appends.forEach(append -> assertThat(cluster.await(append)).isEqualTo(SimClient.Outcome.STORED));
+        assertThat(cluster.streams())
+                .allSatisfy(stream -> assertThat(stream.record().quorum().get(0))
+                        .isEqualTo(
+                                cluster.registry().view().slotOf(stream.name()).get(0)));
+        assertThat(cluster.counters()).as("each is asked for once").containsEntry("stream_creations_total", 60L);
+        cluster.healAndVerify();
+    }
+
+    private static List<SimStream> settledStreams(SimulatedCluster cluster, int count) {
+        cluster.runFor(ofSeconds(2));
+        List<SimStream> streams = IntStream.range(0, count)
+                .mapToObj(number -> cluster.stream("steady/" + number))
+                .toList();
+        streams.forEach(stream -> stream.appendAndAwaitAck("first"));
+        long wave = cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 3));
+        cluster.runUntil(() -> cluster.wave(wave).hasEnded());
+        return streams;
+    }
+}
