@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,7 +25,14 @@ import picocli.CommandLine.Option;
         header = "Time the main job: a wave from factor 1 to 3 under load.",
         description = "Starts a cluster, loads it, and posts open-loop traffic before, during and after a wave of every"
                 + " stream, a quarter of them onto three new nodes. Checks every answer, and prints its figures last,"
-                + " one a line. Takes about a minute.")
+                + " one a line. Takes about a minute.",
+        commandListHeading = "%nOther measurements:%n",
+        subcommands = {
+            BenchTrials.OfRestart.class,
+            BenchTrials.OfIdle.class,
+            BenchTrials.OfOneCore.class,
+            BenchTrials.OfFollowers.class
+        })
 final class BenchCommand implements Callable<Integer> {
     private static final int HOT_RATE = 4000;
 
@@ -79,11 +85,7 @@ final class BenchCommand implements Callable<Integer> {
         figures.put("append_p99_after_ms", appendP99(after));
         figures.put("streams_upgraded_per_second", Math.round(wave.streamsPerSecond()));
         figures.put("appends_per_server_cpu_second", Math.round(after.appendsPerCpuSecond()));
-        output.print(
-                figures,
-                figures.entrySet().stream()
-                        .map(figure -> figure.getKey() + " " + figure.getValue())
-                        .collect(Collectors.joining("\n")));
+        output.figures(figures);
         return recording.verdict().passed() ? 0 : 1;
     }
 

@@ -55,7 +55,8 @@ final class ClusterCommand {
 
         ClusterOptions options() {
             int count = Objects.requireNonNullElse(nodes, 3);
-            return new ClusterOptions(count, registryMembers, zones, basePort, loops, heapMib, List.of(), faults, true);
+            return new ClusterOptions(
+                    count, registryMembers, zones, basePort, loops, heapMib, List.of(), faults, true, false);
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,6 +35,15 @@ final class Output {
         PrintWriter out = command.commandLine().getOut();
         out.println(json ? JSON.writeValueAsString(value) : (progressShown ? CLEAR_LINE : "") + text);
         out.flush();
+    }
+
+    /** Prints a name and its value on each line. */
+    void figures(Map<String, Object> figures) {
+        print(
+                figures,
+                figures.entrySet().stream()
+                        .map(figure -> figure.getKey() + " " + figure.getValue())
+                        .collect(Collectors.joining("\n")));
     }
 
     /** Prints to standard error, where it does not disturb JSON. */

@@ -11,6 +11,7 @@ import java.util.List;
  * @param javaFlags come after the defaults and {@code STREAMLIFT_SERVER_JAVA_OPTS}, and so override them
  * @param faults whether nodes accept the network and disk faults of {@link Faults}
  * @param detached whether the processes outlive this JVM
+ * @param small whether each node is held to one core, and sized as on a machine with that and 4 GiB. Needs Linux
  */
 public record ClusterOptions(
         int nodes,
@@ -21,7 +22,8 @@ public record ClusterOptions(
         int heapMib,
         List<String> javaFlags,
         boolean faults,
-        boolean detached) {
+        boolean detached,
+        boolean small) {
     public ClusterOptions {
         require(nodes >= 1, "a cluster needs at least one node");
         require(registryMembers == 3 || registryMembers == 5, "a registry has 3 or 5 members");
@@ -33,39 +35,51 @@ public record ClusterOptions(
 
     /** That many nodes in three zones, and three registry members, on free ports, ending with this JVM. */
     public static ClusterOptions of(int nodes) {
-        return new ClusterOptions(nodes, 3, 3, 0, 0, 0, List.of(), false, false);
+        return new ClusterOptions(nodes, 3, 3, 0, 0, 0, List.of(), false, false, false);
     }
 
     public ClusterOptions withRegistryMembers(int count) {
-        return new ClusterOptions(nodes, count, zones, basePort, loops, heapMib, javaFlags, faults, detached);
+        return new ClusterOptions(nodes, count, zones, basePort, loops, heapMib, javaFlags, faults, detached, small);
     }
 
     public ClusterOptions withZones(int count) {
-        return new ClusterOptions(nodes, registryMembers, count, basePort, loops, heapMib, javaFlags, faults, detached);
+        return new ClusterOptions(
+                nodes, registryMembers, count, basePort, loops, heapMib, javaFlags, faults, detached, small);
     }
 
     public ClusterOptions withBasePort(int port) {
-        return new ClusterOptions(nodes, registryMembers, zones, port, loops, heapMib, javaFlags, faults, detached);
+        return new ClusterOptions(
+                nodes, registryMembers, zones, port, loops, heapMib, javaFlags, faults, detached, small);
     }
 
     public ClusterOptions withLoops(int count) {
-        return new ClusterOptions(nodes, registryMembers, zones, basePort, count, heapMib, javaFlags, faults, detached);
+        return new ClusterOptions(
+                nodes, registryMembers, zones, basePort, count, heapMib, javaFlags, faults, detached, small);
     }
 
     public ClusterOptions withHeapMib(int mib) {
-        return new ClusterOptions(nodes, registryMembers, zones, basePort, loops, mib, javaFlags, faults, detached);
+        return new ClusterOptions(
+                nodes, registryMembers, zones, basePort, loops, mib, javaFlags, faults, detached, small);
     }
 
     public ClusterOptions withJavaFlags(List<String> flags) {
-        return new ClusterOptions(nodes, registryMembers, zones, basePort, loops, heapMib, flags, faults, detached);
+        return new ClusterOptions(
+                nodes, registryMembers, zones, basePort, loops, heapMib, flags, faults, detached, small);
     }
 
     public ClusterOptions withFaults() {
-        return new ClusterOptions(nodes, registryMembers, zones, basePort, loops, heapMib, javaFlags, true, detached);
+        return new ClusterOptions(
+                nodes, registryMembers, zones, basePort, loops, heapMib, javaFlags, true, detached, small);
     }
 
     public ClusterOptions withDetached() {
-        return new ClusterOptions(nodes, registryMembers, zones, basePort, loops, heapMib, javaFlags, faults, true);
+        return new ClusterOptions(
+                nodes, registryMembers, zones, basePort, loops, heapMib, javaFlags, faults, true, small);
+    }
+
+    public ClusterOptions withSmallNodes() {
+        return new ClusterOptions(
+                nodes, registryMembers, zones, basePort, loops, heapMib, javaFlags, faults, detached, true);
     }
 
     private static void require(boolean holds, String message) {

@@ -19,6 +19,9 @@ final class Launcher {
     private static final int MAX_NODE_HEAP_MIB = 6144;
     private static final int MAX_REGISTRY_HEAP_MIB = 1536;
 
+    /** What bin/streamlift gives a node on a machine of 4 GiB. */
+    private static final int SMALL_NODE_HEAP_MIB = 4096 * 2 / 5;
+
     private final Layout layout;
     private final ClusterOptions options;
 
@@ -39,6 +42,9 @@ final class Launcher {
         List<String> command = new ArrayList<>();
         if (options.detached()) {
             command.add(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
+        }
+        if (isSmall(entry)) {
+            command.addAll(List.of("taskset", "-c", Integer.toString(coreOf(entry))));
         }
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add(marker(home));
@@ -85,7 +91,7 @@ final class Launcher {
                 .toList();
         int heapMib = entry.registry() ? Math.min(heapShareMib(), MAX_REGISTRY_HEAP_MIB) : nodeHeapMib();
         // The JVM, Netty, Ratis and RocksDB all size their thread pools by this count.
-        int processors = Math.min(cores(), entry.registry() ? 4 : 2 * loops() + 1);
+        int processors = isSmall(entry) ? 1 : Math.min(cores(), entry.registry() ? 4 : 2 * loops() + 1);
         List<String> flags = new ArrayList<>(List.of(
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
@@ -102,14 +108,30 @@ final class Launcher {
         return flags;
     }
 
+    private boolean isSmall(Layout.Entry entry) {
+        return options.small() && !entry.registry();
+    }
+
+    /** Nodes take the cores from the last one down, and share them only if there are too few. */
+    private int coreOf(Layout.Entry node) {
+        List<Integer> cores = Os.allowedCores().reversed();
+        return cores.get((layout.entries().indexOf(node) - options.registryMembers()) % cores.size());
+    }
+
     /** A quarter of the cores go to the registry and clients. Of the rest, half go to disks and collectors. */
     private int loops() {
 
-        return options.loops() != 0 ? options.loops() : Math.clamp(3L * cores() / (8L * options.nodes()), 1, MAX_LOOPS);
+        if (options.loops() != 0) {
+            return options.loops();
+        }
+        return options.small() ? 1 : Math.clamp(3L * cores() / (8L * options.nodes()), 1, MAX_LOOPS);
     }
 
     private int nodeHeapMib() {
-        return options.heapMib() != 0 ? options.heapMib() : heapShareMib();
+        if (options.heapMib() != 0) {
+            return options.heapMib();
+        }
+        return options.small() ? SMALL_NODE_HEAP_MIB : heapShareMib();
     }
 
     /** Heaps take at most two fifths of the memory; RocksDB, the page cache and clients need the rest. */

@@ -5,8 +5,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /** What the JDK cannot do or tell about a process. */
 final class Os {
@@ -38,6 +41,21 @@ final class Os {
     static long residentBytes(ProcessHandle process) {
         String kib = status(process, "VmRSS").replace("kB", "").strip();
         return kib.isEmpty() ? 0 : Long.parseLong(kib) << 10;
+    }
+
+    /** The cores that this process may run on, in order. */
+    static List<Integer> allowedCores() {
+        String ranges = status(ProcessHandle.current(), "Cpus_allowed_list");
+        if (ranges.isEmpty()) {
+            throw new IllegalStateException("only on Linux can a node be held to one core");
+        }
+        List<Integer> cores = new ArrayList<>();
+        for (String range : ranges.split(",", -1)) {
+            String[] ends = range.split("-", -1);
+            IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
+                    .forEach(cores::add);
+        }
+        return cores;
     }
 
     /** Polls until the condition holds, and says whether it did in time. */

@@ -14,7 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * They lie below the range that the kernel gives to outgoing connections, in a block that this JVM claims from others
  * like it by listening on its first port.
  */
-final class Ports {
+public final class Ports {
     private static final Path OUTGOING_RANGE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
     private static final int LOWEST = 10_000;
     private static final int USUAL_LIMIT = 32_000;
@@ -26,7 +26,7 @@ final class Ports {
     private Ports() {}
 
     /** The first of two free ports in a row. */
-    static synchronized int nextPair() {
+    public static synchronized int nextPair() {
         while (true) {
             next += 2;
             if (CLAIMS.isEmpty() || next % BLOCK == 0) {

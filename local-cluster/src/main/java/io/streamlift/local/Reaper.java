@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
  * paused process cannot watch its parent, so a shell does the watching: it remembers the last line of pids it was sent
  * and acts when the pipe closes.
  */
-final class Reaper implements AutoCloseable {
+public final class Reaper implements AutoCloseable {
     private static final String SCRIPT =
             "trap '' INT TERM HUP; pids=; while read -r line; do pids=$line; done; [ -z \"$pids\" ] || kill -9 $pids";
 
@@ -21,7 +21,7 @@ final class Reaper implements AutoCloseable {
     private final Writer shell;
     private boolean closed;
 
-    Reaper() {
+    public Reaper() {
         try {
             shell = new ProcessBuilder("sh", "-c", SCRIPT)
                     .redirectOutput(ProcessBuilder.Redirect.DISCARD)
@@ -33,7 +33,7 @@ final class Reaper implements AutoCloseable {
         }
     }
 
-    synchronized void watch(Process process) {
+    public synchronized void watch(Process process) {
         if (closed) {
             process.destroyForcibly();
             throw new IllegalStateException("the cluster has been closed");

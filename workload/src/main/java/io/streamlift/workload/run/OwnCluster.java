@@ -19,7 +19,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A local cluster that lives for one run, and what is done to the machine around it. */
-final class OwnCluster implements AutoCloseable {
+public final class OwnCluster implements AutoCloseable {
     private static final Set<Fault.Kind> INSIDE_NODES =
             EnumSet.of(Fault.Kind.PARTITION, Fault.Kind.CUT_REGISTRY, Fault.Kind.SLOW_DISK);
 
@@ -47,20 +47,24 @@ final class OwnCluster implements AutoCloseable {
     }
 
     static OwnCluster start(Workload workload, Site.Own site, Display display) throws IOException {
-        // Always a new directory, because it is deleted afterwards.
-        Path dir = site.dir() == null
-                ? Files.createTempDirectory("streamlift-")
-                : Files.createTempDirectory(Files.createDirectories(site.dir()), "streamlift-");
         ClusterOptions options = ClusterOptions.of(workload.nodes());
         if (workload.faults().stream().anyMatch(fault -> INSIDE_NODES.contains(fault.kind()))) {
             options = options.withFaults();
         }
-        display.say("Starting " + workload.nodes() + " nodes and a registry of " + options.registryMembers() + " in "
+        return start(options, site, display);
+    }
+
+    public static OwnCluster start(ClusterOptions options, Site.Own site, Display display) throws IOException {
+        // Always a new directory, because it is deleted afterwards.
+        Path dir = site.dir() == null
+                ? Files.createTempDirectory("streamlift-")
+                : Files.createTempDirectory(Files.createDirectories(site.dir()), "streamlift-");
+        display.say("Starting " + options.nodes() + " nodes and a registry of " + options.registryMembers() + " in "
                 + dir + ".");
         return new OwnCluster(dir, options, site, display);
     }
 
-    LocalCluster processes() {
+    public LocalCluster processes() {
         return cluster;
     }
 
@@ -96,7 +100,7 @@ final class OwnCluster implements AutoCloseable {
         }
     }
 
-    void keepLogsIf(boolean wanted) {
+    public void keepLogsIf(boolean wanted) {
         keepLogs = wanted;
     }
 

@@ -1,0 +1,52 @@
+package io.streamlift.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.cli.Main;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The subcommands of {@code bench}, on real processes at a small size. */
+class TrialTest {
+    @Test
+    void aRestartIsTimedUntilTheNodeIsProven() {
+        JsonNode figures = bench("restart --replicas 1200 --rate 200 --seconds 2");
+        assertThat(figures.get("replicas").asInt()).isEqualTo(1200);
+        assertThat(Stream.of("serving_seconds", "proven_seconds", "busiest_proven_seconds")
+                        .map(name -> figures.get(name).asDouble()))
+                .isSorted()
+                .allMatch(seconds -> seconds > 0);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void anIdleNodeIsWatchedAtEachSize() {
+        JsonNode figures = bench("idle --replicas 100,300 --rest 0 --seconds 1 --small");
+        assertThat(figures.get("resident_mib_at_100").asInt()).isPositive();
+        assertThat(figures.get("resident_mib_at_300").asInt()).isPositive();
+    }
+
+    @Test
+    void followedStreamsAreTimedUnderEachFault() {
+        JsonNode figures = bench("followers --streams 60 --rate 200 --seconds 1");
+        assertThat(Stream.of("usual", "registry_failover", "paused", "slow_disk"))
+                .allMatch(phase -> figures.get("followed_p99_" + phase + "_ms").asDouble() > 0);
+    }
+
+    private static JsonNode bench(String arguments) {
+        StringWriter figures = new StringWriter();
+        StringWriter progress = new StringWriter();
+        int exit = Main.commandLine()
+                .setOut(new PrintWriter(figures))
+                .setErr(new PrintWriter(progress))
+                .execute(("bench " + arguments + " --json").split(" ", -1));
+        assertThat(exit).as("the exit code, after:%n%s", progress).isZero();
+        return JsonMapper.shared().readTree(figures.toString());
+    }
+}
