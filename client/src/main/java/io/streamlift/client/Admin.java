@@ -1,5 +1,9 @@
 package io.streamlift.client;
 
+import io.streamlift.protocol.access.Grant;
+import io.streamlift.protocol.access.Secret;
+import io.streamlift.protocol.access.Token;
+import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
@@ -90,6 +94,26 @@ public final class Admin {
     /** Starts a wave that spreads the streams over all nodes. A cap of 0 is none. */
     public CompletableFuture<WaveStatus> rebalance(long capBytesPerSecond) {
         return sendForWave(new AdminRequest.Rebalance(UUID.randomUUID(), capBytesPerSecond));
+    }
+
+    /** Makes a token. The cluster never learns its secret, so this is the only time that it can be had. */
+    public CompletableFuture<Token> createToken(String name, List<Grant> grants) {
+        Secret secret = Secret.random();
+        return send(
+                        new AdminRequest.CreateToken(name, List.copyOf(grants), secret.digest()),
+                        RegistryReply.Tokens.class)
+                .thenApply(reply -> new Token(reply.tokens().get(0).id(), secret));
+    }
+
+    /** Oldest first, with those revoked lately. */
+    public CompletableFuture<List<TokenInfo>> tokens() {
+        return send(new AdminRequest.ListTokens(0), RegistryReply.Tokens.class).thenApply(RegistryReply.Tokens::tokens);
+    }
+
+    /** Each node acts on it at its next heartbeat, about half a second later, and ends the token's tails. */
+    public CompletableFuture<TokenInfo> revokeToken(long id) {
+        return send(new AdminRequest.RevokeToken(id), RegistryReply.Tokens.class)
+                .thenApply(reply -> reply.tokens().get(0));
     }
 
     /** Sends any request, and completes with the kind of reply that its documentation names. */

@@ -22,6 +22,7 @@ final class Answers {
         return switch (failure.code()) {
             case INVALID, NO_SUCH_STREAM -> new AppendResult.Invalid(failure.message(), false);
             case TOO_LARGE -> new AppendResult.Invalid(failure.message(), true);
+            case DENIED -> new AppendResult.Denied(failure.message());
             case LOST -> new AppendResult.Lost(failure.message());
             case REFUSED -> new AppendResult.Refused(failure.message());
             case UNKNOWN -> new AppendResult.Unknown(failure.message());

@@ -22,4 +22,7 @@ public sealed interface AppendResult {
 
     /** The request breaks a rule, and would again. {@code tooLarge} says that the rule is a limit on size. */
     record Invalid(String reason, boolean tooLarge) implements AppendResult {}
+
+    /** Nothing was stored: the client has no valid token, or none that may append to this stream. */
+    record Denied(String reason) implements AppendResult {}
 }

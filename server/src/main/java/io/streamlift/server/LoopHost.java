@@ -5,13 +5,14 @@ import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.registry.link.RegistryLink;
+import io.streamlift.server.access.Gate;
 import io.streamlift.server.loop.Loop;
 import io.streamlift.server.loop.WallClock;
 import io.streamlift.server.net.PeerLinks;
 import java.util.function.Consumer;
 
 /** One shard's world, for real. */
-record LoopHost(Loop loop, WallClock clock, PeerLinks peers, RegistryLink registry) implements Host {
+record LoopHost(Loop loop, WallClock clock, PeerLinks peers, RegistryLink registry, Gate gate) implements Host {
     @Override
     public void execute(Runnable task) {
         loop.execute(task);
@@ -44,6 +45,9 @@ record LoopHost(Loop loop, WallClock clock, PeerLinks peers, RegistryLink regist
 
     @Override
     public void ask(RegistryRequest request, Consumer<RegistryReply> reply) {
-        var _ = registry.ask(request).thenAccept(answer -> loop.execute(() -> reply.accept(answer)));
+        var _ = registry.ask(request).thenAccept(answer -> {
+            gate.overhear(answer);
+            loop.execute(() -> reply.accept(answer));
+        });
     }
 }

@@ -8,6 +8,7 @@ import io.streamlift.node.host.ClientLink;
 import io.streamlift.node.host.Host;
 import io.streamlift.node.host.NodeSettings;
 import io.streamlift.registry.link.RegistryLink;
+import io.streamlift.server.access.Gate;
 import io.streamlift.server.fault.FaultSwitch;
 import io.streamlift.server.http.HttpApi;
 import io.streamlift.server.loop.Halt;
@@ -46,6 +47,7 @@ public final class NodeServer {
     private final DiskStorage storage;
     private final Loop acceptor = new Loop("acceptor");
     private final List<Loop> loops;
+    private final Gate gate;
     private final NativePort port;
     private final HttpApi http;
     private final Node node;
@@ -70,21 +72,23 @@ public final class NodeServer {
         loops = IntStream.range(0, options.loops())
                 .mapToObj(index -> new Loop("shard-" + index))
                 .toList();
+        RegistryLink registry = new RegistryLink(options.registry());
+        gate = new Gate(null, registry::ask);
         port = new NativePort(Addresses.resolve(options.listen()), acceptor, loops, heapBytes / 4);
 
         WallClock clock = new WallClock(System::nanoTime, System::currentTimeMillis);
         acceptor.repeat(WallClock.STEER_MILLIS, clock::steer);
-        RegistryLink registry = new RegistryLink(options.registry());
+
         List<Host> hosts = new ArrayList<>();
         for (Loop loop : loops) {
             PeerLinks peers = new PeerLinks(loop, hosts.size(), serving, heapBytes / 2 / loops.size());
-            Host host = new LoopHost(loop, clock, peers, registry);
+            Host host = new LoopHost(loop, clock, peers, registry, gate);
             hosts.add(faults.map(switched -> switched.wrap(host)).orElse(host));
         }
         NodeSettings settings = new NodeSettings(
                 options.name(), options.zone(), options.advertised(), options.advertisedHttp(), heapBytes / 3);
         node = new Node(settings, storage.storage(), hosts, UUID::randomUUID, new Outcome());
-        http = new HttpApi(Addresses.resolve(options.http()), this::ownClient, this::isServing, this::stats);
+        http = new HttpApi(Addresses.resolve(options.http()), gate, this::ownClient, this::isServing, this::stats);
     }
 
     /** Returns at once. The node serves when it has replayed its journal and the registry has answered. */

@@ -75,9 +75,11 @@ abstract class Call {
         }
     }
 
-    /** Ends the call. "Refused" and "lost" both tell the caller that nothing was stored, so doubt overrides them. */
+    /** Ends the call. Refused, lost and denied all tell the caller that nothing was stored, so doubt overrides them. */
     final void fail(ErrorCode code, String message) {
-        boolean unknown = inDoubt && hasEffect() && (code == ErrorCode.REFUSED || code == ErrorCode.LOST);
+        boolean unknown = inDoubt
+                && hasEffect()
+                && (code == ErrorCode.REFUSED || code == ErrorCode.LOST || code == ErrorCode.DENIED);
         finish(new Response.Failure(0, unknown ? ErrorCode.UNKNOWN : code, message));
     }
 

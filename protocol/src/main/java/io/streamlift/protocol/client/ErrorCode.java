@@ -11,5 +11,7 @@ public enum ErrorCode {
     /** This attempt stored nothing. Retry after a pause. */
     REFUSED,
     /** This attempt may have stored the append. Retry with the same event ids. */
-    UNKNOWN
+    UNKNOWN,
+    /** The caller has no valid token, or none that grants this. */
+    DENIED
 }

@@ -1,5 +1,6 @@
 package io.streamlift.protocol.registry;
 
+import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.UUID;
@@ -90,4 +91,17 @@ public sealed interface AdminRequest extends RegistryRequest {
 
     /** Answered {@code Done}. */
     record RemoveMember(String name) implements AdminRequest {}
+
+    /**
+     * Answered {@code Tokens} with the new one alone. A repeat of the digest gets the token that it made.
+     *
+     * @param digest of a secret that only the sender knows
+     */
+    record CreateToken(String name, List<Grant> grants, String digest) implements AdminRequest {}
+
+    /** Answered {@code Tokens} with that one alone, or {@code NotFound}. */
+    record RevokeToken(long id) implements AdminRequest {}
+
+    /** Answered {@code Tokens}: all of them, or none if the sender's version, which may be 0, is still current. */
+    record ListTokens(long knownVersion) implements AdminRequest {}
 }

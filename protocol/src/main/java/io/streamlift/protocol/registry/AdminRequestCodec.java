@@ -1,8 +1,10 @@
 package io.streamlift.protocol.registry;
 
+import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.registry.AdminRequest.AddMember;
 import io.streamlift.protocol.registry.AdminRequest.CancelWave;
 import io.streamlift.protocol.registry.AdminRequest.CheckRestart;
+import io.streamlift.protocol.registry.AdminRequest.CreateToken;
 import io.streamlift.protocol.registry.AdminRequest.Describe;
 import io.streamlift.protocol.registry.AdminRequest.Drain;
 import io.streamlift.protocol.registry.AdminRequest.DryRun;
@@ -12,6 +14,7 @@ import io.streamlift.protocol.registry.AdminRequest.GetWave;
 import io.streamlift.protocol.registry.AdminRequest.ListPending;
 import io.streamlift.protocol.registry.AdminRequest.ListStreams;
 import io.streamlift.protocol.registry.AdminRequest.ListStreamsOn;
+import io.streamlift.protocol.registry.AdminRequest.ListTokens;
 import io.streamlift.protocol.registry.AdminRequest.ListWaves;
 import io.streamlift.protocol.registry.AdminRequest.PauseWave;
 import io.streamlift.protocol.registry.AdminRequest.Rebalance;
@@ -19,6 +22,7 @@ import io.streamlift.protocol.registry.AdminRequest.Recover;
 import io.streamlift.protocol.registry.AdminRequest.RemoveMember;
 import io.streamlift.protocol.registry.AdminRequest.ResumeWave;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
+import io.streamlift.protocol.registry.AdminRequest.RevokeToken;
 import io.streamlift.protocol.registry.AdminRequest.SetDefaultFactor;
 import io.streamlift.protocol.registry.AdminRequest.SetGracePeriod;
 import io.streamlift.protocol.registry.AdminRequest.SetWaveCap;
@@ -34,6 +38,7 @@ final class AdminRequestCodec {
         addCluster(codec);
         addWaves(codec);
         addStreams(codec);
+        addTokens(codec);
     }
 
     private static void addCluster(Union<RegistryRequest> codec) {
@@ -138,5 +143,24 @@ final class AdminRequestCodec {
                     Optionals.writeName(list.after(), out);
                     out.fixed32(list.limit());
                 });
+    }
+
+    private static void addTokens(Union<RegistryRequest> codec) {
+        codec.add(
+                96,
+                CreateToken.class,
+                in -> new CreateToken(in.string(), in.list(Grant::read), in.string()),
+                (create, out) -> {
+                    out.string(create.name());
+                    out.list(create.grants(), Grant::write);
+                    out.string(create.digest());
+                });
+        codec.add(
+                97, RevokeToken.class, in -> new RevokeToken(in.fixed64()), (revoke, out) -> out.fixed64(revoke.id()));
+        codec.add(
+                98,
+                ListTokens.class,
+                in -> new ListTokens(in.fixed64()),
+                (list, out) -> out.fixed64(list.knownVersion()));
     }
 }

@@ -1,5 +1,6 @@
 package io.streamlift.protocol.registry;
 
+import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -30,7 +31,10 @@ public sealed interface RegistryReply {
 
     /** Answers a heartbeat. {@code view} is null if the node's is current. */
     record Pulse(
-            long registryPosition, List<Job> jobs, @Nullable ClusterView view) implements RegistryReply {}
+            long registryPosition,
+            long tokensVersion,
+            List<Job> jobs,
+            @Nullable ClusterView view) implements RegistryReply {}
 
     record Records(List<StreamRecord> records) implements RegistryReply {}
 
@@ -61,6 +65,9 @@ public sealed interface RegistryReply {
     /** Whether stopping a node would leave every stream that has a majority now with one, and if not, why. */
     record RestartSafety(boolean safe, long streamsInterrupted, String reason) implements RegistryReply {}
 
-    /** What an operator's request names does not exist: a wave, so far. */
+    /** What an operator's request names does not exist: a wave or a token. */
     record NotFound(String reason) implements RegistryReply {}
+
+    /** Some or all tokens, oldest first, as of a version that rises with every change to any. */
+    record Tokens(long version, List<TokenInfo> tokens) implements RegistryReply {}
 }

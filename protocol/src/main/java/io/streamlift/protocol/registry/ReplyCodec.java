@@ -1,5 +1,6 @@
 package io.streamlift.protocol.registry;
 
+import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -16,6 +17,7 @@ import io.streamlift.protocol.registry.RegistryReply.Rejected;
 import io.streamlift.protocol.registry.RegistryReply.RestartSafety;
 import io.streamlift.protocol.registry.RegistryReply.Retired;
 import io.streamlift.protocol.registry.RegistryReply.Streams;
+import io.streamlift.protocol.registry.RegistryReply.Tokens;
 import io.streamlift.protocol.registry.RegistryReply.Unavailable;
 import io.streamlift.protocol.registry.RegistryReply.Wave;
 import io.streamlift.protocol.registry.RegistryReply.Waves;
@@ -53,9 +55,14 @@ final class ReplyCodec {
         codec.add(
                 5,
                 Pulse.class,
-                in -> new Pulse(in.varlong(), in.list(ReplyCodec::readJob), in.bool() ? ClusterView.read(in) : null),
+                in -> new Pulse(
+                        in.varlong(),
+                        in.varlong(),
+                        in.list(ReplyCodec::readJob),
+                        in.bool() ? ClusterView.read(in) : null),
                 (pulse, out) -> {
                     out.varint(pulse.registryPosition());
+                    out.varint(pulse.tokensVersion());
                     out.list(pulse.jobs(), ReplyCodec::writeJob);
                     Optionals.write(pulse.view(), out, ClusterView::write);
                 });
@@ -120,6 +127,10 @@ final class ReplyCodec {
                 Explanations.class,
                 in -> new Explanations(in.list(WireReader::string)),
                 (reply, out) -> out.list(reply.sentences(), (sentence, to) -> to.string(sentence)));
+        codec.add(48, Tokens.class, in -> new Tokens(in.varlong(), in.list(TokenInfo::read)), (reply, out) -> {
+            out.varint(reply.version());
+            out.list(reply.tokens(), TokenInfo::write);
+        });
     }
 
     private static Job readJob(WireReader in) {

@@ -156,7 +156,8 @@ final class Boots {
             }
         }
         boolean current = beat.viewVersion() == tables.globals.viewVersion;
-        return new Pulse(tables.globals.position, jobs.jobsOf(id), current ? null : nodes.view());
+        return new Pulse(
+                tables.globals.position, tables.tokens.version(), jobs.jobsOf(id), current ? null : nodes.view());
     }
 
     /** Whether the statement is about the latest boot of a node that is not retired. */

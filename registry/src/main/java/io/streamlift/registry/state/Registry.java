@@ -8,6 +8,7 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.AddMember;
 import io.streamlift.protocol.registry.AdminRequest.CancelWave;
 import io.streamlift.protocol.registry.AdminRequest.CheckRestart;
+import io.streamlift.protocol.registry.AdminRequest.CreateToken;
 import io.streamlift.protocol.registry.AdminRequest.Describe;
 import io.streamlift.protocol.registry.AdminRequest.Drain;
 import io.streamlift.protocol.registry.AdminRequest.DryRun;
@@ -17,6 +18,7 @@ import io.streamlift.protocol.registry.AdminRequest.GetWave;
 import io.streamlift.protocol.registry.AdminRequest.ListPending;
 import io.streamlift.protocol.registry.AdminRequest.ListStreams;
 import io.streamlift.protocol.registry.AdminRequest.ListStreamsOn;
+import io.streamlift.protocol.registry.AdminRequest.ListTokens;
 import io.streamlift.protocol.registry.AdminRequest.ListWaves;
 import io.streamlift.protocol.registry.AdminRequest.PauseWave;
 import io.streamlift.protocol.registry.AdminRequest.Rebalance;
@@ -24,6 +26,7 @@ import io.streamlift.protocol.registry.AdminRequest.Recover;
 import io.streamlift.protocol.registry.AdminRequest.RemoveMember;
 import io.streamlift.protocol.registry.AdminRequest.ResumeWave;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
+import io.streamlift.protocol.registry.AdminRequest.RevokeToken;
 import io.streamlift.protocol.registry.AdminRequest.SetDefaultFactor;
 import io.streamlift.protocol.registry.AdminRequest.SetGracePeriod;
 import io.streamlift.protocol.registry.AdminRequest.SetWaveCap;
@@ -78,6 +81,7 @@ public final class Registry {
     private final RecordChanges changes;
     private final WaveCommands waveCommands;
     private final ClusterCommands clusterCommands;
+    private final TokenCommands tokenCommands;
     private final ClusterReports reports;
     private final ActivityLog activity = new ActivityLog();
     private volatile @Nullable String failure;
@@ -93,6 +97,7 @@ public final class Registry {
         changes = new RecordChanges(tables, waves, boots);
         waveCommands = new WaveCommands(tables, waves, roster);
         clusterCommands = new ClusterCommands(tables, roster, changes);
+        tokenCommands = new TokenCommands(tables);
         reports = new ClusterReports(tables);
         failure = globals.failure.isEmpty() ? null : globals.failure;
     }
@@ -141,6 +146,7 @@ public final class Registry {
                     ListStreams _,
                     ListStreamsOn _,
                     ListPending _,
+                    ListTokens _,
                     Explain _ -> true;
             default -> false;
         };
@@ -218,6 +224,8 @@ public final class Registry {
             case Recover recover -> clusterCommands.recover(recover);
             case AddMember(String name) -> clusterCommands.invite(name);
             case RemoveMember(String name) -> clusterCommands.uninvite(name);
+            case CreateToken create -> tokenCommands.create(create);
+            case RevokeToken(long id) -> tokenCommands.revoke(id);
             default -> throw new IllegalArgumentException("a query is not a command: " + request);
         };
     }
@@ -237,6 +245,7 @@ public final class Registry {
             case DryRun run -> waveCommands.dryRun(run);
             case GetWave(long id) -> waveCommands.get(id);
             case ListWaves _ -> waveCommands.list();
+            case ListTokens(long known) -> tokenCommands.list(known);
             default -> throw new IllegalArgumentException("a command is not a query: " + request);
         };
     }

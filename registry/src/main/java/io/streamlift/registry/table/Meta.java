@@ -20,7 +20,8 @@ public final class Meta {
         NODE,
         CENSUS,
         WAVE,
-        WAVE_TALLY
+        WAVE_TALLY,
+        TOKEN
     }
 
     private final KeyValueStore store;

@@ -14,6 +14,7 @@ public final class Tables {
     public final NodeTable nodes;
     public final RecordTable records;
     public final DropTable drops;
+    public final TokenTable tokens;
 
     /** How many records there are of each shape. */
     public final Tally census;
@@ -28,6 +29,7 @@ public final class Tables {
         census = new Tally(meta, Meta.key(Meta.Kind.CENSUS, 0));
         records = new RecordTable(store, writes);
         drops = new DropTable(store, writes, nodes);
+        tokens = new TokenTable(meta);
     }
 
     /** Ends a command: writes everything it changed. */

@@ -2,6 +2,7 @@ package io.streamlift.registry.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.AddMember;
@@ -104,6 +105,9 @@ class DecoderFuzzTest {
                 new Recover(STREAM, 2, "n2"),
                 new AddMember("m"),
                 new RemoveMember("m"),
+                new AdminRequest.CreateToken("t", List.of(Grant.EVERYTHING), "0".repeat(64)),
+                new AdminRequest.RevokeToken(1),
+                new AdminRequest.ListTokens(0),
                 scene.bootOf(scene.node(2)),
                 new Retire("n4", true),
                 scene.bootOf(scene.node(4)));

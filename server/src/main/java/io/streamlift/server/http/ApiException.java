@@ -2,6 +2,7 @@ package io.streamlift.server.http;
 
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.stream.Event;
+import io.streamlift.server.access.Denial;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -29,6 +30,10 @@ final class ApiException extends RuntimeException {
 
     static ApiException malformed(String message) {
         return new ApiException(400, "malformed", message);
+    }
+
+    static ApiException forbidden(String message) {
+        return new ApiException(403, "forbidden", message);
     }
 
     static ApiException notFound(String message) {
@@ -82,8 +87,20 @@ final class ApiException extends RuntimeException {
             case TOO_LARGE -> tooLarge(message);
             case NO_SUCH_STREAM -> new ApiException(404, "no_such_stream", message);
             case LOST -> lost(message);
+            case DENIED -> forbidden(message);
             case REFUSED -> refused(message);
             case UNKNOWN -> changes ? new ApiException(504, "unknown", message) : refused(message);
+        };
+    }
+
+    /** Offers no Basic challenge: a browser would remember the answer, and send it with other sites' requests. */
+    static ApiException of(Denial denial) {
+        String message = String.valueOf(denial.getMessage());
+        return switch (denial.kind()) {
+            case UNIDENTIFIED ->
+                new ApiException(401, "unauthenticated", message, Map.of("www-authenticate", "Bearer"), _ -> {});
+            case FORBIDDEN -> forbidden(message);
+            case UNSURE -> refused(message);
         };
     }
 

@@ -2,6 +2,7 @@ package io.streamlift.server.http;
 
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.streamlift.server.access.Gate;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
@@ -16,6 +17,12 @@ import java.util.concurrent.Executor;
  * @param thread the connection's, on which to write out what the client returns, so as not to hold up the client's own
  */
 record ApiRequest(HttpRequest head, byte[] body, Executor thread) {
+    /** The bearer token, or empty. Nothing that a browser would add by itself is taken for one. */
+    String token() {
+        String authorization = header("authorization");
+        return authorization.regionMatches(true, 0, "bearer ", 0, 7) ? Gate.tokenIn(authorization) : "";
+    }
+
     /** The path's segments, each decoded after the split, so that {@code %2F} is a slash inside a name. */
     List<String> path() {
         String path = new QueryStringDecoder(head.uri()).rawPath();

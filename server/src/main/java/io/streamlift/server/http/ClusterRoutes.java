@@ -3,10 +3,12 @@ package io.streamlift.server.http;
 import io.streamlift.client.Admin;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
+import io.streamlift.server.access.Caller;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -15,24 +17,30 @@ import java.util.function.BiFunction;
 import tools.jackson.core.JsonGenerator;
 
 /** Waves, and the state of the cluster. */
-record ClusterRoutes(StreamliftClient client, ApiRequest request) {
+record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
     /** Leaves time for the registry to elect a leader. */
     private static final Duration DEADLINE = Duration.ofSeconds(8);
 
     CompletableFuture<Reply> startWave() {
-        return admin().startWave(Json.parse(request.body(), ClusterRoutes::readSpec))
-                .thenApply(ClusterRoutes::toReply);
+        WaveSpec spec = Json.parse(request.body(), ClusterRoutes::readSpec);
+        caller.require(Right.ADMIN, spec.selection().prefix());
+        return admin().startWave(spec).thenApply(ClusterRoutes::toReply);
     }
 
     CompletableFuture<Reply> onWave(String id, BiFunction<Admin, Long, CompletableFuture<WaveStatus>> action) {
         if (!id.matches("[0-9]{1,18}")) {
             throw ApiException.notFound("there is no wave '" + id + "'");
         }
-        return action.apply(admin(), Long.parseLong(id)).thenApply(ClusterRoutes::toReply);
+        long wave = Long.parseLong(id);
+        CompletableFuture<?> allowed = caller.isClusterAdmin()
+                ? CompletableFuture.completedFuture(true)
+                : admin().wave(wave).thenAccept(caller::require);
+        return allowed.thenCompose(_ -> action.apply(admin(), wave)).thenApply(ClusterRoutes::toReply);
     }
 
     CompletableFuture<Reply> listWaves() {
         return admin().waves()
+                .thenApply(waves -> waves.stream().filter(caller::mayAdminister).toList())
                 .thenApplyAsync(
                         waves -> Reply.json(out -> Json.objects(out, "waves", waves, ClusterRoutes::writeWave)),
                         request.thread());

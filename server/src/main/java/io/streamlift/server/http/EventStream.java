@@ -18,6 +18,7 @@ import io.streamlift.client.StreamliftException;
 import io.streamlift.client.Subscription;
 import io.streamlift.client.SubscriptionListener;
 import io.streamlift.protocol.stream.StoredEvent;
+import io.streamlift.server.access.Caller;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -54,9 +55,14 @@ final class EventStream implements SubscriptionListener {
         fromEnd = tail.from() == StreamliftClient.END;
         try {
             Subscription subscription = tail.client().subscribe(tail.stream(), tail.from(), this);
-            ChannelFutureListener unsubscribe = _ -> subscription.close();
+            Runnable forget = tail.caller().onRevoked(() -> channel.eventLoop().execute(() -> revoked(tail.caller())));
+            ChannelFutureListener unsubscribe = _ -> {
+                subscription.close();
+                forget.run();
+            };
             var _ = channel.closeFuture().addListener(unsubscribe);
             unwatch = () -> {
+                forget.run();
                 var _ = channel.closeFuture().removeListener(unsubscribe);
             };
         } catch (StreamliftException invalid) {
@@ -114,6 +120,17 @@ final class EventStream implements SubscriptionListener {
             keepAlive.cancel(false);
             traffic.tails.decrementAndGet();
         });
+    }
+
+    /** Closes without waiting for the reason to be written, which a reader that has stopped could put off for ever. */
+    private void revoked(Caller caller) {
+        if (open) {
+            var _ = send(message(
+                    "event: error",
+                    ApiException.of(caller.revocation()).toReply().body()));
+            var _ = channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
+        }
+        var _ = channel.close();
     }
 
     private void keepAlive() {

@@ -11,11 +11,14 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.server.access.Gate;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -31,6 +34,7 @@ public final class HttpApi implements AutoCloseable {
     private final Traffic traffic = new Traffic();
     private final EventLoopGroup threads;
     private final Routes routes;
+    private final Optional<SslContext> tls;
     private final Channel listener;
 
     /**
@@ -42,10 +46,12 @@ public final class HttpApi implements AutoCloseable {
      */
     public HttpApi(
             InetSocketAddress address,
+            Gate gate,
             Supplier<StreamliftClient> client,
             BooleanSupplier serving,
             Supplier<Map<String, Long>> stats) {
-        routes = new Routes(client, serving, new Metrics(serving, stats, traffic));
+        tls = gate.publicTls();
+        routes = new Routes(gate, client, serving, new Metrics(serving, stats, traffic));
         threads = new MultiThreadIoEventLoopGroup(
                 Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
                 new DefaultThreadFactory("http", true),
@@ -88,6 +94,7 @@ public final class HttpApi implements AutoCloseable {
             var _ = channel.close();
             return;
         }
+        tls.ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
         channel.pipeline()
                 .addLast(
                         new IdleStateHandler(0, 0, IDLE_SECONDS),

@@ -21,6 +21,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.Limits;
+import io.streamlift.server.access.Denial;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -223,6 +224,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 thrown instanceof CompletionException && thrown.getCause() != null ? thrown.getCause() : thrown;
         ApiException error = switch (failure) {
             case ApiException api -> api;
+            case Denial denial -> ApiException.of(denial);
             case StreamliftException client ->
                 ApiException.of(client, !request.method().equals(HttpMethod.GET));
             default -> {

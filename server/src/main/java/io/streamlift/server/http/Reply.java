@@ -1,6 +1,7 @@
 package io.streamlift.server.http;
 
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.server.access.Caller;
 import java.util.Map;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
@@ -11,7 +12,7 @@ sealed interface Reply {
     record Whole(int status, String contentType, Map<String, String> headers, byte[] body) implements Reply {}
 
     /** An answer that is to be a stream's events from a position or its end, for as long as the caller stays. */
-    record Tail(StreamliftClient client, String stream, long from) implements Reply {}
+    record Tail(StreamliftClient client, Caller caller, String stream, long from) implements Reply {}
 
     static Whole ok(String contentType, byte[] body) {
         return new Whole(200, contentType, Map.of(), body);

@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.Admin;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.server.access.Caller;
+import io.streamlift.server.access.Gate;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -12,16 +14,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Which request goes where. */
 final class Routes {
+    private final Gate gate;
     private final Supplier<StreamliftClient> client;
     private final BooleanSupplier serving;
     private final Metrics metrics;
     private final byte[] statusPage = resource("status.html");
 
-    Routes(Supplier<StreamliftClient> client, BooleanSupplier serving, Metrics metrics) {
+    Routes(Gate gate, Supplier<StreamliftClient> client, BooleanSupplier serving, Metrics metrics) {
+        this.gate = gate;
         this.client = client;
         this.serving = serving;
         this.metrics = metrics;
@@ -30,11 +35,16 @@ final class Routes {
     CompletableFuture<? extends Reply> answer(ApiRequest request) {
         List<String> path = request.path();
         if (path.size() > 1 && path.getFirst().equals("v1")) {
-            return answerV1(request, path.subList(1, path.size()));
+            requireServing();
+            return asCaller(request, caller -> answerV1(request, caller, path.subList(1, path.size())));
+        }
+        if (path.equals(List.of("metrics"))) {
+            request.method("GET", "HEAD");
+            return asCaller(request, _ -> completedFuture(metrics.scrape()));
         }
         Supplier<Reply> page = switch (String.join("/", path)) {
             case "" -> () -> Reply.ok("text/html; charset=utf-8", statusPage);
-            case "metrics" -> metrics::scrape;
+
             case "healthz" -> this::health;
             default -> throw noSuchPath();
         };
@@ -42,13 +52,20 @@ final class Routes {
         return completedFuture(page.get());
     }
 
+    private CompletableFuture<Reply> asCaller(
+            ApiRequest request, Function<Caller, CompletableFuture<? extends Reply>> route) {
+        CompletableFuture<Caller> caller = gate.identify(request.token());
+        Function<Caller, CompletableFuture<Reply>> answer =
+                known -> route.apply(known).thenApply(reply -> reply);
+        return caller.isDone() ? caller.thenCompose(answer) : caller.thenComposeAsync(answer, request.thread());
+    }
+
     /** The second segment, where there is one, is a stream's name or a wave's id. */
-    private CompletableFuture<? extends Reply> answerV1(ApiRequest request, List<String> path) {
-        requireServing();
+    private CompletableFuture<? extends Reply> answerV1(ApiRequest request, Caller caller, List<String> path) {
         List<String> shape = new ArrayList<>(path);
         String subject = path.size() > 1 ? shape.set(1, "*") : "";
-        StreamRoutes streams = new StreamRoutes(client.get(), request);
-        ClusterRoutes cluster = new ClusterRoutes(client.get(), request);
+        StreamRoutes streams = new StreamRoutes(client.get(), request, caller);
+        ClusterRoutes cluster = new ClusterRoutes(client.get(), request, caller);
         return switch (String.join(" ", shape)) {
             case "streams * events" ->
                 request.method("GET", "POST").equals("GET") ? streams.read(subject) : streams.append(subject);

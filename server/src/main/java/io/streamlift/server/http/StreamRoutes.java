@@ -4,13 +4,15 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.stream.StoredEvent;
+import io.streamlift.server.access.Caller;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Appending to, reading and describing one stream. */
-record StreamRoutes(StreamliftClient client, ApiRequest request) {
+record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
     /** Long enough to ride out a failover, and short enough that a caller hears from us within the 2 s of P4. */
     private static final Duration DEADLINE = Duration.ofMillis(1_800);
 
@@ -19,6 +21,7 @@ record StreamRoutes(StreamliftClient client, ApiRequest request) {
     private static final int MAX_READ_BYTES = 4 << 20;
 
     CompletableFuture<Reply> append(String stream) {
+        caller.require(Right.APPEND, stream);
         AppendBody body = AppendBody.parse(request.body());
         return client.withDeadline(DEADLINE)
                 .append(stream, body.expected(), body.events())
@@ -32,6 +35,7 @@ record StreamRoutes(StreamliftClient client, ApiRequest request) {
                         throw ApiException.wrongPosition(body.expected(), next);
                     case AppendResult.Refused(String reason) -> throw ApiException.refused(reason);
                     case AppendResult.Unknown(String reason) -> throw ApiException.unknown(reason, body.events());
+                    case AppendResult.Denied(String reason) -> throw ApiException.forbidden(reason);
                     case AppendResult.Lost(String reason) -> throw ApiException.lost(reason);
                     case AppendResult.Invalid(String reason, boolean tooLarge) ->
                         throw tooLarge ? ApiException.tooLarge(reason) : ApiException.malformed(reason);
@@ -39,6 +43,7 @@ record StreamRoutes(StreamliftClient client, ApiRequest request) {
     }
 
     CompletableFuture<Reply> read(String stream) {
+        caller.require(Right.READ, stream);
         boolean backward = switch (request.parameter("direction")) {
             case "", "forward" -> false;
             case "backward" -> true;
@@ -57,6 +62,9 @@ record StreamRoutes(StreamliftClient client, ApiRequest request) {
     }
 
     CompletableFuture<Reply> describe(String stream) {
+        if (!caller.may(Right.APPEND, stream)) {
+            caller.require(Right.READ, stream);
+        }
         return client.withDeadline(DEADLINE)
                 .describe(stream)
                 .thenApply(info -> Reply.json(out -> {
@@ -74,7 +82,7 @@ record StreamRoutes(StreamliftClient client, ApiRequest request) {
         String lastSeen = request.header("last-event-id");
         long from =
                 lastSeen.isEmpty() ? from(0) : 1 + ApiRequest.number("Last-Event-ID", lastSeen, -1, Long.MAX_VALUE - 1);
-        return new Reply.Tail(client.withDeadline(TAIL_DEADLINE), stream, from);
+        return new Reply.Tail(client.withDeadline(TAIL_DEADLINE), caller, stream, from);
     }
 
     private long from(long unlessGiven) {

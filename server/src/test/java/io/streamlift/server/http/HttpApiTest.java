@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.Limits;
+import io.streamlift.server.access.Gate;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -31,6 +32,7 @@ class HttpApiTest {
     private final AtomicBoolean serving = new AtomicBoolean(true);
     private final HttpApi api = new HttpApi(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            Gate.open(),
             () -> client,
             serving::get,
             () -> Map.of("tails", 2L, "tails_total", 5L));

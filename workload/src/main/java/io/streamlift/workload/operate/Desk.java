@@ -50,7 +50,7 @@ public final class Desk {
             try {
                 return BlockingClient.await(client.admin().send(request, reply));
             } catch (StreamliftException e) {
-                if (e.code() == ErrorCode.INVALID) {
+                if (e.code() == ErrorCode.INVALID || e.code() == ErrorCode.DENIED) {
                     throw e;
                 }
                 obstacle = "the registry does not answer: " + e.getMessage();

@@ -1,0 +1,89 @@
+package io.streamlift.registry.state;
+
+import static io.streamlift.registry.state.Rejection.require;
+
+import io.streamlift.protocol.access.TokenInfo;
+import io.streamlift.protocol.registry.AdminRequest.CreateToken;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryReply.Tokens;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.table.Tables;
+import io.streamlift.registry.table.TokenTable;
+import java.util.List;
+
+/** Making, listing and revoking tokens. A revoked one stays listed until its room is needed. */
+final class TokenCommands {
+    /** Every node fetches the whole table after each change, and these keep it within one frame. */
+    static final int MAX_TOKENS = 1_000;
+
+    private static final int MAX_GRANTS = 32;
+
+    private final Tables tables;
+    private final TokenTable tokens;
+
+    TokenCommands(Tables tables) {
+        this.tables = tables;
+        tokens = tables.tokens;
+    }
+
+    Tokens create(CreateToken request) {
+        require(
+                request.name().matches("[\\w.@/-]{1,64}"),
+                "a token's name is 1 to 64 letters, digits and any of _.@/-");
+        require(request.digest().matches("[0-9a-f]{64}"), "a token's digest is a SHA-256 in hexadecimal");
+        require(
+                !request.grants().isEmpty() && request.grants().size() <= MAX_GRANTS,
+                "a token needs 1 to " + MAX_GRANTS + " grants");
+        request.grants().forEach(grant -> requirePrefix(grant.prefix()));
+        TokenInfo token = tokens.all().stream()
+                .filter(earlier -> earlier.digest().equals(request.digest()))
+                .findFirst()
+                .orElseGet(() -> add(request));
+        return new Tokens(tokens.version(), List.of(token));
+    }
+
+    RegistryReply revoke(long id) {
+        TokenInfo token = tokens.get(id);
+        if (token == null) {
+            return new RegistryReply.NotFound("there is no token " + id);
+        }
+        if (!token.revoked()) {
+            tokens.put(token.asRevoked());
+        }
+        return new Tokens(tokens.version(), List.of(token.asRevoked()));
+    }
+
+    Tokens list(long knownVersion) {
+        return new Tokens(tokens.version(), knownVersion == tokens.version() ? List.of() : tokens.all());
+    }
+
+    private TokenInfo add(CreateToken request) {
+        List<TokenInfo> all = tokens.all();
+        if (all.size() == MAX_TOKENS) {
+            tokens.remove(all.stream()
+                    .filter(TokenInfo::revoked)
+                    .findFirst()
+                    .orElseThrow(() -> new Rejection("there are " + MAX_TOKENS + " tokens already; revoke one"))
+                    .id());
+        }
+        TokenInfo token = new TokenInfo(
+                tokens.version() + 1,
+                request.name(),
+                request.grants(),
+                request.digest(),
+                tables.globals.wallMillis,
+                false);
+        tokens.put(token);
+        return token;
+    }
+
+    private static void requirePrefix(String prefix) {
+        try {
+            if (!prefix.isEmpty()) {
+                var _ = StreamName.of(prefix);
+            }
+        } catch (IllegalArgumentException e) {
+            throw new Rejection("a prefix must be the start of a name, and " + e.getMessage());
+        }
+    }
+}

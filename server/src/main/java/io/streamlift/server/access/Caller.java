@@ -1,0 +1,150 @@
+package io.streamlift.server.access;
+
+import io.streamlift.protocol.access.Grant;
+import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.WaveStatus;
+import io.streamlift.protocol.stream.StreamName;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The holder of one token, and what it may do. All of its connections share this, and lose their rights together. */
+public final class Caller {
+    /** The holder of an operator's or a node's certificate, or anyone at all if the node is not secured. */
+    public static final Caller UNLIMITED = new Caller("the operator", List.of(Grant.EVERYTHING));
+
+    private final String name;
+    private final List<Grant> grants;
+
+    /** The grants' prefixes as UTF-8, so that checking an append makes no garbage. */
+    private final byte[][] prefixes;
+
+    private final Map<Object, Runnable> watchers = new ConcurrentHashMap<>();
+    private volatile boolean revoked;
+
+    Caller(String name, List<Grant> grants) {
+        this.name = name;
+        this.grants = List.copyOf(grants);
+        prefixes = grants.stream().map(grant -> utf8(grant.prefix())).toArray(byte[][]::new);
+    }
+
+    public boolean may(Right right, StreamName stream) {
+        return may(right, stream.utf8());
+    }
+
+    /** Takes a name, or a prefix to ask about every name that begins with it. */
+    public boolean may(Right right, String stream) {
+        return may(right, utf8(stream));
+    }
+
+    public boolean isClusterAdmin() {
+        return may(Right.ADMIN, "");
+    }
+
+    public boolean mayAdminister(WaveStatus wave) {
+        return may(Right.ADMIN, wave.spec().selection().prefix());
+    }
+
+    /** Throws {@link Denial} unless it {@link #may}. So do the other methods of this name. */
+    public void require(Right right, String stream) {
+        if (!may(right, stream)) {
+            throw lacks(right, stream);
+        }
+    }
+
+    public void requireClusterAdmin() {
+        require(Right.ADMIN, "");
+    }
+
+    public void require(WaveStatus wave) {
+        if (!mayAdminister(wave)) {
+            throw denial("has no admin right on the streams of wave " + wave.id());
+        }
+    }
+
+    /**
+     * Whatever is not listed here needs a cluster's admin. That includes a wave known only by its id: to allow more,
+     * fetch the wave and {@link #require(WaveStatus)} it.
+     */
+    public void require(AdminRequest request) {
+        switch (request) {
+            case AdminRequest.Status _ when !revoked -> {}
+            case AdminRequest.Describe(StreamName stream) -> {
+                if (!may(Right.APPEND, stream)) {
+                    require(Right.READ, stream.toString());
+                }
+            }
+            case AdminRequest.StartWave start ->
+                require(Right.ADMIN, start.spec().selection().prefix());
+            case AdminRequest.DryRun run ->
+                require(Right.ADMIN, run.spec().selection().prefix());
+            case AdminRequest.Explain explain ->
+                explain.streams().forEach(stream -> require(Right.ADMIN, stream.toString()));
+            default -> requireClusterAdmin();
+        }
+    }
+
+    /**
+     * Runs the action once, on any thread, when the token is revoked; at once if it has been. It must not block.
+     * Whatever outlasts one request must end this way.
+     *
+     * @return what to run when the action is no longer wanted
+     */
+    public Runnable onRevoked(Runnable action) {
+        Object watch = new Object();
+        watchers.put(watch, action);
+        if (revoked) {
+            notifyWatchers();
+        }
+        return () -> watchers.remove(watch);
+    }
+
+    /** What to tell a caller whose token has been revoked. */
+    public Denial revocation() {
+        return new Denial(Denial.Kind.UNIDENTIFIED, name + " has been revoked");
+    }
+
+    Denial lacks(Right right, String stream) {
+        return denial("has no " + right.name().toLowerCase(Locale.ROOT) + " right on "
+                + (stream.isEmpty() ? "the whole cluster" : "'" + stream + "'"));
+    }
+
+    void revoke() {
+        revoked = true;
+        notifyWatchers();
+    }
+
+    private boolean may(Right right, byte[] stream) {
+        for (int i = 0; i < prefixes.length; i++) {
+            Right held = grants.get(i).right();
+            int length = prefixes[i].length;
+            if ((held == right || held == Right.ADMIN)
+                    && length <= stream.length
+                    && Arrays.equals(prefixes[i], 0, length, stream, 0, length)) {
+                return !revoked;
+            }
+        }
+        return false;
+    }
+
+    private Denial denial(String reason) {
+        return revoked ? revocation() : new Denial(Denial.Kind.FORBIDDEN, name + " " + reason);
+    }
+
+    private void notifyWatchers() {
+        for (Object watch : List.copyOf(watchers.keySet())) {
+            Runnable action = watchers.remove(watch);
+            if (action != null) {
+                action.run();
+            }
+        }
+    }
+
+    private static byte[] utf8(String text) {
+        return text.getBytes(StandardCharsets.UTF_8);
+    }
+}

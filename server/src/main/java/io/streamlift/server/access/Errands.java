@@ -1,0 +1,80 @@
+package io.streamlift.server.access;
+
+import static java.util.Objects.requireNonNull;
+
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.registry.WaveStatus;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+
+/** Asks the registry for a native client that is not the cluster's admin, as far as its grants go. */
+final class Errands {
+    /** Far below the link's own bound, so that no token can crowd out the node's heartbeats. */
+    private static final int MAX_OPEN = 1_024;
+
+    private final Function<RegistryRequest, CompletableFuture<RegistryReply>> registry;
+    private final Semaphore room = new Semaphore(MAX_OPEN);
+
+    Errands(Function<RegistryRequest, CompletableFuture<RegistryReply>> registry) {
+        this.registry = registry;
+    }
+
+    CompletableFuture<Response> run(Caller caller, Request.Administer errand) {
+        if (!room.tryAcquire()) {
+            return CompletableFuture.completedFuture(
+                    new Response.Failure(errand.id(), ErrorCode.REFUSED, "too many requests await the registry"));
+        }
+        return CompletableFuture.completedFuture(errand.request())
+                .thenCompose(request -> ask(caller, request))
+                .handle((reply, failure) -> {
+                    room.release();
+                    return failure == null
+                            ? new Response.Administered(errand.id(), reply)
+                            : new Response.Failure(
+                                    errand.id(),
+                                    ErrorCode.DENIED,
+                                    String.valueOf(
+                                            requireNonNull(failure.getCause()).getMessage()));
+                });
+    }
+
+    private CompletableFuture<RegistryReply> ask(Caller caller, AdminRequest request) {
+        return switch (request) {
+            case AdminRequest.ListWaves _ ->
+                registry.apply(request)
+                        .thenApply(reply -> reply instanceof RegistryReply.Waves(List<WaveStatus> all)
+                                ? new RegistryReply.Waves(all.stream()
+                                        .filter(caller::mayAdminister)
+                                        .toList())
+                                : reply);
+            case AdminRequest.GetWave(long id) -> askOfWave(caller, id, request);
+            case AdminRequest.PauseWave(long id) -> askOfWave(caller, id, request);
+            case AdminRequest.ResumeWave(long id) -> askOfWave(caller, id, request);
+            case AdminRequest.CancelWave(long id) -> askOfWave(caller, id, request);
+            case AdminRequest.SetWaveCap cap -> askOfWave(caller, cap.id(), request);
+            case AdminRequest.ListPending list -> askOfWave(caller, list.wave(), request);
+            default -> {
+                caller.require(request);
+                yield registry.apply(request);
+            }
+        };
+    }
+
+    /** A wave's prefix never changes, so there is no race between looking and acting. */
+    private CompletableFuture<RegistryReply> askOfWave(Caller caller, long id, AdminRequest request) {
+        return registry.apply(new AdminRequest.GetWave(id)).thenCompose(reply -> {
+            if (!(reply instanceof RegistryReply.Wave(WaveStatus wave))) {
+                return CompletableFuture.completedFuture(reply);
+            }
+            caller.require(wave);
+            return registry.apply(request);
+        });
+    }
+}

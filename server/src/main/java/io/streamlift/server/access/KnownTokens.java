@@ -1,0 +1,110 @@
+package io.streamlift.server.access;
+
+import io.streamlift.protocol.access.Token;
+import io.streamlift.protocol.access.TokenInfo;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryRequest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's copy of the registry's tokens. It is fetched again when a heartbeat's answer shows a newer version, or a
+ * client shows a newer token; and kept, however old, while the registry is silent.
+ */
+final class KnownTokens {
+    /** Anyone can claim to have a newer token, so fetches are spaced, and those who wait share one. */
+    private static final long FETCH_GAP_MILLIS = 200;
+
+    /** The most that wait for one fetch. */
+    private static final int MAX_WAITING = 20_000;
+
+    private record Entry(String digest, Caller caller) {}
+
+    /** Without the revoked. */
+    private record Table(long version, Map<Long, Entry> byId) {}
+
+    private final Function<RegistryRequest, CompletableFuture<RegistryReply>> registry;
+    private volatile Table table = new Table(0, Map.of());
+
+    /** The fetch that has not been sent yet, and so will show all that the registry has now. True if answered. */
+    private @Nullable CompletableFuture<Boolean> nextFetch;
+
+    private long lastFetchNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(FETCH_GAP_MILLIS);
+    private int waiting;
+
+    KnownTokens(Function<RegistryRequest, CompletableFuture<RegistryReply>> registry) {
+        this.registry = registry;
+    }
+
+    void heardOf(long version) {
+        if (version > table.version()) {
+            var _ = fetch();
+        }
+    }
+
+    CompletableFuture<Caller> identify(Token token) {
+        CompletableFuture<Boolean> current =
+                token.id() <= table.version() ? CompletableFuture.completedFuture(true) : fetch();
+        return current.thenApply(answered -> lookUp(token, answered));
+    }
+
+    private Caller lookUp(Token token, boolean current) {
+        Table known = table;
+        Entry entry = known.byId().get(token.id());
+        if (entry != null && token.secret().matches(entry.digest())) {
+            return entry.caller();
+        }
+        throw current || token.id() <= known.version()
+                ? new Denial(Denial.Kind.UNIDENTIFIED, "the token is wrong, or has been revoked")
+                : new Denial(Denial.Kind.UNSURE, "this node has not heard of the token, and cannot ask the registry");
+    }
+
+    private synchronized CompletableFuture<Boolean> fetch() {
+        if (nextFetch == null) {
+            CompletableFuture<Boolean> answered = new CompletableFuture<>();
+            nextFetch = answered;
+            waiting = 0;
+            long waitNanos = lastFetchNanos + TimeUnit.MILLISECONDS.toNanos(FETCH_GAP_MILLIS) - System.nanoTime();
+            CompletableFuture.delayedExecutor(waitNanos, TimeUnit.NANOSECONDS).execute(() -> send(answered));
+        }
+        return ++waiting > MAX_WAITING ? CompletableFuture.completedFuture(false) : nextFetch;
+    }
+
+    private void send(CompletableFuture<Boolean> answered) {
+        synchronized (this) {
+            nextFetch = null;
+            lastFetchNanos = System.nanoTime();
+        }
+        long held = table.version();
+        var _ = registry.apply(new AdminRequest.ListTokens(held)).thenAccept(reply -> {
+            if (reply instanceof RegistryReply.Tokens tokens) {
+                adopt(tokens).forEach(Caller::revoke);
+            }
+            answered.complete(reply instanceof RegistryReply.Tokens);
+        });
+    }
+
+    /** Returns those who have lost their token. */
+    private synchronized List<Caller> adopt(RegistryReply.Tokens newer) {
+        if (newer.version() <= table.version()) {
+            return List.of();
+        }
+        Map<Long, Entry> left = new HashMap<>(table.byId());
+        Map<Long, Entry> byId = new HashMap<>();
+        for (TokenInfo token : newer.tokens()) {
+            if (!token.revoked()) {
+                Entry kept = left.remove(token.id());
+                String name = "token " + token.id() + " (" + token.name() + ")";
+                byId.put(token.id(), kept != null ? kept : new Entry(token.digest(), new Caller(name, token.grants())));
+            }
+        }
+        table = new Table(newer.version(), byId);
+        return left.values().stream().map(Entry::caller).toList();
+    }
+}
