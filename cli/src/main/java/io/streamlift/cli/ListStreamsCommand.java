@@ -9,6 +9,7 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.StreamCondition;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.server.inspect.Replica;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -138,7 +139,7 @@ final class ListStreamsCommand implements Runnable {
             var page = session.ask(pageAfter.apply(after), RegistryReply.Streams.class);
             List<StreamEntry> streams = page.streams();
             List<CompletableFuture<List<Replica>>> inspections = streams.stream()
-                    .map(stream -> Replica.inspectAll(session, status, stream))
+                    .map(stream -> Replica.inspectAll(session.client(), status, stream))
                     .toList();
             List<String> reasons = streams.isEmpty() ? List.of() : session.explain(streams);
             for (int i = 0; i < streams.size(); i++) {

@@ -9,6 +9,7 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.StreamCondition;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.server.inspect.Replica;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -128,7 +129,8 @@ final class RecoverCommand implements Callable<Integer> {
     }
 
     private Recovery recover(Session session, ClusterStatus status, StreamEntry stream) {
-        List<Replica> replicas = Replica.inspectAll(session, status, stream).join();
+        List<Replica> replicas =
+                Replica.inspectAll(session.client(), status, stream).join();
         for (Replica replica : replicas) {
             if (replica.rank() == null && !replica.state().equals("retired")) {
                 return failed(

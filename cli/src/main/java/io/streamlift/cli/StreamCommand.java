@@ -3,6 +3,7 @@ package io.streamlift.cli;
 import io.streamlift.client.StreamInfo;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.server.inspect.Replica;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,8 +30,8 @@ final class StreamCommand {
         try (Session session = target.connect()) {
             StreamInfo info = session.client().blocking().describe(stream);
             StreamEntry entry = new StreamEntry(StreamName.of(stream), info.record());
-            List<Replica> replicas =
-                    Replica.inspectAll(session, session.status(), entry).join();
+            List<Replica> replicas = Replica.inspectAll(session.client(), session.status(), entry)
+                    .join();
             String why = Replica.explain(session.explain(List.of(entry)).getFirst(), replicas);
             output.print(
                     new Description(stream, info.epoch(), info.factor(), info.nodes(), info.next(), why, replicas),

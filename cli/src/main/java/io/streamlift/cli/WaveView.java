@@ -1,6 +1,5 @@
 package io.streamlift.cli;
 
-import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveStatus;
 import java.util.List;
 import java.util.Locale;
@@ -35,7 +34,7 @@ record WaveView(
                 wave.id(),
                 Output.word(wave.kind()),
                 Output.word(wave.state()),
-                describe(wave.spec().selection()),
+                wave.spec().selection().inWords(),
                 wave.spec().factor(),
                 wave.spec().onto(),
                 wave.spec().capBytesPerSecond(),
@@ -69,13 +68,5 @@ record WaveView(
     private static double secondsOf(WaveStatus wave) {
         long until = wave.hasEnded() ? wave.endedMillis() : System.currentTimeMillis();
         return Math.max(0, until - wave.startedMillis()) / 1000.0;
-    }
-
-    private static String describe(Selection selection) {
-        String text = (selection.prefix().isEmpty() ? "" : " " + selection.prefix() + "*")
-                + (selection.from() == null ? "" : " from " + selection.from())
-                + (selection.toExclusive() == null ? "" : " before " + selection.toExclusive())
-                + (selection.node() == null ? "" : " on " + selection.node());
-        return text.isEmpty() ? "all" : text.strip();
     }
 }

@@ -14,6 +14,7 @@ import io.streamlift.server.http.HttpApi;
 import io.streamlift.server.loop.Halt;
 import io.streamlift.server.loop.Loop;
 import io.streamlift.server.loop.WallClock;
+import io.streamlift.server.metrics.NodeMetrics;
 import io.streamlift.server.net.Addresses;
 import io.streamlift.server.net.Endpoint;
 import io.streamlift.server.net.NativePort;
@@ -137,13 +138,13 @@ public final class NodeServer {
         return ownClient;
     }
 
-    private Map<String, Long> stats() {
+    private NodeMetrics stats() {
         Map<String, Long> stats = new TreeMap<>(node.stats().snapshot());
         stats.put("connections", (long) port.connections());
         stats.put("client_buffer_bytes", port.clientBytesHeld());
         stats.put("disk_used_bytes", storage.storage().usedBytes());
         stats.put("disk_free_bytes", storage.storage().freeBytes());
-        return stats;
+        return new NodeMetrics(stats, node.stats().appends());
     }
 
     private final class Outcome implements Node.Listener {

@@ -32,6 +32,15 @@ public record Selection(
         return new Selection("", null, null, node);
     }
 
+    /** Such as {@code chat/* on n1}, or {@code all}. */
+    public String inWords() {
+        String text = (prefix.isEmpty() ? "" : " " + prefix + "*")
+                + (from == null ? "" : " from " + from)
+                + (toExclusive == null ? "" : " before " + toExclusive)
+                + (node == null ? "" : " on " + node);
+        return text.isEmpty() ? "all" : text.strip();
+    }
+
     static Selection read(WireReader in) {
         return new Selection(
                 in.string(), Optionals.readName(in), Optionals.readName(in), in.bool() ? in.string() : null);

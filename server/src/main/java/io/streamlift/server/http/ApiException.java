@@ -36,6 +36,10 @@ final class ApiException extends RuntimeException {
         return new ApiException(403, "forbidden", message);
     }
 
+    static ApiException crossSite(String message) {
+        return new ApiException(403, "cross_site", message);
+    }
+
     static ApiException notFound(String message) {
         return new ApiException(404, "not_found", message);
     }

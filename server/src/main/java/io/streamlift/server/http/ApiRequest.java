@@ -34,15 +34,6 @@ record ApiRequest(HttpRequest head, byte[] body, Executor thread) {
                 .toList();
     }
 
-    /** Returns the method if it is one of these. */
-    String method(String... allowed) {
-        String method = head.method().name();
-        if (!Arrays.asList(allowed).contains(method)) {
-            throw ApiException.methodNotAllowed(String.join(", ", allowed));
-        }
-        return method;
-    }
-
     /** The query parameter's value, or empty if it has none. */
     String parameter(String name) {
         try {
@@ -53,6 +44,11 @@ record ApiRequest(HttpRequest head, byte[] body, Executor thread) {
         } catch (IllegalArgumentException e) {
             throw ApiException.malformed("the query is not percent-encoded: " + e.getMessage());
         }
+    }
+
+    long number(String parameter, long least, long most, long unlessGiven) {
+        String text = parameter(parameter);
+        return text.isEmpty() ? unlessGiven : number(parameter, text, least, most);
     }
 
     /** The header's value, or empty if it has none. */

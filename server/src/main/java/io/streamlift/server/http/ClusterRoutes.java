@@ -6,12 +6,16 @@ import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.Timeline;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.server.access.Caller;
+import io.streamlift.server.metrics.ClusterMetrics;
+import io.streamlift.server.metrics.Exposition;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import tools.jackson.core.JsonGenerator;
@@ -49,6 +53,24 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
     CompletableFuture<Reply> status() {
         return admin().status()
                 .thenApplyAsync(status -> Reply.json(out -> writeCluster(status, out)), request.thread());
+    }
+
+    CompletableFuture<Reply> activity() {
+        caller.requireClusterAdmin();
+        return admin().activity((int) request.number("seconds", 1, 86_400, 600))
+                .thenApplyAsync(timeline -> Reply.json(out -> writeTimeline(timeline, out)), request.thread());
+    }
+
+    CompletableFuture<Reply> metrics() {
+        return admin().status()
+                .thenCombine(admin().waves(), Map::entry)
+                .handleAsync(
+                        (both, failure) -> Reply.ok(
+                                Exposition.CONTENT_TYPE,
+                                failure == null
+                                        ? ClusterMetrics.of(both.getKey(), both.getValue())
+                                        : ClusterMetrics.unanswered()),
+                        request.thread());
     }
 
     private Admin admin() {
@@ -92,6 +114,7 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         out.writeStringProperty("obstacle", wave.obstacle());
         out.writeStringProperty("kind", lowerCase(wave.kind()));
         out.writeStringProperty("prefix", wave.spec().selection().prefix());
+        out.writeStringProperty("selection", wave.spec().selection().inWords());
         out.writeNumberProperty("factor", wave.spec().factor());
         Json.strings(out, "onto", wave.spec().onto());
         out.writeNumberProperty("cap_bytes_per_second", wave.spec().capBytesPerSecond());
@@ -104,6 +127,7 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
     private static void writeCluster(ClusterStatus status, JsonGenerator out) {
         out.writeStringProperty("cluster", status.cluster().toString());
         out.writeNumberProperty("default_factor", status.defaultFactor());
+        out.writeNumberProperty("grace_seconds", status.graceMillis() / 1000);
         out.writeObjectPropertyStart("streams");
         out.writeNumberProperty("total", status.streams());
         out.writeObjectPropertyStart("by_factor");
@@ -131,6 +155,7 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         out.writeBooleanProperty("draining", node.draining());
         out.writeBooleanProperty("proven", node.proven());
         out.writeNumberProperty("replicas", node.replicas());
+        out.writeNumberProperty("leads", node.leads());
         out.writeNumberProperty("used_bytes", node.usedBytes());
         out.writeNumberProperty("free_bytes", node.freeBytes());
     }
@@ -140,6 +165,31 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         out.writeStringProperty("address", member.address());
         out.writeBooleanProperty("leader", member.leader());
         out.writeBooleanProperty("up", member.up());
+    }
+
+    private static void writeTimeline(Timeline timeline, JsonGenerator out) {
+        Json.time(out, "time", timeline.nowMillis());
+        out.writeNumberProperty("step_seconds", timeline.stepMillis() / 1000);
+        Json.objects(out, "points", timeline.points(), ClusterRoutes::writePoint);
+        Json.objects(out, "nodes", timeline.loads(), ClusterRoutes::writeLoad);
+    }
+
+    private static void writePoint(Timeline.Point point, JsonGenerator out) {
+        Json.time(out, "time", point.endMillis());
+        out.writeNumberProperty("appends", point.appends());
+        out.writeNumberProperty("turned_away", point.turnedAway());
+        out.writeNumberProperty("p50_ms", point.p50Micros() / 1e3);
+        out.writeNumberProperty("p99_ms", point.p99Micros() / 1e3);
+        out.writeObjectPropertyStart("upgraded");
+        point.waves().forEach(wave -> out.writeNumberProperty(Long.toString(wave.wave()), wave.upgraded()));
+        out.writeEndObject();
+    }
+
+    private static void writeLoad(Timeline.Load load, JsonGenerator out) {
+        out.writeNumberProperty("id", load.node());
+        out.writeNumberProperty("appends_per_second", load.appendsPerSecond());
+        out.writeNumberProperty("p99_ms", load.p99Micros() / 1e3);
+        out.writeNumberProperty("copied_bytes_per_second", load.copiedBytesPerSecond());
     }
 
     private static String lowerCase(Enum<?> constant) {

@@ -16,6 +16,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.server.access.Gate;
+import io.streamlift.server.metrics.NodeMetrics;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Optional;
@@ -35,6 +36,7 @@ public final class HttpApi implements AutoCloseable {
     private final EventLoopGroup threads;
     private final Routes routes;
     private final Optional<SslContext> tls;
+    private final SiteCheck siteCheck;
     private final Channel listener;
 
     /**
@@ -42,16 +44,18 @@ public final class HttpApi implements AutoCloseable {
      *
      * @param client gives a client of this node's cluster, the same each time; asked only while the node serves
      * @param serving until it is true, the API and the health check answer 503
-     * @param stats the node's counters, whose names end in {@code _total}, and gauges; asked only while it serves
+     * @param stats the node's figures; asked only while it serves
      */
     public HttpApi(
             InetSocketAddress address,
             Gate gate,
             Supplier<StreamliftClient> client,
             BooleanSupplier serving,
-            Supplier<Map<String, Long>> stats) {
+            Supplier<NodeMetrics> stats) {
         tls = gate.publicTls();
-        routes = new Routes(gate, client, serving, new Metrics(serving, stats, traffic));
+        routes = new Routes(gate, client, serving, () -> metrics(serving.getAsBoolean(), stats));
+        siteCheck =
+                new SiteCheck(!gate.isSecured() && address.getAddress().isLoopbackAddress(), address.getHostString());
         threads = new MultiThreadIoEventLoopGroup(
                 Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
                 new DefaultThreadFactory("http", true),
@@ -88,6 +92,12 @@ public final class HttpApi implements AutoCloseable {
         threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
+    private NodeMetrics metrics(boolean serving, Supplier<NodeMetrics> stats) {
+        return (serving ? stats.get() : NodeMetrics.none())
+                .with(Map.of("serving", serving ? 1L : 0L))
+                .with(traffic.figures());
+    }
+
     private void accept(Channel channel) {
         var _ = channel.closeFuture().addListener(_ -> traffic.connections.decrementAndGet());
         if (traffic.connections.incrementAndGet() > MAX_CONNECTIONS) {
@@ -100,6 +110,6 @@ public final class HttpApi implements AutoCloseable {
                         new IdleStateHandler(0, 0, IDLE_SECONDS),
                         new HttpServerCodec(),
                         new HttpServerExpectContinueHandler(),
-                        new HttpConnection(channel, routes, traffic));
+                        new HttpConnection(channel, siteCheck, routes, traffic));
     }
 }

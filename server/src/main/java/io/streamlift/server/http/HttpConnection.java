@@ -49,6 +49,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             "default-src 'none'; connect-src 'self'; script-src 'unsafe-inline'; style-src 'unsafe-inline'";
 
     private final Channel channel;
+    private final SiteCheck siteCheck;
     private final Routes routes;
     private final Traffic traffic;
 
@@ -98,8 +99,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    HttpConnection(Channel channel, Routes routes, Traffic traffic) {
+    HttpConnection(Channel channel, SiteCheck siteCheck, Routes routes, Traffic traffic) {
         this.channel = channel;
+        this.siteCheck = siteCheck;
         this.routes = routes;
         this.traffic = traffic;
     }
@@ -164,15 +166,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void answer(Arrival arrival) {
         CompletableFuture<? extends Reply> reply;
         try {
-            reply = arrival.refusal != null
-                    ? CompletableFuture.failedFuture(arrival.refusal)
-                    : routes.answer(new ApiRequest(arrival.head, arrival.body.toByteArray(), channel.eventLoop()));
+            reply = arrival.refusal != null ? CompletableFuture.failedFuture(arrival.refusal) : route(arrival);
         } catch (RuntimeException e) {
             reply = CompletableFuture.failedFuture(e);
         }
         var _ = reply.whenCompleteAsync(
                 (result, failure) -> send(arrival, failure == null ? result : replyTo(arrival.head, failure)),
                 channel.eventLoop());
+    }
+
+    private CompletableFuture<? extends Reply> route(Arrival arrival) {
+        ApiRequest request = new ApiRequest(arrival.head, arrival.body.toByteArray(), channel.eventLoop());
+        siteCheck.admit(request);
+        return routes.answer(request);
     }
 
     private void send(Arrival arrival, Reply reply) {

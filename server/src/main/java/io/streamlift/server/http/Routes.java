@@ -1,31 +1,62 @@
 package io.streamlift.server.http;
 
-import static java.util.Objects.requireNonNull;
+import static io.streamlift.server.http.Route.get;
+import static io.streamlift.server.http.Route.post;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.Admin;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.server.access.Caller;
 import io.streamlift.server.access.Gate;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
+import io.streamlift.server.metrics.Exposition;
+import io.streamlift.server.metrics.NodeMetrics;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Which request goes where. */
+/** Which request goes where. Only those marked {@code open} need no token; the rest check what their caller may do. */
 final class Routes {
     private final Gate gate;
     private final Supplier<StreamliftClient> client;
     private final BooleanSupplier serving;
-    private final Metrics metrics;
-    private final byte[] statusPage = resource("status.html");
+    private final Supplier<NodeMetrics> metrics;
 
-    Routes(Gate gate, Supplier<StreamliftClient> client, BooleanSupplier serving, Metrics metrics) {
+    final List<Route> table = List.of(
+            get("/", open(_ -> Pages.console("index.html"))),
+            get("/console/{file}", open(Pages::console)),
+            get("/openapi.yaml", open(_ -> Pages.openApi())),
+            get("/healthz", open(_ -> health())),
+            get("/metrics", (request, _) -> asCaller(request, _ -> completedFuture(nodeMetrics()))),
+            get("/metrics/cluster", cluster((routes, _) -> routes.metrics())),
+            post("/v1/streams/{name}/events", streams(StreamRoutes::append)),
+            get("/v1/streams/{name}/events", streams(StreamRoutes::read)),
+            get("/v1/streams/{name}", streams(StreamRoutes::describe)),
+            get("/v1/streams/{name}/replicas", diagnosis(DiagnosisRoutes::replicas)),
+            get("/v1/streams", diagnosis((routes, _) -> routes.list())),
+            get("/v1/waves", cluster((routes, _) -> routes.listWaves())),
+            post("/v1/waves", cluster((routes, _) -> routes.startWave())),
+            get("/v1/waves/{id}", wave(Admin::wave)),
+            post("/v1/waves/{id}/pause", wave(Admin::pauseWave)),
+            post("/v1/waves/{id}/resume", wave(Admin::resumeWave)),
+            post("/v1/waves/{id}/cancel", wave(Admin::cancelWave)),
+            get("/v1/cluster", cluster((routes, _) -> routes.status())),
+            get("/v1/cluster/activity", cluster((routes, _) -> routes.activity())));
+
+    private interface Operation<R> {
+        CompletableFuture<Reply> answer(R routes, String subject);
+    }
+
+    private interface Group<R> {
+        R of(StreamliftClient client, ApiRequest request, Caller caller);
+    }
+
+    Routes(Gate gate, Supplier<StreamliftClient> client, BooleanSupplier serving, Supplier<NodeMetrics> metrics) {
         this.gate = gate;
         this.client = client;
         this.serving = serving;
@@ -34,50 +65,56 @@ final class Routes {
 
     CompletableFuture<? extends Reply> answer(ApiRequest request) {
         List<String> path = request.path();
-        if (path.size() > 1 && path.getFirst().equals("v1")) {
-            requireServing();
-            return asCaller(request, caller -> answerV1(request, caller, path.subList(1, path.size())));
+        String method = request.head().method().name();
+        // Load balancers probe with HEAD. The API does not take it, since a tail has no end to leave out.
+        String wanted = method.equals("HEAD") && !path.getFirst().equals("v1") ? "GET" : method;
+        List<String> allowed = new ArrayList<>();
+        for (Route route : table) {
+            Optional<String> subject = route.match(path);
+            if (subject.isPresent() && route.method().equals(wanted)) {
+                return route.handler().answer(request, subject.get());
+            }
+            subject.ifPresent(_ -> allowed.add(route.method()));
         }
-        if (path.equals(List.of("metrics"))) {
-            request.method("GET", "HEAD");
-            return asCaller(request, _ -> completedFuture(metrics.scrape()));
-        }
-        Supplier<Reply> page = switch (String.join("/", path)) {
-            case "" -> () -> Reply.ok("text/html; charset=utf-8", statusPage);
-
-            case "healthz" -> this::health;
-            default -> throw noSuchPath();
-        };
-        request.method("GET", "HEAD");
-        return completedFuture(page.get());
+        throw allowed.isEmpty()
+                ? ApiException.notFound("there is no such path; a slash in a stream's name is written %2F")
+                : ApiException.methodNotAllowed(String.join(", ", allowed));
     }
 
-    private CompletableFuture<Reply> asCaller(
-            ApiRequest request, Function<Caller, CompletableFuture<? extends Reply>> route) {
+    private static Route.Handler open(Function<String, Reply> page) {
+        return (_, subject) -> completedFuture(page.apply(subject));
+    }
+
+    private Route.Handler streams(Operation<StreamRoutes> operation) {
+        return api(StreamRoutes::new, operation);
+    }
+
+    private Route.Handler diagnosis(Operation<DiagnosisRoutes> operation) {
+        return api(DiagnosisRoutes::new, operation);
+    }
+
+    private Route.Handler cluster(Operation<ClusterRoutes> operation) {
+        return api(ClusterRoutes::new, operation);
+    }
+
+    private Route.Handler wave(BiFunction<Admin, Long, CompletableFuture<WaveStatus>> action) {
+        return cluster((routes, id) -> routes.onWave(id, action));
+    }
+
+    private <R> Route.Handler api(Group<R> group, Operation<R> operation) {
+        return (request, subject) -> {
+            requireServing();
+            return asCaller(request, caller -> operation.answer(group.of(client.get(), request, caller), subject));
+        };
+    }
+
+    private CompletableFuture<Reply> asCaller(ApiRequest request, Function<Caller, CompletableFuture<Reply>> answer) {
         CompletableFuture<Caller> caller = gate.identify(request.token());
-        Function<Caller, CompletableFuture<Reply>> answer =
-                known -> route.apply(known).thenApply(reply -> reply);
         return caller.isDone() ? caller.thenCompose(answer) : caller.thenComposeAsync(answer, request.thread());
     }
 
-    /** The second segment, where there is one, is a stream's name or a wave's id. */
-    private CompletableFuture<? extends Reply> answerV1(ApiRequest request, Caller caller, List<String> path) {
-        List<String> shape = new ArrayList<>(path);
-        String subject = path.size() > 1 ? shape.set(1, "*") : "";
-        StreamRoutes streams = new StreamRoutes(client.get(), request, caller);
-        ClusterRoutes cluster = new ClusterRoutes(client.get(), request, caller);
-        return switch (String.join(" ", shape)) {
-            case "streams * events" ->
-                request.method("GET", "POST").equals("GET") ? streams.read(subject) : streams.append(subject);
-            case "streams *" -> only("GET", request, () -> streams.describe(subject));
-            case "waves" -> request.method("GET", "POST").equals("GET") ? cluster.listWaves() : cluster.startWave();
-            case "waves *" -> only("GET", request, () -> cluster.onWave(subject, Admin::wave));
-            case "waves * pause" -> only("POST", request, () -> cluster.onWave(subject, Admin::pauseWave));
-            case "waves * resume" -> only("POST", request, () -> cluster.onWave(subject, Admin::resumeWave));
-            case "waves * cancel" -> only("POST", request, () -> cluster.onWave(subject, Admin::cancelWave));
-            case "cluster" -> only("GET", request, cluster::status);
-            default -> throw noSuchPath();
-        };
+    private Reply nodeMetrics() {
+        return Reply.ok(Exposition.CONTENT_TYPE, metrics.get().text());
     }
 
     private Reply health() {
@@ -88,23 +125,6 @@ final class Routes {
     private void requireServing() {
         if (!serving.getAsBoolean()) {
             throw ApiException.refused("this node is starting or stopping");
-        }
-    }
-
-    private static <T> T only(String method, ApiRequest request, Supplier<T> route) {
-        request.method(method);
-        return route.get();
-    }
-
-    private static ApiException noSuchPath() {
-        return ApiException.notFound("there is no such path; a slash in a stream's name is written %2F");
-    }
-
-    private static byte[] resource(String name) {
-        try (InputStream in = requireNonNull(Routes.class.getResourceAsStream(name))) {
-            return in.readAllBytes();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 }

@@ -95,8 +95,7 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
     }
 
     private int limit() {
-        String limit = request.parameter("limit");
-        return limit.isEmpty() ? DEFAULT_LIMIT : (int) ApiRequest.number("limit", limit, 1, Integer.MAX_VALUE);
+        return (int) request.number("limit", 1, Integer.MAX_VALUE, DEFAULT_LIMIT);
     }
 
     private static Reply page(List<StoredEvent> events) {

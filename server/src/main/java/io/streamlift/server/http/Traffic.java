@@ -1,5 +1,6 @@
 package io.streamlift.server.http;
 
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -35,11 +36,13 @@ final class Traffic {
         }
     }
 
-    void addTo(Map<String, Long> stats) {
+    Map<String, Long> figures() {
+        Map<String, Long> stats = new HashMap<>();
         stats.put("http_connections", connections.longValue());
         stats.put("http_tails", tails.longValue());
         stats.put("http_held_bytes", heldBytes.get());
         stats.put("http_requests_total", requests.sum());
         stats.put("http_server_errors_total", serverErrors.sum());
+        return stats;
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.Limits;
 import io.streamlift.server.access.Gate;
+import io.streamlift.server.metrics.NodeMetrics;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -35,7 +36,7 @@ class HttpApiTest {
             Gate.open(),
             () -> client,
             serving::get,
-            () -> Map.of("tails", 2L, "tails_total", 5L));
+            () -> NodeMetrics.none().with(Map.of("tails", 2L, "tails_total", 5L)));
     private final HttpClient http = HttpClient.newHttpClient();
 
     @BeforeEach
@@ -59,6 +60,44 @@ class HttpApiTest {
         assertThat(get("/v1/streams/a")).startsWith("503").contains("starting");
         assertThat(get("/metrics")).startsWith("200").contains("streamlift_serving 0");
         assertThat(get("/")).startsWith("200 <!doctype html>");
+    }
+
+    @Test
+    void theClustersMetricsClaimNothingWhileTheRegistryIsSilent() throws Exception {
+        assertThat(get("/metrics/cluster"))
+                .startsWith("200")
+                .contains("streamlift_cluster_registry_up 0")
+                .doesNotContain("streams");
+    }
+
+    @Test
+    void aPageOfAnotherSiteMayLinkToTheConsoleAndDoNothingElse() throws Exception {
+        String own = "127.0.0.1:" + api.address().getPort();
+        for (String headers : List.of(
+                "Host: " + own + "\r\nOrigin: http://evil.example",
+                "Host: " + own + "\r\nOrigin: http://127.0.0.1:1",
+                "Host: " + own + "\r\nOrigin: null",
+                "Host: " + own + "\r\nSec-Fetch-Site: cross-site",
+                "Host: " + own + "\r\nSec-Fetch-Site: same-site",
+                "Host: rebound.example\r\nOrigin: http://rebound.example",
+                "Host: 127.0.0.1.rebound.example")) {
+            assertThat(raw("POST /v1/waves/1/cancel", headers)).as(headers).contains("403", "cross_site");
+            assertThat(raw("GET /v1/streams/a/events", headers)).as(headers).contains("403", "cross_site");
+        }
+        assertThat(raw("GET /", "Host: " + own + "\r\nSec-Fetch-Site: cross-site"))
+                .startsWith("HTTP/1.1 200");
+        for (String host : List.of(own, "localhost:7", "[::1]:7")) {
+            assertThat(raw("POST /v1/waves/1/cancel", "Host: " + host + "\r\nOrigin: http://" + host))
+                    .contains("the client is closed");
+        }
+    }
+
+    @Test
+    void onlyTheConsolesOwnFilesAreServed() throws Exception {
+        assertThat(get("/console/index.html")).startsWith("200");
+        for (String file : List.of("..%2Fopenapi.yaml", "..%2Fconsole%2Findex.html", "absent.js", "")) {
+            assertThat(get("/console/" + file)).as(file).startsWith("404");
+        }
     }
 
     @Test
@@ -132,6 +171,16 @@ class HttpApiTest {
                             .results()
                             .map(match -> match.group(1)))
                     .containsExactly("503", "200", "400", "404", "400");
+        }
+    }
+
+    /** The JDK's client would not send some of these headers. */
+    private String raw(String line, String headers) throws Exception {
+        try (Socket socket =
+                new Socket(api.address().getAddress(), api.address().getPort())) {
+            String request = line + " HTTP/1.1\r\nConnection: close\r\n" + headers + "\r\n\r\n";
+            socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+            return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         }
     }
 

@@ -36,8 +36,8 @@ final class Gauges {
     static Series.Reading of(ClusterStatus.NodeStatus node) {
         String metrics = metrics(node.info().http());
         return new Series.Reading(
-                sum(metrics, "process_cpu_millis_total") / 1000,
-                sum(metrics, "process_resident_bytes"),
+                sum(metrics, "process_cpu_seconds_total"),
+                sum(metrics, "process_resident_memory_bytes"),
                 node.usedBytes(),
                 sum(metrics, COPIED));
     }

@@ -1,7 +1,8 @@
-package io.streamlift.cli;
+package io.streamlift.server.inspect;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.ClusterStatus;
@@ -9,6 +10,7 @@ import io.streamlift.protocol.registry.StreamEntry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param setback why the node gave up the stream's last move, or empty
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-record Replica(
+public record Replica(
         String node,
         String role,
         String state,
@@ -31,21 +33,22 @@ record Replica(
         @Nullable List<String> waitsFor,
         @Nullable String setback,
         @JsonIgnore byte @Nullable [] rank) {
-    static final String HEADINGS = "NODE,ROLE,STATE,EPOCH,COMMITTED,END,WAITS FOR";
+    public static final String HEADINGS = "NODE,ROLE,STATE,EPOCH,COMMITTED,END,WAITS FOR";
 
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
     /** Asks each node of the record that is up, all at once. */
-    static CompletableFuture<List<Replica>> inspectAll(Session session, ClusterStatus status, StreamEntry stream) {
+    public static CompletableFuture<List<Replica>> inspectAll(
+            StreamliftClient client, ClusterStatus status, StreamEntry stream) {
         List<CompletableFuture<Replica>> replicas = stream.record().nodes().stream()
-                .mapToObj(node -> inspect(session, status, stream, node))
+                .mapToObj(node -> inspect(client, status, stream, node))
                 .toList();
         return CompletableFuture.allOf(replicas.toArray(new CompletableFuture<?>[0]))
                 .thenApply(_ -> replicas.stream().map(CompletableFuture::join).toList());
     }
 
     /** Adds to the registry's explanation what only the nodes know. */
-    static String explain(String fromRegistry, List<Replica> replicas) {
+    public static String explain(String fromRegistry, List<Replica> replicas) {
         List<String> reasons = new ArrayList<>(List.of(fromRegistry));
         for (Replica replica : replicas) {
             if (replica.state.equals("unreachable")) {
@@ -62,21 +65,21 @@ record Replica(
         return String.join("; ", reasons);
     }
 
-    static List<String> names(ClusterStatus status, NodeList nodes) {
+    public static List<String> names(ClusterStatus status, NodeList nodes) {
         return nodes.stream().mapToObj(id -> infoOf(status, id).name()).toList();
     }
 
-    static NodeInfo infoOf(ClusterStatus status, int id) {
+    public static NodeInfo infoOf(ClusterStatus status, int id) {
         return id <= status.nodes().size()
                 ? status.nodes().get(id - 1).info()
                 : new NodeInfo(id, "#" + id, "", "", "", NodeInfo.State.DOWN);
     }
 
-    boolean votes() {
+    public boolean votes() {
         return !role.equals("sync") && waitsFor != null && waitsFor.isEmpty();
     }
 
-    List<?> cells() {
+    public List<?> cells() {
         return List.of(
                 node,
                 role,
@@ -88,14 +91,14 @@ record Replica(
     }
 
     private static CompletableFuture<Replica> inspect(
-            Session session, ClusterStatus status, StreamEntry stream, int id) {
+            StreamliftClient client, ClusterStatus status, StreamEntry stream, int id) {
         NodeInfo node = infoOf(status, id);
         String role = stream.record().quorum().contains(id) ? "member" : "sync";
         if (node.state() != NodeInfo.State.UP) {
-            return CompletableFuture.completedFuture(silent(node, role, Output.word(node.state())));
+            return CompletableFuture.completedFuture(
+                    silent(node, role, node.state().name().toLowerCase(Locale.ROOT)));
         }
-        return session.client()
-                .withDeadline(PATIENCE)
+        return client.withDeadline(PATIENCE)
                 .inspect(node.name(), stream.stream().toString())
                 .thenApply(copy -> new Replica(
                         node.name(),

@@ -1,0 +1,145 @@
+package io.streamlift.server.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.streamlift.client.Admin;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.RegistryReply.Explanations;
+import io.streamlift.protocol.registry.RegistryReply.Streams;
+import io.streamlift.protocol.registry.StreamCondition;
+import io.streamlift.protocol.registry.StreamEntry;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.server.access.Caller;
+import io.streamlift.server.inspect.Replica;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** Which streams need attention, and why. */
+record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
+    private static final Duration DEADLINE = Duration.ofSeconds(8);
+    private static final int DEFAULT_LIMIT = 20;
+    private static final int MAX_LIMIT = 200;
+
+    /** The registry reads some 8,000 records for a page. So one request costs it half a million, at most. */
+    private static final int MAX_PAGES = 64;
+
+    private record Finding(StreamEntry stream, String why, List<Replica> replicas) {}
+
+    CompletableFuture<Reply> replicas(String stream) {
+        caller.require(Right.ADMIN, stream);
+        return client.withDeadline(DEADLINE)
+                .describe(stream)
+                .thenCompose(info -> examine(
+                        List.of(new StreamEntry(StreamName.of(stream), info.record())),
+                        (findings, out) -> write(findings.getFirst(), out)));
+    }
+
+    CompletableFuture<Reply> list() {
+        caller.requireClusterAdmin();
+        return search(pager(), after(), MAX_PAGES)
+                .thenCompose(page -> examine(page.streams(), (findings, out) -> {
+                    Json.objects(out, "streams", findings, DiagnosisRoutes::write);
+                    if (page.resumeAfter() != null) {
+                        out.writeStringProperty("after", page.resumeAfter().toString());
+                    }
+                }));
+    }
+
+    private Function<@Nullable StreamName, AdminRequest> pager() {
+        int limit = (int) request.number("limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
+        long wave = request.number("wave", 0, Long.MAX_VALUE, -1);
+        String name = request.parameter("condition");
+        if (name.isEmpty() == (wave < 0)) {
+            throw ApiException.malformed("give either condition or wave");
+        }
+        if (wave >= 0) {
+            return after -> new AdminRequest.ListPending(wave, after, limit);
+        }
+        StreamCondition condition = switch (name) {
+            case "syncing" -> StreamCondition.MOVING;
+            case "degraded" -> StreamCondition.DEGRADED;
+            case "waiting" -> StreamCondition.WAITING;
+            case "lost" -> StreamCondition.LOST;
+            default -> throw ApiException.malformed("condition must be syncing, degraded, waiting or lost");
+        };
+        return after -> new AdminRequest.ListStreams(condition, after, limit);
+    }
+
+    private @Nullable StreamName after() {
+        String after = request.parameter("after");
+        try {
+            return after.isEmpty() ? null : StreamName.of(after);
+        } catch (IllegalArgumentException e) {
+            throw ApiException.malformed("after: " + e.getMessage());
+        }
+    }
+
+    private CompletableFuture<Streams> search(
+            Function<@Nullable StreamName, AdminRequest> pager, @Nullable StreamName after, int pages) {
+        return admin().send(pager.apply(after), Streams.class)
+                .thenCompose(page -> page.streams().isEmpty() && page.resumeAfter() != null && pages > 1
+                        ? search(pager, page.resumeAfter(), pages - 1)
+                        : completedFuture(page));
+    }
+
+    private CompletableFuture<Reply> examine(
+            List<StreamEntry> streams, BiConsumer<List<Finding>, JsonGenerator> writer) {
+        AdminRequest explain = new AdminRequest.Explain(
+                streams.stream().map(StreamEntry::stream).toList());
+        return admin().status()
+                .thenCompose(status -> inspect(status, streams))
+                .thenCombineAsync(
+                        admin().send(explain, Explanations.class),
+                        (replicas, reasons) -> {
+                            List<Finding> findings = IntStream.range(0, streams.size())
+                                    .mapToObj(i -> new Finding(
+                                            streams.get(i),
+                                            Replica.explain(reasons.sentences().get(i), replicas.get(i)),
+                                            replicas.get(i)))
+                                    .toList();
+                            return Reply.json(out -> writer.accept(findings, out));
+                        },
+                        request.thread());
+    }
+
+    private CompletableFuture<List<List<Replica>>> inspect(ClusterStatus status, List<StreamEntry> streams) {
+        List<CompletableFuture<List<Replica>>> each = streams.stream()
+                .map(stream -> Replica.inspectAll(client, status, stream))
+                .toList();
+        return CompletableFuture.allOf(each.toArray(new CompletableFuture<?>[0]))
+                .thenApply(_ -> each.stream().map(CompletableFuture::join).toList());
+    }
+
+    private Admin admin() {
+        return client.withDeadline(DEADLINE).admin();
+    }
+
+    private static void write(Finding finding, JsonGenerator out) {
+        out.writeStringProperty("stream", finding.stream.stream().toString());
+        out.writeNumberProperty("epoch", finding.stream.record().epoch());
+        out.writeNumberProperty("factor", finding.stream.record().factor());
+        out.writeStringProperty("why", finding.why);
+        Json.objects(out, "replicas", finding.replicas, DiagnosisRoutes::write);
+    }
+
+    private static void write(Replica replica, JsonGenerator out) {
+        out.writeStringProperty("node", replica.node());
+        out.writeStringProperty("role", replica.role());
+        out.writeStringProperty("state", replica.state());
+        if (replica.waitsFor() != null) {
+            out.writePOJOProperty("epoch", replica.epoch());
+            out.writePOJOProperty("committed_end", replica.committedEnd());
+            out.writePOJOProperty("end", replica.end());
+            Json.strings(out, "waits_for", replica.waitsFor());
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package io.streamlift.server.metrics;
+
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.ClusterStatus.NodeStatus;
+import io.streamlift.protocol.registry.WaveStatus;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * The registry's figures. They are apart from each node's own, so that scraping a thousand nodes does not ask the
+ * registry a thousand times.
+ */
+public final class ClusterMetrics {
+    private static final String PREFIX = "streamlift_cluster_";
+
+    private ClusterMetrics() {}
+
+    /** Says only that the registry did not answer. Zeros for the rest would silence their alerts. */
+    public static byte[] unanswered() {
+        return begin(false).bytes();
+    }
+
+    public static byte[] of(ClusterStatus status, List<WaveStatus> waves) {
+        Exposition out = begin(true);
+        addStreams(out, status);
+        addNodes(out, status.nodes());
+        out.gauges(
+                PREFIX + "registry_member_up",
+                "Whether the registry's leader hears from the member.",
+                status.members(),
+                member -> Labels.of("member", member.name()),
+                member -> oneIf(member.up()));
+        addWaves(out, waves.stream().filter(wave -> !wave.hasEnded()).toList());
+        return out.bytes();
+    }
+
+    private static Exposition begin(boolean answered) {
+        Exposition out = new Exposition();
+        out.value(PREFIX + "registry_up", "Whether the registry answered this node.", oneIf(answered));
+        return out;
+    }
+
+    private static void addStreams(Exposition out, ClusterStatus status) {
+        out.gauges(
+                PREFIX + "streams",
+                "Streams, by the size of their quorum.",
+                IntStream.rangeClosed(1, status.streamsByFactor().size())
+                        .boxed()
+                        .toList(),
+                factor -> Labels.of("factor", factor.toString()),
+                factor -> status.streamsByFactor().get(factor - 1));
+        out.value(
+                PREFIX + "streams_syncing",
+                "Streams being copied to further nodes. They are as safe as before, so this is no cause for alarm.",
+                status.syncing());
+        out.value(
+                PREFIX + "streams_degraded",
+                "Streams that serve with a member of their quorum down.",
+                status.degraded());
+        out.value(PREFIX + "streams_waiting", "Streams that cannot serve until a node comes back.", status.waiting());
+        out.value(
+                PREFIX + "streams_lost",
+                "Streams whose majority is retired, and which need an operator.",
+                status.lost());
+    }
+
+    private static void addNodes(Exposition out, List<NodeStatus> all) {
+        List<NodeStatus> nodes = all.stream()
+                .filter(node -> node.info().state() != NodeInfo.State.RETIRED)
+                .toList();
+        Function<NodeStatus, Labels> labels = node ->
+                Labels.of("node", node.info().name(), "zone", node.info().zone());
+        out.gauges(
+                PREFIX + "node_up",
+                "Whether the node's heartbeats arrive. Retired nodes are left out.",
+                nodes,
+                labels,
+                node -> oneIf(node.info().state() == NodeInfo.State.UP));
+        out.gauges(
+                PREFIX + "node_proven",
+                "0 from a crash until the node has compared its replicas with all its peers.",
+                nodes,
+                labels,
+                node -> oneIf(node.proven()));
+        out.gauges(PREFIX + "node_replicas", "Streams with a copy on the node.", nodes, labels, NodeStatus::replicas);
+    }
+
+    private static void addWaves(Exposition out, List<WaveStatus> waves) {
+        Function<WaveStatus, Labels> labels = wave -> Labels.of("wave", Long.toString(wave.id()));
+        out.gauges(
+                PREFIX + "wave_running",
+                "1 for a wave that runs, and 0 for one that is paused. Those that have ended are left out.",
+                waves,
+                labels,
+                wave -> oneIf(wave.state() == WaveStatus.State.RUNNING));
+        out.gauges(
+                PREFIX + "wave_selected_streams",
+                "Streams that the wave selects.",
+                waves,
+                labels,
+                WaveStatus::selected);
+        out.gauges(
+                PREFIX + "wave_upgraded_streams",
+                "Those that have reached its goal.",
+                waves,
+                labels,
+                WaveStatus::upgraded);
+    }
+
+    private static int oneIf(boolean holds) {
+        return holds ? 1 : 0;
+    }
+}

@@ -1,0 +1,100 @@
+package io.streamlift.server.metrics;
+
+import static java.util.Objects.requireNonNull;
+
+import io.streamlift.protocol.registry.Latencies;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryUsage;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * One node's figures at one moment.
+ *
+ * @param values by name; that of a counter ends in {@code _total}
+ */
+public record NodeMetrics(Map<String, Long> values, Latencies appends) {
+    private static final String APPEND_NANOS = "append_nanos_total";
+    private static final Path PROCESS_STATUS = Path.of("/proc/self/status");
+    private static final Properties HELP = loadHelp();
+
+    /** Of a node that has not started to serve. */
+    public static NodeMetrics none() {
+        return new NodeMetrics(Map.of(), new Latencies());
+    }
+
+    public NodeMetrics with(Map<String, Long> more) {
+        Map<String, Long> all = new TreeMap<>(values);
+        all.putAll(more);
+        return new NodeMetrics(all, appends);
+    }
+
+    public byte[] text() {
+        Exposition out = new Exposition();
+        out.histogram(
+                "streamlift_append_duration_seconds",
+                "From when this node, as leader, took an append up until it answered or gave up. Without the network to the client.",
+                appends,
+                values.getOrDefault(APPEND_NANOS, 0L));
+        values.forEach((name, value) -> {
+            if (!name.equals(APPEND_NANOS)) {
+                out.value("streamlift_" + name, helpOf(name), value);
+            }
+        });
+        addProcess(out);
+        return out.bytes();
+    }
+
+    /** The rarer figures are of use only to those who read the code, where their names lead. */
+    private static String helpOf(String name) {
+        return HELP.getProperty(
+                name, "Internal: " + name.replace(Exposition.COUNTER_SUFFIX, "").replace('_', ' ') + ".");
+    }
+
+    /** Under the names that every Prometheus client uses. */
+    private static void addProcess(Exposition out) {
+        ProcessHandle.Info process = ProcessHandle.current().info();
+        process.totalCpuDuration()
+                .ifPresent(
+                        used -> out.value("process_cpu_seconds_total", "Processor time used.", used.toMillis() / 1e3));
+        out.value(
+                "process_start_time_seconds",
+                "When the process started, since the Unix epoch.",
+                ManagementFactory.getRuntimeMXBean().getStartTime() / 1e3);
+        residentBytes().ifPresent(bytes -> out.value("process_resident_memory_bytes", "Memory in use.", bytes));
+        MemoryUsage heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
+        out.value("streamlift_heap_used_bytes", "The Java heap in use, garbage included.", heap.getUsed());
+        out.value("streamlift_heap_limit_bytes", "The most that the Java heap may take.", heap.getMax());
+    }
+
+    private static Optional<Long> residentBytes() {
+        if (!Files.exists(PROCESS_STATUS)) {
+            return Optional.empty();
+        }
+        try (Stream<String> status = Files.lines(PROCESS_STATUS)) {
+            return status.filter(line -> line.startsWith("VmRSS:"))
+                    .findFirst()
+                    .map(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Properties loadHelp() {
+        try (InputStream in = requireNonNull(NodeMetrics.class.getResourceAsStream("help.properties"))) {
+            Properties help = new Properties();
+            help.load(in);
+            return help;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
