@@ -30,8 +30,11 @@ final class Dispatcher {
      */
     private static final int SETBACKS_BEFORE_DETOUR = 12;
 
+    /** Enough to ask three members and an outsider. A turn from {@link Rations} pays for that many attempts. */
+    private static final int ATTEMPTS_IN_A_ROUND = 4;
+
     /** The sequence number keeps calls that are due together in the order they were paused. */
-    private record Pause(long untilMillis, long sequence, Call call) {}
+    private record Pause(long untilMillis, long sequence, Call call, boolean rationed) {}
 
     private final Transport transport;
     private final SplittableRandom random;
@@ -39,6 +42,7 @@ final class Dispatcher {
     private final Router router;
     private final Seeds seeds;
     private final Counters counters = new Counters();
+    private final Rations rations = new Rations(this::dispatch);
     private final Queue<Pause> paused =
             new PriorityQueue<>(Comparator.comparingLong(Pause::untilMillis).thenComparingLong(Pause::sequence));
 
@@ -65,7 +69,7 @@ final class Dispatcher {
     }
 
     /** Takes the matching calls out first, so that their callbacks cannot change the collection under us. */
-    static List<Call> removeAll(Collection<Call> calls, Predicate<Call> test) {
+    static List<Call> removeAll(Collection<? extends Call> calls, Predicate<Call> test) {
         List<Call> removed = new ArrayList<>();
         calls.removeIf(call -> test.test(call) && removed.add(call));
         return removed;
@@ -102,6 +106,7 @@ final class Dispatcher {
         } else {
             if (call instanceof StreamCall streamCall) {
                 router.served(streamCall, link.node, requireNonNull(links.view()));
+                rations.succeeded(streamCall);
             }
             call.answered(response, link, this);
         }
@@ -125,11 +130,15 @@ final class Dispatcher {
     }
 
     void retryAfterPause(Call call, String problem) {
+        pause(call, problem, (call.setbacks + 1) % ATTEMPTS_IN_A_ROUND == 0);
+    }
+
+    private void pause(Call call, String problem, boolean rationed) {
         call.setbacks++;
         call.lastProblem = problem;
         long longest = Math.min(call.maxPauseMillis(), Math.max(4, 1L << Math.min(call.setbacks - 1, 20)));
         long until = transport.nowMillis() + random.nextLong(longest / 2, longest + 1);
-        paused.add(new Pause(Math.min(until, call.deadlineMillis), pauses++, call));
+        paused.add(new Pause(Math.min(until, call.deadlineMillis), pauses++, call, rationed));
     }
 
     void unpark() {
@@ -154,7 +163,7 @@ final class Dispatcher {
         }
         long now = transport.nowMillis();
         while (!paused.isEmpty() && paused.element().untilMillis() <= now) {
-            dispatch(paused.remove().call());
+            resume(paused.remove());
         }
         if (now >= nextTickMillis) {
             nextTickMillis = now + TICK_MILLIS;
@@ -178,6 +187,7 @@ final class Dispatcher {
         seeds.stop();
         links.cutAll("the client is closed");
         unpark();
+        rations.dispatchAll();
         while (!paused.isEmpty()) {
             dispatch(paused.remove().call());
         }
@@ -198,6 +208,14 @@ final class Dispatcher {
 
     Counters counters() {
         return counters;
+    }
+
+    private void resume(Pause pause) {
+        if (pause.rationed() && pause.call() instanceof StreamCall call) {
+            rations.enqueue(call, Router.quorumOf(call, requireNonNull(links.view())));
+        } else {
+            dispatch(pause.call());
+        }
     }
 
     private int choose(Call call) {
@@ -222,6 +240,7 @@ final class Dispatcher {
             unpark();
         }
         links.tick(now);
+        rations.tick(now);
         removeAll(parked, call -> call.isDone() || now >= call.deadlineMillis).forEach(this::dispatch);
         ClusterView view = links.view();
         boolean cutOff = !parked.isEmpty() && links.anyUsable(0, node -> true) == NodeList.NOBODY;
@@ -269,7 +288,7 @@ final class Dispatcher {
         if (unknown || call.setbacks >= SETBACKS_BEFORE_DETOUR) {
             passOver(call, node);
         }
-        retryAfterPause(call, failure.message());
+        pause(call, failure.message(), true);
     }
 
     private void detach(Call call) {

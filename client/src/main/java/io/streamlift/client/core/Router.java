@@ -81,6 +81,12 @@ final class Router {
         return newer && onward;
     }
 
+    /** The nodes that the call depends on, as far as is known. */
+    static NodeList quorumOf(StreamCall call, ClusterView view) {
+        NodeList quorum = call.route.quorum();
+        return quorum.isEmpty() ? NodeList.of(homeOf(call.stream, view)) : quorum;
+    }
+
     static boolean isStale(StreamCall call, Response.Redirect redirect) {
         return redirect.record().epoch() < call.route.epoch();
     }

@@ -16,6 +16,9 @@ abstract class StreamCall extends Call {
 
     boolean insist;
 
+    /** Whose {@link Rations ration} it last drew on, or empty. */
+    NodeList rationedUnder = NodeList.EMPTY;
+
     /** Whether the leader gets the next attempt though it has had its turn, because another member has named it since. */
     boolean vouchedFor;
 

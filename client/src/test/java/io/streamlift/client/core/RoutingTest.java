@@ -10,6 +10,7 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -99,6 +100,53 @@ class RoutingTest {
         cluster.run(1_500);
 
         assertThat(answers).singleElement().isInstanceOf(Response.Appended.class);
+    }
+
+    @Test
+    void anOverloadedNodeIsNotBuriedUnderRepeatsAndGetsThemAllOnceItRecovers() {
+        cluster.node(1).fails(ErrorCode.REFUSED);
+        List<List<Response>> answers = startAppends("s", 5_000);
+
+        cluster.run(5_000);
+        assertThat(cluster.takePath()).hasSizeLessThan(5_500);
+
+        cluster.node(1).appends();
+        cluster.run(300);
+        assertThat(answers).allSatisfy(one -> assertThat(one).singleElement().isInstanceOf(Response.Appended.class));
+    }
+
+    @Test
+    void streamsThatWaitForALoneNodeNeitherFloodTheOthersNorHoldUpAFailover() {
+        cluster.node(1).kill();
+        answerForLoneAndReplicated(id -> ScriptedCluster.redirect(id, 2, 1, 1, 2, 3));
+        List<List<Response>> doomed = startAppends("lone", 5_000);
+        cluster.run(5_000);
+        assertThat(cluster.takePath()).hasSizeLessThan(6 * 5_000);
+        List<List<Response>> answers = startAppends("replicated", 2_000);
+        cluster.run(700);
+
+        answerForLoneAndReplicated(id -> new Response.Appended(id, 0, 1));
+        cluster.run(400);
+
+        assertThat(answers).allSatisfy(one -> assertThat(one).singleElement().isInstanceOf(Response.Appended.class));
+        cluster.run(ScriptedCluster.TIMEOUT_MILLIS - 6_000);
+        assertThat(doomed).allSatisfy(one -> assertThat(one).singleElement().isInstanceOf(Response.Failure.class));
+    }
+
+    private void answerForLoneAndReplicated(LongFunction<Response> replicated) {
+        for (int id = 2; id <= 4; id++) {
+            cluster.node(id)
+                    .answers(request ->
+                            ((Request.Routed) request).stream().toString().startsWith("lone")
+                                    ? ScriptedCluster.redirect(request.id(), 1, 1, 1)
+                                    : replicated.apply(request.id()));
+        }
+    }
+
+    private List<List<Response>> startAppends(String prefix, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(i -> cluster.startAppend(StreamName.of(prefix + i), Request.ANY_POSITION))
+                .toList();
     }
 
     @Test

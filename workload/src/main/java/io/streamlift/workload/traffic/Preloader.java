@@ -1,6 +1,8 @@
 package io.streamlift.workload.traffic;
 
 import io.streamlift.client.AppendResult;
+import io.streamlift.client.BlockingClient;
+import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.workload.check.Streams;
@@ -8,6 +10,8 @@ import io.streamlift.workload.format.Payloads;
 import io.streamlift.workload.format.Population;
 import io.streamlift.workload.format.Share;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
@@ -17,6 +21,16 @@ public final class Preloader {
     private static final int WORKERS = 16_384;
     private static final int BATCH_BYTES = 512 << 10;
     private static final int BYTES_IN_FLIGHT = 64 << 20;
+
+    /**
+     * Of all runners together. Without it everything in flight ends up at the slowest node, which then spends itself
+     * on receiving appends and refusing them.
+     */
+    private static final int BYTES_IN_FLIGHT_FOR_A_NODE = 2 << 20;
+
+    /** What an append counts as, however small. */
+    private static final int LEAST_BYTES = 4 << 10;
+
     private static final Duration PATIENCE = Duration.ofSeconds(90);
 
     private final Population population;
@@ -25,6 +39,9 @@ public final class Preloader {
     private final Streams streams;
     private final Connections connections;
     private final Semaphore room = new Semaphore(BYTES_IN_FLIGHT);
+    private final Map<Integer, Semaphore> roomByHome = new ConcurrentHashMap<>();
+    private final int bytesForANode;
+    private final ClusterView view;
     private final LongAdder events = new LongAdder();
     private final LongAdder bytes = new LongAdder();
     private final long totalEvents;
@@ -35,6 +52,8 @@ public final class Preloader {
         this.share = share;
         this.streams = streams;
         this.connections = connections;
+        this.bytesForANode = BYTES_IN_FLIGHT_FOR_A_NODE / share.of();
+        this.view = BlockingClient.await(connections.operator().view());
         this.totalEvents = own().mapToLong(streams::history).sum();
     }
 
@@ -63,17 +82,22 @@ public final class Preloader {
 
     private void load(int stream) {
         int history = streams.history(stream);
+        Semaphore home = roomByHome.computeIfAbsent(
+                view.slotOf(population.name(stream)).get(0), _ -> new Semaphore(bytesForANode, true));
         for (int first = 0, end = 0; first < history; first = end) {
             long size = 0;
             while (end < history && size < BATCH_BYTES) {
                 size += EventBlock.HEADER_BYTES + payloads.sizeOf(stream, end++);
             }
             int permits = (int) Math.min(size, BYTES_IN_FLIGHT);
+            int homePermits = Math.min(Math.max(permits, LEAST_BYTES), bytesForANode);
+            home.acquireUninterruptibly(homePermits);
             room.acquireUninterruptibly(permits);
             try {
                 append(stream, first, end);
             } finally {
                 room.release(permits);
+                home.release(homePermits);
             }
             events.add(end - first);
             bytes.add(size - (long) (end - first) * EventBlock.HEADER_BYTES);
