@@ -1,5 +1,6 @@
 package io.streamlift.cli;
 
+import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.Run;
 import io.streamlift.node.log.Salvage;
 import io.streamlift.node.log.StreamLog;
@@ -72,7 +73,7 @@ final class OldDirectory implements AutoCloseable {
         long position = 0;
         while (position < log.last().position()) {
             List<Run> runs = position >= log.memoryStart()
-                    ? log.runsBetween(position, Long.MAX_VALUE)
+                    ? List.of(new Run(Ballot.NONE, position, log.events(position, log.last().position(), false, PART_BYTES)))
                     : history.read(stream, position, log.memoryStart(), false, PART_BYTES).stream()
                             .map(Run::of)
                             .toList();

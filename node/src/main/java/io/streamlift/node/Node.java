@@ -115,8 +115,8 @@ public final class Node {
         for (PeerMessage message : frame.messages()) {
             int index = switch (message) {
                 case StreamMessage about -> shards.indexOf(about.stream());
-                case PeerMessage.Ping(var shard) -> shard % shards.count();
-                case PeerMessage.Pong(var shard) -> shard % shards.count();
+                case PeerMessage.Ping ping -> ping.shard() % shards.count();
+                case PeerMessage.Pong pong -> pong.shard() % shards.count();
                 case PeerMessage.Compare _, PeerMessage.Compared _ -> -1;
             };
             if (index < 0) {

@@ -60,9 +60,16 @@ public final class Canvass {
     }
 
     public void tick() {
-        if (shard.nowMillis() - askedMillis >= RESEND_MILLIS) {
+        if (shard.nowMillis() - askedMillis >= RESEND_MILLIS
+                && replica.record().quorum().count(this::shouldAskAgain) > 0) {
             ask();
+        } else {
+            decide();
         }
+    }
+
+    private boolean shouldAskAgain(int node) {
+        return !agrees(node) && shard.peers.hasEchoed(node, askedMillis);
     }
 
     private void decide() {

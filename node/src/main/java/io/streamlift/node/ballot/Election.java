@@ -126,12 +126,23 @@ public final class Election {
     }
 
     public void tick() {
-        if (shard.nowMillis() - askedMillis >= RESEND_MILLIS) {
+        if (shard.nowMillis() - askedMillis >= RESEND_MILLIS && voters.maskOf(this::shouldAskAgain) != 0) {
             ask();
         }
         if (phase == Phase.COLLECTING) {
             count();
         }
+    }
+
+    private boolean shouldAskAgain(int node) {
+        return (phase == Phase.ADOPTING ? node == bestVoter : isWanted(node))
+                && shard.peers.hasEchoed(node, askedMillis);
+    }
+
+    /** An unproven voter is asked again: what it needs shrinks as its node compares with peers. */
+    private boolean isWanted(int node) {
+        boolean counted = (votes & voters.bit(node)) != 0 && voters.vouchesFor(votes, node);
+        return node != shard.self() && voters.votes(node) && !counted;
     }
 
     private void ask() {
@@ -141,9 +152,7 @@ public final class Election {
         } else if (phase == Phase.COLLECTING) {
             for (int i = 0; i < voters.nodes().size(); i++) {
                 int node = voters.nodes().get(i);
-                // An unproven voter is asked again: what it needs shrinks as its node compares with peers.
-                boolean counted = (votes & voters.bit(node)) != 0 && voters.vouchesFor(votes, node);
-                if (node != shard.self() && voters.votes(node) && !counted) {
+                if (isWanted(node)) {
                     shard.send(node, replica, new StreamMessage.Prepare(ballot));
                 }
             }

@@ -193,13 +193,22 @@ final class Shipper {
         boolean unfinished = behind || isAwaitingAnswer() || member.vouched;
         if ((unfinished || leaderIsWaiting)
                 && shard.nowMillis() - sentMillis >= probeMillis
-                && (!fetching || isAwaitingAnswer())) {
+                && (isAwaitingAnswer() ? shard.peers.hasEchoed(member.node, sentMillis) : !fetching)) {
             probeMillis = Math.min(MAX_PROBE_MILLIS, probeMillis + probeMillis / 2);
             unreadable = false;
             probe();
         }
         pump(0);
         return unfinished;
+    }
+
+    /** Whether nothing can be done for the member, or need be. */
+    boolean isIdle() {
+        boolean served = member.held == replica.log().last().position()
+                && !isAwaitingAnswer()
+                && member.proofRound == 0
+                && bytesSinceNotice < NOTICE_BYTES;
+        return served || !shard.peers.isAlive(member.node);
     }
 
     /** Whether it is being sent entries as they come, and keeping up. */

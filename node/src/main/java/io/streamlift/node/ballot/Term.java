@@ -260,6 +260,15 @@ public final class Term {
         return committed == replica.log().last().position() && confirmedRound >= wantedRound;
     }
 
+    /** Whether ending the term now, and resuming it when it is next wanted, would cost nobody anything. */
+    public boolean isIdle() {
+        boolean idle = isQuiet() && own.held == committed && own.proofRound == 0;
+        for (Shipper shipper : shippers) {
+            idle = idle && shipper.isIdle();
+        }
+        return idle;
+    }
+
     /** A number that rises whenever the term gets anywhere. */
     public long headway() {
         return committed + confirmedRound;

@@ -37,6 +37,7 @@ public final class Peers {
         long watchedUntil;
         long pingedAt = -PING_MILLIS;
         long unansweredSince = -1;
+        long echoedMillis = Long.MIN_VALUE;
         long changedAt = -WATCH_MILLIS;
 
         Peer(int id) {
@@ -143,8 +144,17 @@ public final class Peers {
         watched(node);
     }
 
-    public void pong(int node) {
+    /**
+     * Whether the node has answered a ping that left after that time. Until it has, what was sent then may only be
+     * waiting in line, and sending it again would lengthen the line.
+     */
+    public boolean hasEchoed(int node, long sentMillis) {
+        return watched(node).echoedMillis > sentMillis;
+    }
+
+    public void pong(int node, long pingedMillis) {
         Peer peer = peer(node);
+        peer.echoedMillis = pingedMillis;
         peer.everAnswered = true;
         peer.unansweredSince = -1;
         if (peer.down && !membership.view().isRetired(node)) {
@@ -189,7 +199,7 @@ public final class Peers {
             if (peer.unansweredSince < 0) {
                 peer.unansweredSince = awakeMillis;
             }
-            send(peer.id, new PeerMessage.Ping(shard));
+            send(peer.id, new PeerMessage.Ping(shard, turn.nowMillis()));
         }
     }
 

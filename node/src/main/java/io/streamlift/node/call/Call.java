@@ -97,7 +97,9 @@ public sealed class Call permits Subscription {
     }
 
     final void release() {
-        caller.intake.release(heldBytes);
-        heldBytes = 0;
+        if (heldBytes > 0) {
+            caller.intake.release(heldBytes);
+            heldBytes = 0;
+        }
     }
 }

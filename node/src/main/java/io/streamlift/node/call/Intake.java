@@ -8,7 +8,10 @@ import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Request;
 
-/** Bounds the memory of a shard's unanswered requests. */
+/**
+ * Bounds a shard's unanswered requests: by their memory, and by how long they would take. A request that waits until
+ * it times out has cost its full share of work for nothing, and under overload all of them would.
+ */
 public final class Intake {
     private static final int CALL_OVERHEAD_BYTES = 256;
 
@@ -20,18 +23,30 @@ public final class Intake {
 
     private static final int MIN_SUBSCRIPTIONS = 1024;
 
+    /** As many calls may be open as were lately admitted in this long, which by Little's law is the longest wait. */
+    private static final double WAIT_MILLIS = 300;
+
+    private static final double MEMORY_MILLIS = 500;
+
+    /** However quiet it has been, a burst of this many is admitted. */
+    private static final int MIN_OPEN_CALLS = 4096;
+
     final Stats stats;
     final Turn turn;
     private final Replies replies;
     private final long limitBytes;
     private long heldBytes;
     private int subscriptions;
+    private int openCalls;
+    private double latelyAdmitted;
+    private long tickedMillis;
 
     public Intake(Replies replies, Turn turn, Stats stats, long limitBytes) {
         this.replies = replies;
         this.turn = turn;
         this.stats = stats;
         this.limitBytes = limitBytes;
+        this.tickedMillis = turn.nowMillis();
     }
 
     public Caller caller(ClientLink link) {
@@ -46,14 +61,24 @@ public final class Intake {
                     case Request.Subscribe _ -> 0;
                 };
         heldBytes += bytes;
+        openCalls++;
         return request instanceof Request.Subscribe subscribe
                 ? new Subscription(caller, subscribe, turn.nowNanos(), bytes)
                 : new Call(caller, request, turn.nowNanos(), bytes);
     }
 
-    /** Whether the calls accepted so far take too much. The largest append always fits alone. */
-    public boolean isFull() {
-        return heldBytes > limitBytes + Limits.MAX_APPEND_BYTES + CALL_OVERHEAD_BYTES;
+    /** Says whether there is room for the call that was just accepted. The largest append always fits alone. */
+    public boolean admit() {
+        boolean room = heldBytes <= limitBytes + Limits.MAX_APPEND_BYTES + CALL_OVERHEAD_BYTES
+                && openCalls <= Math.max(MIN_OPEN_CALLS, latelyAdmitted * WAIT_MILLIS / MEMORY_MILLIS);
+        latelyAdmitted += room ? 1 : 0;
+        return room;
+    }
+
+    public void tick() {
+        long now = turn.nowMillis();
+        latelyAdmitted *= StrictMath.exp((tickedMillis - now) / MEMORY_MILLIS);
+        tickedMillis = now;
     }
 
     public long heldBytes() {
@@ -71,5 +96,6 @@ public final class Intake {
 
     void release(int bytes) {
         heldBytes -= bytes;
+        openCalls--;
     }
 }

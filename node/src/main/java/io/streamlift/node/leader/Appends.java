@@ -2,7 +2,6 @@ package io.streamlift.node.leader;
 
 import io.streamlift.node.ballot.Term;
 import io.streamlift.node.call.Call;
-import io.streamlift.node.log.Run;
 import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
@@ -13,7 +12,6 @@ import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.EventBlock;
 import java.util.ArrayDeque;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,13 +35,14 @@ final class Appends {
     private final ArrayDeque<Written> written = new ArrayDeque<>(1);
     private @Nullable RecentIds ids;
     private @Nullable Object idsLoading;
-    private long lastTimeMillis;
+
     private int uncommittedBytes;
 
     /** After an append has timed out uncommitted, no more are written until the log is committed to here. */
     private long stuckUntil;
 
-    Appends(ShardContext shard, Replica replica, Reads reads, Runnable idsLoaded) {
+    Appends(ShardContext shard, Replica replica, Reads reads, @Nullable RecentIds ids, Runnable idsLoaded) {
+        this.ids = ids;
         this.shard = shard;
         this.replica = replica;
         this.reads = reads;
@@ -96,11 +95,11 @@ final class Appends {
             shard.stats.count(Stat.APPENDS);
             shard.meter.appended(append.stream());
             shard.strain.observeAppend();
-            lastTimeMillis = Math.max(lastTimeMillis, shard.host.wallMillis());
+
             // If an earlier ballot wrote this call, its bytes may still be in a log, and must not change there.
             EventBlock stamped =
                     call.isWritten() ? EventBlock.decode(events.bytes().clone()) : events;
-            stamped.stamp(lastTimeMillis);
+            stamped.stamp(Math.max(known.lastMillis(), shard.host.wallMillis()));
             known.addAll(end, stamped);
             call.markWritten();
             written.add(new Written(call, end, end + events.count(), events.sizeBytes()));
@@ -130,9 +129,9 @@ final class Appends {
         long sealedEnd = log.memoryStart();
         long sealedTime = log.sealedTimeMillis();
         long since = shard.host.wallMillis() - Limits.ID_MEMORY_MILLIS;
-        List<Run> inMemory = List.copyOf(log.runsBetween(sealedEnd, Long.MAX_VALUE));
+        EventBlock inMemory = log.events(sealedEnd, log.last().position(), false, Integer.MAX_VALUE);
         if (sealedEnd == 0 || sealedTime < since) {
-            return takeIds(new RecentIds(), inMemory);
+            return takeIds(new RecentIds(sealedTime), sealedEnd, inMemory);
         }
         Object attempt = new Object();
         idsLoading = attempt;
@@ -147,27 +146,21 @@ final class Appends {
                 refuseWaiting();
                 return;
             }
-            RecentIds known = new RecentIds();
+            RecentIds known = new RecentIds(sealedTime);
             long[] halves = stored.halves();
             for (int i = 0; 2 * i < halves.length && stored.firstPosition() + i < sealedEnd; i++) {
                 known.add(stored.firstPosition() + i, sealedTime, halves[2 * i], halves[2 * i + 1]);
             }
-            takeIds(known, inMemory);
+            takeIds(known, sealedEnd, inMemory);
             idsLoaded.run();
         });
         return null;
     }
 
-    private RecentIds takeIds(RecentIds known, List<Run> inMemory) {
-        lastTimeMillis = replica.log().sealedTimeMillis();
-        for (Run run : inMemory) {
-            if (run.events().count() > 0) {
-                known.addAll(run.firstPosition(), run.events());
-                lastTimeMillis = Math.max(lastTimeMillis, run.events().lastTimeMillis());
-            }
-        }
+    private RecentIds takeIds(RecentIds known, long position, EventBlock inMemory) {
+        known.addAll(position, inMemory);
         ids = known;
-        forgetOldIds();
+        forgetOldIds(shard.host.wallMillis());
         return known;
     }
 
@@ -225,10 +218,16 @@ final class Appends {
     }
 
     /** Not while an append is unanswered: a jump of the clock must not make a change of ballot store it twice. */
-    void forgetOldIds() {
+    void forgetOldIds(long wallMillis) {
         if (ids != null && written.isEmpty() && waiting.stream().noneMatch(Call::isWritten)) {
-            ids.forgetBefore(shard.host.wallMillis() - Limits.ID_MEMORY_MILLIS);
+            ids.forgetExpired(wallMillis);
         }
+    }
+
+    /** Null if they have yet to be gathered. */
+    @Nullable
+    RecentIds ids() {
+        return ids;
     }
 
     long sizeBytes() {

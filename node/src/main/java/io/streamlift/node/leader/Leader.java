@@ -24,9 +24,12 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  *   canvassing -> (waiting for the registry, in mid-move) -> electing -> leading -> electing ...
  *        any of them -> resigned: every request is redirected, and this object is done
+ *            leading -> retired: there is nothing to do, and a {@link Dormant} takes its place
  * </pre>
  */
 public final class Leader implements Role, Canvass.Listener, Election.Listener, Term.Listener {
+    static final int NOT_TICKING = -1;
+
     private static final int OVERHEAD_BYTES = 900;
 
     /** With no headway for this long, the leader has lost touch with its majority, whatever the pings say. */
@@ -57,8 +60,9 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
     private boolean resigned;
 
     // Owned by Leaders.
-    boolean ticking;
+    int tickingIndex = NOT_TICKING;
     boolean patrolled;
+    boolean reviewed;
     long confirmedMillis;
 
     Leader(ShardContext shard, Leaders leaders, Replica replica) {
@@ -66,14 +70,14 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         this.leaders = leaders;
         this.replica = replica;
         reads = new Reads(shard, replica, this::openTail);
-        appends = new Appends(shard, replica, reads, this::progressed);
+        RecentIds ids = replica.role() instanceof Dormant dormant ? dormant.ids() : null;
+        appends = new Appends(shard, replica, reads, ids, this::progressed);
         replica.setRole(this);
-        noteHeadway();
     }
 
     void resume() {
         term = Term.resume(shard, replica, this);
-        attend();
+        leaders.keepTicking(this);
     }
 
     void canvass() {
@@ -193,6 +197,8 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
             if (moving != null && moving.advance(current)) {
                 endBallot();
                 seekBallot(true);
+            } else if (isIdle()) {
+                leaders.review(this);
             }
         } else if (election == null && canvass == null) {
             seekBallot(false);
@@ -293,7 +299,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
     /** Gives the stream up before the node stops. */
     public void leave() {
         Term current = term;
-        int heir = current == null || !(ticking || hasTails())
+        int heir = current == null || !(isTicking() || hasTails())
                 ? NodeList.NOBODY
                 : replica.record()
                         .quorum()
@@ -303,6 +309,31 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         } else {
             handOver(heir);
         }
+    }
+
+    /** Steps aside if there is nothing to do. The ballot stays this node's, and the next request resumes it. */
+    boolean retireIfIdle() {
+        if (term == null || !isIdle()) {
+            return false;
+        }
+        term.end();
+        resigned = true;
+        RecentIds ids = appends.ids();
+        replica.setRole(ids == null ? null : new Dormant(shard.self(), replica, ids));
+        shard.cache.account(replica);
+        return true;
+    }
+
+    private boolean isIdle() {
+        int preferred = replica.record().quorum().get(0);
+        return !resigned
+                && appends.isEmpty()
+                && reads.isEmpty()
+                && !hasTails()
+                && term != null
+                && term.isIdle()
+                && !replica.record().isMoving()
+                && (preferred == shard.self() || !shard.peers.isAlive(preferred));
     }
 
     private void handOver(int heir) {
@@ -367,13 +398,17 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         return move;
     }
 
-    private void noteHeadway() {
+    void noteHeadway() {
         headway = term == null ? 0 : term.headway();
         headwayMillis = shard.nowMillis();
     }
 
     boolean hasTails() {
         return tails != null && !tails.isEmpty();
+    }
+
+    boolean isTicking() {
+        return tickingIndex != NOT_TICKING;
     }
 
     boolean isResigned() {
@@ -385,12 +420,13 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
     }
 
     @Override
-    public boolean tidy(boolean memoryIsShort) {
-        if (memoryIsShort && !ticking && appends.sizeBytes() > OVERHEAD_BYTES && replica.isCold(shard.nowMillis())) {
+    public boolean tidy(long wallMillis, boolean shrink) {
+        RecentIds ids = appends.ids();
+        if (shrink && !isTicking() && ids != null && ids.isBulky()) {
             appends.forgetIds();
         }
-        appends.forgetOldIds();
-        return !ticking && !hasTails();
+        appends.forgetOldIds(wallMillis);
+        return !isTicking() && !hasTails();
     }
 
     @Override

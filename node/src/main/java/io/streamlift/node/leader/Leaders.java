@@ -21,7 +21,8 @@ public final class Leaders {
     private static final int TROUBLED_PATROL_TICKS = 10;
 
     private final ShardContext shard;
-    private List<Leader> ticking = new ArrayList<>();
+    private final List<Leader> ticking = new ArrayList<>();
+    private final List<Leader> toReview = new ArrayList<>();
     private final ArrayDeque<Leader> withTails = new ArrayDeque<>();
 
     public Leaders(ShardContext shard) {
@@ -90,7 +91,7 @@ public final class Leaders {
     }
 
     public void canvassed(Replica replica, int candidate) {
-        Leader leader = of(replica);
+        Leader leader = current(replica);
         int last = replica.state().promised().node();
         int live = NodeList.NOBODY;
         if (leader != null && leader.isSitting()) {
@@ -133,13 +134,10 @@ public final class Leaders {
     }
 
     public void tick() {
-        List<Leader> due = ticking;
-        ticking = new ArrayList<>();
-        for (Leader leader : due) {
-            if (!leader.isResigned() && leader.tick()) {
-                ticking.add(leader);
-            } else {
-                leader.ticking = false;
+        for (Leader leader : List.copyOf(ticking)) {
+            if (leader.isResigned() || !leader.tick()) {
+                stopTicking(leader);
+                review(leader);
             }
         }
         int ticksPerRound = shard.peers.isTroubled() ? TROUBLED_PATROL_TICKS : PATROL_TICKS;
@@ -170,10 +168,44 @@ public final class Leaders {
     }
 
     void keepTicking(Leader leader) {
-        if (!leader.ticking) {
-            leader.ticking = true;
+        if (!leader.isTicking()) {
+            leader.tickingIndex = ticking.size();
             ticking.add(leader);
+            // However long it had nothing to do, it was not stuck.
+            leader.noteHeadway();
         }
+    }
+
+    private void stopTicking(Leader leader) {
+        if (leader.isTicking()) {
+            Leader last = ticking.removeLast();
+            if (!last.equals(leader)) {
+                ticking.set(leader.tickingIndex, last);
+                last.tickingIndex = leader.tickingIndex;
+            }
+            leader.tickingIndex = Leader.NOT_TICKING;
+        }
+    }
+
+    /** Retires the leader if it is idle when the turn ends, by when nobody is in the middle of using it. */
+    void review(Leader leader) {
+        if (!leader.reviewed) {
+            leader.reviewed = true;
+            if (toReview.isEmpty()) {
+                shard.turn.defer(this::retireIdle);
+            }
+            toReview.add(leader);
+        }
+    }
+
+    private void retireIdle() {
+        for (Leader leader : toReview) {
+            leader.reviewed = false;
+            if (leader.retireIfIdle()) {
+                stopTicking(leader);
+            }
+        }
+        toReview.clear();
     }
 
     void patrol(Leader leader) {

@@ -14,11 +14,15 @@ final class RecentIds {
     private static final long GENERATION_MILLIS = Limits.ID_MEMORY_MILLIS / 2;
 
     /** Growing a larger table would hold up the loop. */
-    private static final int MAX_GENERATION_IDS = 1 << 17;
+    private static final int ORDINAL_BITS = 18;
+
+    private static final int MAX_GENERATION_IDS = 1 << (ORDINAL_BITS - 1);
+    private static final int ORDINAL_MASK = (1 << ORDINAL_BITS) - 1;
 
     /** Up to this many ids are searched one by one. */
-    private static final int UNINDEXED_IDS = 8;
+    private static final int UNINDEXED_IDS = 16;
 
+    private static final int BULKY_BYTES = 1 << 10;
     private static final int[] NO_INDEX = new int[0];
 
     private static final class Generation {
@@ -27,7 +31,10 @@ final class RecentIds {
         long lastMillis;
         long[] halves;
 
-        /** Open addressing; each slot holds an id's ordinal plus one. */
+        /**
+         * Open addressing. A slot holds an id's ordinal plus one, and above that some bits of its hash, so that a new
+         * id is turned away without a look at {@link #halves}.
+         */
         int[] index = NO_INDEX;
 
         int count;
@@ -51,7 +58,7 @@ final class RecentIds {
             enter(count++);
         }
 
-        long find(long high, long low) {
+        long find(long high, long low, long hash) {
             if (index.length == 0) {
                 for (int i = 0; i < count; i++) {
                     if (halves[2 * i] == high && halves[2 * i + 1] == low) {
@@ -60,13 +67,17 @@ final class RecentIds {
                 }
                 return ABSENT;
             }
-            for (int slot = slotOf(high, low); index[slot] != 0; slot = (slot + 1) & (index.length - 1)) {
-                int i = index[slot] - 1;
-                if (halves[2 * i] == high && halves[2 * i + 1] == low) {
+            for (int slot = slotOf(hash); index[slot] != 0; slot = (slot + 1) & (index.length - 1)) {
+                int i = (index[slot] & ORDINAL_MASK) - 1;
+                if ((index[slot] & ~ORDINAL_MASK) == tagOf(hash) && halves[2 * i] == high && halves[2 * i + 1] == low) {
                     return firstPosition + i;
                 }
             }
             return ABSENT;
+        }
+
+        long sizeBytes() {
+            return 64 + 8L * halves.length + 4L * index.length;
         }
 
         private void resize(int capacity) {
@@ -81,21 +92,37 @@ final class RecentIds {
 
         private void enter(int ordinal) {
             if (index.length > 0) {
-                int slot = slotOf(halves[2 * ordinal], halves[2 * ordinal + 1]);
+                long hash = hash(halves[2 * ordinal], halves[2 * ordinal + 1]);
+                int slot = slotOf(hash);
                 while (index[slot] != 0) {
                     slot = (slot + 1) & (index.length - 1);
                 }
-                index[slot] = ordinal + 1;
+                index[slot] = tagOf(hash) | (ordinal + 1);
             }
         }
 
-        private int slotOf(long high, long low) {
-            long mixed = (high * 0x9E3779B97F4A7C15L + low) * 0xBF58476D1CE4E5B9L;
-            return (int) (mixed >>> 32) & (index.length - 1);
+        private int slotOf(long hash) {
+            return (int) (hash >>> Integer.SIZE) & (index.length - 1);
+        }
+
+        private static int tagOf(long hash) {
+            return (int) (hash >>> Integer.SIZE) & ~ORDINAL_MASK;
         }
     }
 
     private @Nullable Generation newest;
+    private long olderBytes;
+    private long lastMillis;
+
+    /** {@code lastMillis} is no earlier than the time of any event before those that will be added. */
+    RecentIds(long lastMillis) {
+        this.lastMillis = lastMillis;
+    }
+
+    /** No event of the stream has a later time than this. */
+    long lastMillis() {
+        return lastMillis;
+    }
 
     /** Adds the id of the event that follows the last one added. */
     void add(long position, long timeMillis, long high, long low) {
@@ -103,12 +130,14 @@ final class RecentIds {
         if (generation == null
                 || generation.count == MAX_GENERATION_IDS
                 || timeMillis - generation.firstMillis > GENERATION_MILLIS) {
+            olderBytes += generation == null ? 0 : generation.sizeBytes();
             generation = new Generation(position, timeMillis, generation);
             newest = generation;
         }
         check(position == generation.firstPosition + generation.count, "ids are added in order");
         generation.add(high, low);
         generation.lastMillis = timeMillis;
+        lastMillis = Math.max(lastMillis, timeMillis);
     }
 
     void addAll(long firstPosition, EventBlock events) {
@@ -119,8 +148,9 @@ final class RecentIds {
     }
 
     long find(long high, long low) {
+        long hash = hash(high, low);
         for (Generation generation = newest; generation != null; generation = generation.older) {
-            long position = generation.find(high, low);
+            long position = generation.find(high, low, hash);
             if (position != ABSENT) {
                 return position;
             }
@@ -128,22 +158,31 @@ final class RecentIds {
         return ABSENT;
     }
 
-    void forgetBefore(long timeMillis) {
-        if (newest != null && newest.lastMillis < timeMillis) {
+    void forgetExpired(long wallMillis) {
+        long oldestMillis = wallMillis - Limits.ID_MEMORY_MILLIS;
+        if (newest != null && newest.lastMillis < oldestMillis) {
             newest = null;
         }
+        olderBytes = 0;
         for (Generation generation = newest; generation != null; generation = generation.older) {
-            if (generation.older != null && generation.older.lastMillis < timeMillis) {
+            if (generation.older != null && generation.older.lastMillis < oldestMillis) {
                 generation.older = null;
             }
+            olderBytes += generation.older == null ? 0 : generation.older.sizeBytes();
         }
     }
 
     long sizeBytes() {
-        long size = 0;
-        for (Generation generation = newest; generation != null; generation = generation.older) {
-            size += 64 + 8L * generation.halves.length + 4L * generation.index.length;
-        }
-        return size;
+        return olderBytes + (newest == null ? 0 : newest.sizeBytes());
+    }
+
+    /** Whether it is worth dropping, and reading again if need be, when memory is short. */
+    boolean isBulky() {
+        return sizeBytes() > BULKY_BYTES;
+    }
+
+    private static long hash(long high, long low) {
+        long mixed = (high * 0x9E3779B97F4A7C15L + low) * 0xBF58476D1CE4E5B9L;
+        return (mixed ^ (mixed >>> 31)) * 0x94D049BB133111EBL;
     }
 }

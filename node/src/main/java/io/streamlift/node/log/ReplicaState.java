@@ -39,8 +39,8 @@ public final class ReplicaState {
         if (sealed != null) {
             WireReader in = new WireReader(sealed);
             Summary summary = Summary.read(stream, in);
-            state.record = summary.record();
-            state.promised = summary.promised();
+            state.record = Shared.RECORDS.of(summary.record());
+            state.promised = Shared.BALLOTS.of(summary.promised());
             state.version = in.varlong();
             state.waitsFor = NodeList.read(in);
             state.provenBoot = in.varint();
@@ -83,7 +83,7 @@ public final class ReplicaState {
             case Change.Learn(var newer) -> take(newer);
             case Change.Promise(var ballot, var own) -> {
                 check(ballot.isAbove(promised), "promises only rise", ballot, promised);
-                promised = ballot;
+                promised = Shared.BALLOTS.of(ballot);
                 promiseIsOwn = own;
                 inSync = false;
             }
@@ -110,7 +110,7 @@ public final class ReplicaState {
 
     private void take(StreamRecord newer) {
         check(newer.epoch() >= record.epoch(), "epochs only rise", newer, record);
-        record = newer;
+        record = Shared.RECORDS.of(newer);
     }
 
     /** Remembers, in memory only, where a stream lives that this node has never held. */

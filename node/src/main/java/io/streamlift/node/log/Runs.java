@@ -2,7 +2,6 @@ package io.streamlift.node.log;
 
 import io.streamlift.protocol.stream.EventBlock;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** Reshapes consecutive runs. */
@@ -28,21 +27,17 @@ public final class Runs {
         return EventBlock.concat(backward ? blocks.reversed() : blocks);
     }
 
-    /** Regroups committed runs into ones of at most {@link Run#MERGED_BYTES}, or of a single event. */
+    /** Joins neighbours among committed runs for as long as they stay within {@link Run#MERGED_BYTES}. */
     static List<Run> merge(List<Run> runs) {
         List<Run> merged = new ArrayList<>(1);
         int start = 0;
         while (start < runs.size()) {
             int size = runs.get(start).events().sizeBytes();
             int end = start + 1;
-            if (size > Run.MERGED_BYTES) {
-                split(runs.get(start), merged);
-            } else {
-                while (end < runs.size() && size + runs.get(end).events().sizeBytes() <= Run.MERGED_BYTES) {
-                    size += runs.get(end++).events().sizeBytes();
-                }
-                merged.add(join(runs.subList(start, end)));
+            while (end < runs.size() && size + runs.get(end).events().sizeBytes() <= Run.MERGED_BYTES) {
+                size += runs.get(end++).events().sizeBytes();
             }
+            merged.add(join(runs.subList(start, end)));
             start = end;
         }
         return merged;
@@ -59,21 +54,5 @@ public final class Runs {
             }
         }
         return new Run(runs.getLast().ballot(), runs.get(0).firstPosition(), EventBlock.concat(blocks));
-    }
-
-    private static void split(Run run, List<Run> parts) {
-        EventBlock events = run.events();
-        long position = run.firstPosition();
-        for (int start = 0; start < events.sizeBytes(); ) {
-            int end = events.after(start);
-            while (end < events.sizeBytes() && events.after(end) - start <= Run.MERGED_BYTES) {
-                end = events.after(end);
-            }
-            Run part =
-                    new Run(run.ballot(), position, EventBlock.decode(Arrays.copyOfRange(events.bytes(), start, end)));
-            parts.add(part);
-            position = part.endPosition();
-            start = end;
-        }
     }
 }

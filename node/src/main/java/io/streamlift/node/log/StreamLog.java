@@ -2,12 +2,14 @@ package io.streamlift.node.log;
 
 import static io.streamlift.protocol.Invariants.check;
 
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.storage.Chunk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,25 +27,36 @@ public final class StreamLog {
      */
     private static final int INLINE_BYTES = 1 << 10;
 
-    private static final int RUN_OVERHEAD_BYTES = 80;
+    /**
+     * Where the log changes ballot: at a mark, or somewhere within a merged run. Between {@code fromPosition} and
+     * {@code to} the ballots are unknown, so no piece may end there. Everywhere else the ballot stays as it was.
+     */
+    private record Step(long fromPosition, Point to) {}
 
-    private final ArrayList<Run> runs = new ArrayList<>(2);
+    private final EventBuffer events;
+    private List<Step> steps = List.of();
     private Point base;
     private Point sealed;
-    private Point committed;
-    private Point last;
+
+    // These two points change with every append, so they are not kept as objects.
+    private Ballot committedBallot;
+    private long committedPosition;
+    private Ballot lastBallot;
+
     private long sealedTimeMillis;
-    private long sizeBytes;
 
     StreamLog() {
         this(Point.START, 0);
     }
 
-    private StreamLog(Point base, long sealedTimeMillis) {
-        this.base = base;
-        this.sealed = base;
-        this.committed = base;
-        this.last = base;
+    /** A log that ends where its history in storage does. */
+    StreamLog(Point end, long sealedTimeMillis) {
+        lastBallot = Shared.BALLOTS.of(end.ballot());
+        committedBallot = lastBallot;
+        committedPosition = end.position();
+        base = end.equals(Point.START) ? Point.START : committed();
+        sealed = base;
+        events = new EventBuffer(end.position());
         this.sealedTimeMillis = sealedTimeMillis;
     }
 
@@ -56,16 +69,20 @@ public final class StreamLog {
 
     /** Writes everything that has not been handed to storage as chunks. */
     void write(WireWriter out, Ballot previous) {
-        new Piece(sealed, runs.subList(indexAfter(sealed), runs.size()), committed).write(out, previous);
+        new Piece(sealed, runs(sealed, last(), Integer.MAX_VALUE), committed()).write(out, previous);
         out.varint(sealedTimeMillis);
     }
 
     public Point last() {
-        return last;
+        return new Point(lastBallot, events.endPosition());
     }
 
     public Point committed() {
-        return committed;
+        return new Point(committedBallot, committedPosition);
+    }
+
+    public Point sealed() {
+        return sealed;
     }
 
     /** The first position that is in memory. */
@@ -79,7 +96,7 @@ public final class StreamLog {
     }
 
     public long sizeBytes() {
-        return sizeBytes;
+        return events.capacityBytes();
     }
 
     /**
@@ -87,22 +104,24 @@ public final class StreamLog {
      * is held, since every such leader has all that is committed.
      */
     public boolean holds(Point point) {
-        if (!point.isAfter(committed)) {
+        if (!point.isAfter(committed())) {
             return true;
         }
-        for (int i = runs.size() - 1; i >= 0 && runs.get(i).endPosition() >= point.position(); i--) {
-            Run run = runs.get(i);
-            if (run.firstPosition() <= point.position() && run.ballot().equals(point.ballot())) {
-                return true;
+        long stretchEnd = events.endPosition();
+        for (int i = steps.size() - 1; i >= 0; i--) {
+            Step step = steps.get(i);
+            if (step.to().ballot().equals(point.ballot())) {
+                return step.to().position() <= point.position() && point.position() <= stretchEnd;
             }
+            stretchEnd = step.fromPosition();
         }
-        return false;
+        return base.ballot().equals(point.ballot()) && point.position() <= stretchEnd;
     }
 
     /** Where to start sending to a replica whose log ends, and is committed, at these points. */
     public Point commonPoint(Point theirLast, Point theirCommitted) {
         // Below our commit point all ballots but the last are merged away, so we cannot tell if their tail is ours.
-        boolean ours = committed.isAfter(theirLast) ? committed.ballot().equals(theirLast.ballot()) : holds(theirLast);
+        boolean ours = committed().isAfter(theirLast) ? committedBallot.equals(theirLast.ballot()) : holds(theirLast);
         return ours ? theirLast : theirCommitted;
     }
 
@@ -111,7 +130,7 @@ public final class StreamLog {
      * conflicts. The log must hold the point that the piece follows.
      */
     public @Nullable Piece lacking(Piece piece) {
-        Point keep = piece.after().max(committed);
+        Point keep = piece.after().max(committed());
         List<Run> offered = piece.runs();
         for (int i = 0; i < offered.size(); i++) {
             Point end = offered.get(i).end();
@@ -130,130 +149,132 @@ public final class StreamLog {
 
     /** Replaces whatever follows the piece's starting point with the piece. */
     void write(Piece piece) {
-        if (!piece.after().equals(last)) {
+        if (!piece.after().equals(last())) {
             cutTo(piece.after());
         }
         for (Run run : piece.runs()) {
-            check(run.firstPosition() == last.position(), "a run must continue the log", run, last);
-            add(run);
-            last = run.end();
+            check(run.firstPosition() == events.endPosition(), "a run must continue the log", run, lastBallot);
+            if (!run.ballot().equals(lastBallot)) {
+                lastBallot = Shared.BALLOTS.of(run.ballot());
+                boolean merged = run.events().sizeBytes() <= Run.MERGED_BYTES;
+                Point to = new Point(lastBallot, merged ? run.endPosition() : run.firstPosition());
+                steps = Stream.concat(steps.stream(), Stream.of(new Step(run.firstPosition(), to)))
+                        .toList();
+            }
+            events.add(run.events());
         }
-        commit(piece.committed().min(last));
+        commit(piece.committed().min(last()));
     }
 
     /** Raises the commit point to a point that the log holds, and says whether that changed it. */
     public boolean commit(Point point) {
-        if (!point.isAfter(committed)) {
+        if (!point.isAfter(committed())) {
             return false;
         }
-        check(!point.isAfter(last), "only what the log holds can be committed", point, last);
-        committed = point;
+        check(!point.isAfter(last()), "only what the log holds can be committed", point, lastBallot);
+        if (!point.ballot().equals(committedBallot)) {
+            committedBallot = Shared.BALLOTS.of(point.ballot());
+        }
+        committedPosition = point.position();
         return true;
     }
 
     /** About {@code maxBytes} of what follows a point of this log that is not before {@link #memoryStart}. */
     public Piece pieceAfter(Point point, int maxBytes) {
         check(point.position() >= base.position(), "the piece must be in memory", point, base);
-        List<Run> taken = new ArrayList<>(2);
+        List<Run> runs = runs(point.max(base), last(), maxBytes);
         if (base.isAfter(point)) {
-            taken.add(Run.mark(base.ballot(), base.position()));
+            runs.addFirst(Run.mark(base.ballot(), base.position()));
         }
-        int size = 0;
-        for (int i = indexAfter(point); i < runs.size() && size < maxBytes; i++) {
-            Run run = runs.get(i).from(point.position());
-            taken.add(run);
-            size += run.events().sizeBytes();
-        }
-        return new Piece(point, taken, committed);
+        return new Piece(point, runs, committed());
     }
 
-    /** The runs in memory that have events in the range, in order. Valid until the log next changes. */
-    public List<Run> runsBetween(long from, long toExclusive) {
-        int start = firstIndex(run -> run.endPosition() > from);
-        return runs.subList(start, Math.max(start, firstIndex(run -> run.firstPosition() >= toExclusive)));
+    /** All that is committed and in memory. */
+    public List<Run> committedRuns() {
+        return runs(base, committed(), Integer.MAX_VALUE);
     }
 
-    /** Merges the committed runs, and gives them up as chunks if there are enough to be worth it. */
+    /**
+     * The events of a range that is in memory: at least one, and otherwise no more than {@code maxBytes}.
+     *
+     * @param backward whether size cuts off the start of the range rather than its end
+     */
+    public EventBlock events(long from, long toExclusive, boolean backward, int maxBytes) {
+        return backward
+                ? events.copy(events.reach(toExclusive, from, maxBytes), toExclusive)
+                : events.copy(from, events.reach(from, toExclusive, maxBytes));
+    }
+
+    /** Gives up the committed entries as chunks if there are enough to be worth it, and otherwise merges them. */
     List<Chunk> takeChunks() {
-        List<Run> ripe = runs.subList(indexAfter(sealed), indexAfter(committed));
-        List<Run> merged = Runs.merge(ripe);
-        sizeBytes += (long) RUN_OVERHEAD_BYTES * (merged.size() - ripe.size());
-        ripe.clear();
-        ripe.addAll(merged);
-        if (merged.isEmpty() || (merged.size() == 1 && merged.get(0).events().sizeBytes() < INLINE_BYTES)) {
+        if (events.bytesBetween(sealed.position(), committedPosition) < INLINE_BYTES) {
+            mergeCommittedSteps();
             return List.of();
         }
-        List<Chunk> chunks = new ArrayList<>(merged.size());
-        for (Run run : merged) {
+        List<Chunk> chunks = new ArrayList<>(1);
+        for (Run run : Runs.merge(runs(sealed, committed(), Integer.MAX_VALUE))) {
             if (run.events().count() > 0) {
                 chunks.add(run.toChunk());
             }
         }
-        sealed = merged.getLast().end();
+        sealed = committed();
         sealedTimeMillis = chunks.getLast().events().lastTimeMillis();
         return chunks;
     }
 
-    public Point sealed() {
-        return sealed;
-    }
-
-    /** Forgets the runs up to a point that {@link #sealed} once gave, now that storage can serve them. */
+    /** Forgets the entries up to a point that {@link #sealed} once gave, now that storage can serve them. */
     public void release(Point point) {
         if (point.isAfter(base)) {
-            List<Run> gone = runs.subList(0, indexAfter(point));
-            for (Run run : gone) {
-                sizeBytes -= weight(run);
-            }
-            gone.clear();
-            runs.trimToSize();
+            events.releaseBefore(point.position());
+            steps = stepsWhere(step -> step.to().isAfter(point));
             base = point;
         }
     }
 
+    /** The entries between two points in memory, or about {@code maxBytes} of them, in runs that may be chunks. */
+    private List<Run> runs(Point after, Point end, int maxBytes) {
+        List<Run> runs = new ArrayList<>(2);
+        Point at = after;
+        int next = 0;
+        for (int size = 0; size < maxBytes && end.isAfter(at); ) {
+            while (next < steps.size() && !steps.get(next).to().isAfter(at)) {
+                next++;
+            }
+            Step step = next < steps.size() && !steps.get(next).to().isAfter(end) ? steps.get(next) : null;
+            long stretchEnd = step == null ? end.position() : step.fromPosition();
+            Point to = step != null && at.position() >= stretchEnd
+                    ? step.to()
+                    : new Point(at.ballot(), events.reach(at.position(), stretchEnd, Run.MERGED_BYTES));
+            check(to.isAfter(at), "both ends of a range are points of the log", at, end);
+            Run run = new Run(to.ballot(), at.position(), events.copy(at.position(), to.position()));
+            runs.add(run);
+            size += run.events().sizeBytes();
+            at = to;
+        }
+        return runs;
+    }
+
+    /** Keeps a small stream's state from growing with every election. */
+    private void mergeCommittedSteps() {
+        if (steps.size() > 1 && !sealed.isAfter(base)) {
+            List<Step> ripe = stepsWhere(step -> !step.to().isAfter(committed()));
+            if (ripe.size() > 1) {
+                Step merged = new Step(base.position(), ripe.getLast().to());
+                steps = Stream.concat(Stream.of(merged), steps.stream().skip(ripe.size()))
+                        .toList();
+            }
+        }
+    }
+
     private void cutTo(Point point) {
-        check(!committed.isAfter(point), "committed entries are never cut", point, committed);
-        while (!runs.isEmpty() && runs.getLast().end().isAfter(point)) {
-            Run run = runs.removeLast();
-            sizeBytes -= weight(run);
-            if (run.firstPosition() < point.position()) {
-                add(new Run(run.ballot(), run.firstPosition(), run.between(0, point.position())));
-                break;
-            }
-        }
-        last = runs.isEmpty() ? base : runs.getLast().end();
-        check(last.equals(point), "a log is cut at a point that it holds", point, last);
+        check(!committed().isAfter(point), "committed entries are never cut", point, committed());
+        check(holds(point), "a log is cut at a point that it holds", point, last());
+        events.cutAt(point.position());
+        steps = stepsWhere(step -> !step.to().isAfter(point));
+        lastBallot = Shared.BALLOTS.of(point.ballot());
     }
 
-    private void add(Run run) {
-        runs.add(run);
-        sizeBytes += weight(run);
-    }
-
-    private int indexAfter(Point point) {
-        return firstIndex(run -> run.end().isAfter(point));
-    }
-
-    /** The first run that passes a test which all later ones pass too. Searches from the end, where it usually is. */
-    private int firstIndex(Predicate<Run> test) {
-        int high = runs.size();
-        int low = high - 1;
-        for (int step = 1; low >= 0 && test.test(runs.get(low)); step *= 2) {
-            high = low;
-            low = Math.max(-1, low - step);
-        }
-        while (high - low > 1) {
-            int middle = (low + high) >>> 1;
-            if (test.test(runs.get(middle))) {
-                high = middle;
-            } else {
-                low = middle;
-            }
-        }
-        return high;
-    }
-
-    private static int weight(Run run) {
-        return RUN_OVERHEAD_BYTES + run.events().sizeBytes();
+    private List<Step> stepsWhere(Predicate<Step> test) {
+        return steps.isEmpty() ? steps : steps.stream().filter(test).toList();
     }
 }

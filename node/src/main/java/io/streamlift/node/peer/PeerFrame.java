@@ -45,8 +45,8 @@ public record PeerFrame(List<PeerMessage> messages, Sender sender) {
             messages.add(
                     switch (tag) {
                         case STREAM -> new StreamMessage(StreamName.read(in), StreamRecord.read(in), readBody(in));
-                        case PING -> new PeerMessage.Ping(in.varint());
-                        case PONG -> new PeerMessage.Pong(in.varint());
+                        case PING -> new PeerMessage.Ping(in.varint(), in.fixed64());
+                        case PONG -> new PeerMessage.Pong(in.varint(), in.fixed64());
                         case COMPARE -> readCompare(in);
                         case COMPARED ->
                             new PeerMessage.Compared(
@@ -68,13 +68,15 @@ public record PeerFrame(List<PeerMessage> messages, Sender sender) {
                 record.write(out);
                 writeBody(body, out);
             }
-            case PeerMessage.Ping(var shard) -> {
+            case PeerMessage.Ping(var shard, var sentMillis) -> {
                 out.u8(PING);
                 out.varint(shard);
+                out.fixed64(sentMillis);
             }
-            case PeerMessage.Pong(var shard) -> {
+            case PeerMessage.Pong(var shard, var pingedMillis) -> {
                 out.u8(PONG);
                 out.varint(shard);
+                out.fixed64(pingedMillis);
             }
             case PeerMessage.Compare compare -> {
                 out.u8(COMPARE);

@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
 public sealed interface PeerMessage
         permits StreamMessage, PeerMessage.Ping, PeerMessage.Pong, PeerMessage.Compare, PeerMessage.Compared {
     /** Asks for a sign of life, to be sent to the given shard of the asking node. */
-    record Ping(int shard) implements PeerMessage {}
+    record Ping(int shard, long sentMillis) implements PeerMessage {}
 
     /** Answers a ping, unless the disk has stalled. */
-    record Pong(int shard) implements PeerMessage {}
+    record Pong(int shard, long pingedMillis) implements PeerMessage {}
 
     /** Asks for the next summaries of the streams that the two nodes share, in name order. */
     record Compare(int boot, @Nullable StreamName after) implements PeerMessage {}

@@ -100,10 +100,9 @@ public final class History {
             Replica replica, long from, long toExclusive, boolean backward, int maxBytes, Consumer<EventBlock> done) {
         StreamLog log = replica.log();
         long split = Math.clamp(log.memoryStart(), from, toExclusive);
-        EventBlock recent = split == toExclusive
-                ? EventBlock.EMPTY
-                : Runs.events(log.runsBetween(split, toExclusive), split, toExclusive, backward, maxBytes);
-        if (split == from || (backward && recent.sizeBytes() >= maxBytes)) {
+        EventBlock recent =
+                split == toExclusive ? EventBlock.EMPTY : log.events(split, toExclusive, backward, maxBytes);
+        if (split == from || (backward && recent.count() < toExclusive - split)) {
             done.accept(recent);
             return;
         }
@@ -143,7 +142,10 @@ public final class History {
             }
         };
         if (position >= log.memoryStart()) {
-            send.accept(log.runsBetween(position, position + 1));
+            send.accept(log.committedRuns().stream()
+                    .filter(run -> run.endPosition() > position)
+                    .limit(1)
+                    .toList());
         } else {
             replica.pins++;
             storage.readHistory(replica.stream(), position, position + 1, false, 1, true, chunks -> {

@@ -51,7 +51,7 @@ public final class Replica {
     }
 
     /** Whether nothing has asked for it in the last few seconds. */
-    public boolean isCold(long nowMillis) {
+    boolean isCold(long nowMillis) {
         return nowMillis - usedAtMillis > COLD_MILLIS;
     }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Loads replicas when they are wanted, and evicts those that have been idle or that memory is needed for. */
 public final class ReplicaCache {
-    private static final int REPLICA_OVERHEAD_BYTES = 520;
+    private static final int REPLICA_OVERHEAD_BYTES = 420;
     private static final long IDLE_MILLIS = 60_000;
     private static final int TICKS_PER_ROUND = 400;
     private static final int MAX_VISITS_PER_TURN = 512;
@@ -28,12 +28,13 @@ public final class ReplicaCache {
     private final Turn turn;
     private final Stats stats;
     private final long limitBytes;
-    private final Map<StreamName, Replica> replicas = new HashMap<>();
+    private final ReplicaTable replicas = new ReplicaTable();
     private final Map<StreamName, List<Consumer<Replica>>> loading = new HashMap<>();
     private final ArrayDeque<Replica> clock = new ArrayDeque<>();
     private List<StreamName> toLoad = new ArrayList<>();
     private long sizeBytes;
     private long tickMillis;
+    private long tickWallMillis;
     private long roundBeganMillis;
     private int leftInRound;
 
@@ -82,8 +83,9 @@ public final class ReplicaCache {
         }
     }
 
-    public void tick() {
+    public void tick(long wallMillis) {
         tickMillis = turn.nowMillis();
+        tickWallMillis = wallMillis;
         for (int visits = Math.ceilDiv(clock.size(), TICKS_PER_ROUND); visits > 0; visits--) {
             visitNext(false);
         }
@@ -120,7 +122,7 @@ public final class ReplicaCache {
         for (int i = 0; i < streams.size(); i++) {
             Replica replica = new Replica(ReplicaState.of(streams.get(i), states.get(i)));
             replica.usedAtMillis = tickMillis;
-            replicas.put(replica.stream(), replica);
+            replicas.add(replica);
             clock.add(replica);
             account(replica);
             for (Consumer<Replica> action : requireNonNull(loading.remove(replica.stream()))) {
@@ -137,9 +139,11 @@ public final class ReplicaCache {
         }
         Replica replica = clock.remove();
         Role role = replica.role();
-        boolean idle = (role == null || role.tidy(underPressure)) && !replica.dirty && replica.pins == 0;
+        boolean idle = (role == null || role.tidy(tickWallMillis, underPressure && replica.isCold(tickMillis)))
+                && !replica.dirty
+                && replica.pins == 0;
         if (idle && replica.usedAtMillis <= (underPressure ? roundBeganMillis : tickMillis - IDLE_MILLIS)) {
-            replicas.remove(replica.stream());
+            replicas.remove(replica);
             sizeBytes -= replica.accountedBytes;
             stats.count(Stat.REPLICAS_EVICTED);
         } else {

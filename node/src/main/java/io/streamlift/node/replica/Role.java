@@ -11,8 +11,12 @@ public interface Role {
     /** The replica has just promised another node's ballot. */
     void deposed(Ballot ballot);
 
-    /** Lets go of what has expired or can be read again, and says whether the role can be forgotten unnoticed. */
-    boolean tidy(boolean memoryIsShort);
+    /**
+     * Lets go of what has expired, and says whether the role can be forgotten unnoticed.
+     *
+     * @param shrink whether to let go of what can be read again, too
+     */
+    boolean tidy(long wallMillis, boolean shrink);
 
     long sizeBytes();
 }

@@ -46,9 +46,9 @@ final class Router {
     }
 
     private boolean isOverloaded(Request.Routed request) {
-        return intake.isFull()
-                || (request instanceof Request.Append && shard.isBehind())
-                || (request instanceof Request.Subscribe && intake.hasTooManySubscriptions());
+        return (request instanceof Request.Append && shard.isBehind())
+                || (request instanceof Request.Subscribe && intake.hasTooManySubscriptions())
+                || !intake.admit();
     }
 
     private void consider(Call call, Replica replica) {

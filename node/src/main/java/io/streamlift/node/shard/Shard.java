@@ -101,10 +101,10 @@ public final class Shard {
                 } else {
                     receive(sender, about, replica);
                 }
-            } else if (message instanceof PeerMessage.Ping(var shard) && !context.journal.isStalled()) {
-                peers.send(sender.node(), new PeerMessage.Pong(shard));
-            } else if (message instanceof PeerMessage.Pong) {
-                peers.pong(sender.node());
+            } else if (message instanceof PeerMessage.Ping(var shard, var sentMillis) && !context.journal.isStalled()) {
+                peers.send(sender.node(), new PeerMessage.Pong(shard, sentMillis));
+            } else if (message instanceof PeerMessage.Pong pong) {
+                peers.pong(sender.node(), pong.pingedMillis());
             }
         }
         if (messages.getFirst() instanceof StreamMessage) {
@@ -170,13 +170,14 @@ public final class Shard {
         context.strain.tick(TICK_MILLIS);
         context.pacer.tick(TICK_MILLIS, context.strain.permille());
         context.stats.set(Stat.REQUEST_BYTES, intake.heldBytes());
+        intake.tick();
         router.tick();
         leaders.tick();
         mover.tick();
         context.setbacks.tick();
         context.meter.tick(TICK_MILLIS);
         context.sealer.tick();
-        context.cache.tick();
+        context.cache.tick(context.host.wallMillis());
     }
 
     private Response inspect(long id, Replica replica) {

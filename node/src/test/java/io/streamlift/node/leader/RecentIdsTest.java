@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RecentIdsTest {
-    private final RecentIds ids = new RecentIds();
+    private final RecentIds ids = new RecentIds(0);
 
     @Test
     void findsEveryIdAcrossGenerations() {
@@ -26,7 +26,7 @@ class RecentIdsTest {
         ids.add(0, 0, 1, 0);
         ids.add(1, Limits.ID_MEMORY_MILLIS, 1, 1);
 
-        ids.forgetBefore(Limits.ID_MEMORY_MILLIS);
+        ids.forgetExpired(2 * Limits.ID_MEMORY_MILLIS);
 
         assertThat(ids.find(1, 0)).isEqualTo(RecentIds.ABSENT);
         assertThat(ids.find(1, 1)).isEqualTo(1);

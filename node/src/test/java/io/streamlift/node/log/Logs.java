@@ -49,7 +49,7 @@ final class Logs {
     /** The term that wrote each event in memory. */
     static List<Long> authors(StreamLog log) {
         long end = log.last().position();
-        return Runs.events(log.runsBetween(0, end), 0, end, false, Integer.MAX_VALUE).toEvents(0).stream()
+        return log.events(0, end, false, Integer.MAX_VALUE).toEvents(0).stream()
                 .map(stored -> stored.event().id().getMostSignificantBits())
                 .toList();
     }

@@ -24,6 +24,7 @@ public final class Loop implements Executor {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final List<Runnable> turn = new ArrayList<>();
     private final Set<Channel> unflushed = new LinkedHashSet<>();
+    private final Linger linger = new Linger();
     private final Turns thread;
 
     public Loop(String name) {
@@ -70,11 +71,9 @@ public final class Loop implements Executor {
     }
 
     private void finishTurn() {
-        for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
-            turn.add(task);
-        }
-        turn.forEach(Runnable::run);
-        turn.clear();
+        runWaiting();
+        // Among those that they gave is the one that hands over the turn's output.
+        runWaiting();
         if (!unflushed.isEmpty()) {
             // A flush can call back, and ask for another.
             Channel[] channels = unflushed.toArray(new Channel[0]);
@@ -83,6 +82,14 @@ public final class Loop implements Executor {
                 channel.flush();
             }
         }
+    }
+
+    private void runWaiting() {
+        for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+            turn.add(task);
+        }
+        turn.forEach(Runnable::run);
+        turn.clear();
     }
 
     private final class Turns extends SingleThreadIoEventLoop {
@@ -109,6 +116,7 @@ public final class Loop implements Executor {
             } catch (RuntimeException | Error broken) {
                 Halt.now("a task failed on " + Thread.currentThread().getName(), broken);
             }
+            linger.afterTurn();
             return ran;
         }
     }

@@ -64,7 +64,7 @@ final class Autopsy {
             addIds(Run.of(chunks.getFirst()).between(from + ids.size(), sealedEnd), ids);
         }
         if (from + ids.size() < end) {
-            log.runsBetween(from + ids.size(), end).forEach(run -> addIds(run.between(from + ids.size(), end), ids));
+            addIds(log.events(from + ids.size(), end, false, Integer.MAX_VALUE), ids);
         }
         return ids;
     }

@@ -1,0 +1,110 @@
+package io.streamlift.node.log;
+
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.wire.Bytes;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * Consecutive events in one growing array, found by position.
+ *
+ * <p>Events wait here for seconds before they are sealed. As objects of their own they would outlive the young
+ * generation, and the collector would spend more on them than the loop does.
+ */
+final class EventBuffer {
+    private static final byte[] NONE = new byte[0];
+
+    /** The events from the front, and from the back the offset at which each starts. */
+    private byte[] bytes = NONE;
+
+    private long firstPosition;
+    private int count;
+    private int sizeBytes;
+
+    EventBuffer(long firstPosition) {
+        this.firstPosition = firstPosition;
+    }
+
+    long endPosition() {
+        return firstPosition + count;
+    }
+
+    int capacityBytes() {
+        return bytes.length;
+    }
+
+    void add(EventBlock events) {
+        int needed = sizeBytes + events.sizeBytes() + Integer.BYTES * (count + events.count());
+        if (needed > bytes.length) {
+            moveTo(new byte[Math.max(needed, 2 * bytes.length)], 0);
+        }
+        System.arraycopy(events.bytes(), 0, bytes, sizeBytes, events.sizeBytes());
+        for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset)) {
+            Bytes.putInt(bytes, slot(bytes, count++), sizeBytes + offset);
+        }
+        sizeBytes += events.sizeBytes();
+    }
+
+    /** Forgets the events from the position on. */
+    void cutAt(long position) {
+        sizeBytes = offsetOf(position);
+        count = (int) (position - firstPosition);
+    }
+
+    /** Forgets the events before the position, and gives their memory back. */
+    void releaseBefore(long position) {
+        int kept = (int) (endPosition() - position);
+        int size = bytesBetween(position, endPosition()) + Integer.BYTES * kept;
+        moveTo(size == 0 ? NONE : new byte[size], count - kept);
+    }
+
+    int bytesBetween(long from, long toExclusive) {
+        return offsetOf(toExclusive) - offsetOf(from);
+    }
+
+    EventBlock copy(long from, long toExclusive) {
+        return from == toExclusive
+                ? EventBlock.EMPTY
+                : EventBlock.decode(Arrays.copyOfRange(bytes, offsetOf(from), offsetOf(toExclusive)));
+    }
+
+    /**
+     * How far one gets from a position towards another, in either direction, within {@code maxBytes}. That is at least
+     * one event, unless the two are the same.
+     */
+    long reach(long from, long towards, int maxBytes) {
+        int step = Long.signum(towards - from);
+        int start = offsetOf(from);
+        long fits = from + step;
+        long beyond = towards + step;
+        for (long probe = towards; probe != fits; probe = fits + (beyond - fits) / 2) {
+            if (Math.abs(offsetOf(probe) - start) <= maxBytes) {
+                fits = probe;
+            } else {
+                beyond = probe;
+            }
+        }
+        return fits;
+    }
+
+    private int offsetOf(long position) {
+        int index = (int) Objects.checkIndex(position - firstPosition, count + 1L);
+        return index == count ? sizeBytes : Bytes.getInt(bytes, slot(bytes, index));
+    }
+
+    private void moveTo(byte[] target, int skipped) {
+        int start = offsetOf(firstPosition + skipped);
+        System.arraycopy(bytes, start, target, 0, sizeBytes - start);
+        for (int i = skipped; i < count; i++) {
+            Bytes.putInt(target, slot(target, i - skipped), Bytes.getInt(bytes, slot(bytes, i)) - start);
+        }
+        bytes = target;
+        firstPosition += skipped;
+        count -= skipped;
+        sizeBytes -= start;
+    }
+
+    private static int slot(byte[] array, int index) {
+        return array.length - Integer.BYTES * (index + 1);
+    }
+}
