@@ -73,7 +73,10 @@ final class OldDirectory implements AutoCloseable {
         long position = 0;
         while (position < log.last().position()) {
             List<Run> runs = position >= log.memoryStart()
-                    ? List.of(new Run(Ballot.NONE, position, log.events(position, log.last().position(), false, PART_BYTES)))
+                    ? List.of(new Run(
+                            Ballot.NONE,
+                            position,
+                            log.events(position, log.last().position(), false, PART_BYTES)))
                     : history.read(stream, position, log.memoryStart(), false, PART_BYTES).stream()
                             .map(Run::of)
                             .toList();

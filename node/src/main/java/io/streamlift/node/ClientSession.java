@@ -3,6 +3,7 @@ package io.streamlift.node;
 import io.streamlift.node.agent.Shards;
 import io.streamlift.node.call.Caller;
 import io.streamlift.node.host.ClientLink;
+import io.streamlift.node.replica.Prefetcher;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.shard.Shard;
 import io.streamlift.protocol.client.Request;
@@ -61,6 +62,13 @@ public final class ClientSession {
     private void serve(Shard shard, List<Request> requests) {
         ShardContext context = shard.context();
         Caller caller = callerOn(shard);
+        Prefetcher prefetcher = context.cache.prefetcher();
+        for (Request request : requests) {
+            if (request instanceof Request.Routed routed) {
+                prefetcher.want(routed.stream());
+            }
+        }
+        prefetcher.fetchWanted();
         for (Request request : requests) {
             switch (request) {
                 case Request.ForStream about -> shard.serve(caller, about);

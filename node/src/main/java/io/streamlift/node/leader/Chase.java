@@ -22,7 +22,7 @@ final class Chase {
         held = Math.max(held, position);
     }
 
-    /** Must be asked at every tick. {@code end} is that of the leader's log. */
+    /** Must be asked regularly. {@code end} is that of the leader's log. */
     boolean isHopeless(long end, boolean synced, long nowMillis) {
         if (synced || held < backlogEnd) {
             smallestGap = Long.MAX_VALUE;

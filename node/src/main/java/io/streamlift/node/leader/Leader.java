@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Leader implements Role, Canvass.Listener, Election.Listener, Term.Listener {
-    static final int NOT_TICKING = -1;
 
     private static final int OVERHEAD_BYTES = 900;
 
@@ -60,7 +59,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
     private boolean resigned;
 
     // Owned by Leaders.
-    int tickingIndex = NOT_TICKING;
+    final Agenda.Entry onAgenda = new Agenda.Entry(this);
     boolean patrolled;
     boolean reviewed;
     long confirmedMillis;
@@ -312,16 +311,16 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
     }
 
     /** Steps aside if there is nothing to do. The ballot stays this node's, and the next request resumes it. */
-    boolean retireIfIdle() {
+    void retireIfIdle() {
         if (term == null || !isIdle()) {
-            return false;
+            return;
         }
         term.end();
+        onAgenda.unlist();
         resigned = true;
         RecentIds ids = appends.ids();
         replica.setRole(ids == null ? null : new Dormant(shard.self(), replica, ids));
         shard.cache.account(replica);
-        return true;
     }
 
     private boolean isIdle() {
@@ -407,8 +406,8 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         return tails != null && !tails.isEmpty();
     }
 
-    boolean isTicking() {
-        return tickingIndex != NOT_TICKING;
+    private boolean isTicking() {
+        return onAgenda.isListed();
     }
 
     boolean isResigned() {

@@ -21,7 +21,7 @@ public final class Leaders {
     private static final int TROUBLED_PATROL_TICKS = 10;
 
     private final ShardContext shard;
-    private final List<Leader> ticking = new ArrayList<>();
+    private final Agenda agenda = new Agenda();
     private final List<Leader> toReview = new ArrayList<>();
     private final ArrayDeque<Leader> withTails = new ArrayDeque<>();
 
@@ -134,9 +134,10 @@ public final class Leaders {
     }
 
     public void tick() {
-        for (Leader leader : List.copyOf(ticking)) {
+        long now = shard.nowMillis();
+        for (Leader leader = agenda.nextDue(now); leader != null; leader = agenda.nextDue(now)) {
             if (leader.isResigned() || !leader.tick()) {
-                stopTicking(leader);
+                leader.onAgenda.unlist();
                 review(leader);
             }
         }
@@ -168,22 +169,10 @@ public final class Leaders {
     }
 
     void keepTicking(Leader leader) {
-        if (!leader.isTicking()) {
-            leader.tickingIndex = ticking.size();
-            ticking.add(leader);
+        if (!leader.onAgenda.isListed()) {
+            agenda.add(leader.onAgenda, shard.nowMillis());
             // However long it had nothing to do, it was not stuck.
             leader.noteHeadway();
-        }
-    }
-
-    private void stopTicking(Leader leader) {
-        if (leader.isTicking()) {
-            Leader last = ticking.removeLast();
-            if (!last.equals(leader)) {
-                ticking.set(leader.tickingIndex, last);
-                last.tickingIndex = leader.tickingIndex;
-            }
-            leader.tickingIndex = Leader.NOT_TICKING;
         }
     }
 
@@ -201,9 +190,7 @@ public final class Leaders {
     private void retireIdle() {
         for (Leader leader : toReview) {
             leader.reviewed = false;
-            if (leader.retireIfIdle()) {
-                stopTicking(leader);
-            }
+            leader.retireIfIdle();
         }
         toReview.clear();
     }

@@ -35,7 +35,7 @@ final class Move {
 
     private static final long SYNC_STALL_MILLIS = 10_000;
     private static final long HOLD_AFTER_MILLIS = 100;
-    private static final long HOLD_UNTIL_MILLIS = 250;
+    private static final long HOLD_UNTIL_MILLIS = 300;
     private static final long RETRY_MILLIS = 100;
 
     /** A short stall can be anyone's fault. Only after this many in a row are the sync nodes taken to be the cause. */

@@ -33,6 +33,11 @@ final class EventBuffer {
         return bytes.length;
     }
 
+    /** Reads where the next event would go. */
+    int touch() {
+        return sizeBytes == 0 ? 0 : bytes[sizeBytes - 1] + bytes[slot(bytes, count - 1)];
+    }
+
     void add(EventBlock events) {
         int needed = sizeBytes + events.sizeBytes() + Integer.BYTES * (count + events.count());
         if (needed > bytes.length) {

@@ -95,6 +95,11 @@ public final class StreamLog {
         return sealedTimeMillis;
     }
 
+    /** Reads what an append would, to bring it into the processor's cache. The result means nothing. */
+    public long touch() {
+        return base.position() + events.touch();
+    }
+
     public long sizeBytes() {
         return events.capacityBytes();
     }

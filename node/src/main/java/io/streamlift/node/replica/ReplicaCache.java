@@ -21,7 +21,11 @@ public final class ReplicaCache {
     private static final int REPLICA_OVERHEAD_BYTES = 420;
     private static final long IDLE_MILLIS = 60_000;
     private static final int TICKS_PER_ROUND = 400;
-    private static final int MAX_VISITS_PER_TURN = 512;
+    private static final int VISITS_PER_STEP = 64;
+
+    /** While nearly all replicas are in use or unsealed, searching harder would only slow those that free them. */
+    private static final int FUTILE_STEPS_PER_TICK = 8;
+
     private static final int LOADS_PER_CALL = 128;
 
     private final ShardStorage storage;
@@ -29,6 +33,7 @@ public final class ReplicaCache {
     private final Stats stats;
     private final long limitBytes;
     private final ReplicaTable replicas = new ReplicaTable();
+    private final Prefetcher prefetcher = new Prefetcher(replicas);
     private final Map<StreamName, List<Consumer<Replica>>> loading = new HashMap<>();
     private final ArrayDeque<Replica> clock = new ArrayDeque<>();
     private List<StreamName> toLoad = new ArrayList<>();
@@ -37,6 +42,7 @@ public final class ReplicaCache {
     private long tickWallMillis;
     private long roundBeganMillis;
     private int leftInRound;
+    private int futileSteps;
 
     public ReplicaCache(ShardStorage storage, Turn turn, Stats stats, long limitBytes) {
         this.storage = storage;
@@ -78,17 +84,19 @@ public final class ReplicaCache {
     /** Starts this turn's loads, and makes room. */
     public void flush() {
         startLoading();
-        for (int i = 0; i < MAX_VISITS_PER_TURN && sizeBytes > limitBytes && i < clock.size(); i++) {
-            visitNext(true);
+        if (sizeBytes > limitBytes && futileSteps < FUTILE_STEPS_PER_TICK) {
+            int before = replicas.size();
+            visit(Math.min(VISITS_PER_STEP, clock.size()), true);
+            futileSteps += replicas.size() == before ? 1 : 0;
+            turn.open();
         }
     }
 
     public void tick(long wallMillis) {
         tickMillis = turn.nowMillis();
         tickWallMillis = wallMillis;
-        for (int visits = Math.ceilDiv(clock.size(), TICKS_PER_ROUND); visits > 0; visits--) {
-            visitNext(false);
-        }
+        futileSteps = 0;
+        visit(Math.ceilDiv(clock.size(), TICKS_PER_ROUND), false);
         stats.set(Stat.CACHED_REPLICAS, replicas.size());
         stats.set(Stat.CACHED_BYTES, sizeBytes);
     }
@@ -99,6 +107,10 @@ public final class ReplicaCache {
         long size = REPLICA_OVERHEAD_BYTES + replica.log().sizeBytes() + (role == null ? 0 : role.sizeBytes());
         sizeBytes += size - replica.accountedBytes;
         replica.accountedBytes = size;
+    }
+
+    public Prefetcher prefetcher() {
+        return prefetcher;
     }
 
     public int loadsPending() {
@@ -131,13 +143,23 @@ public final class ReplicaCache {
         }
     }
 
+    private void visit(int count, boolean underPressure) {
+        List<Replica> next = new ArrayList<>(count);
+        while (next.size() < count) {
+            next.add(clock.remove());
+        }
+        prefetcher.fetch(next);
+        for (Replica replica : next) {
+            visit(replica, underPressure);
+        }
+    }
+
     /** One step of a clock: under pressure, a replica goes if it was not used since the hand began its round. */
-    private void visitNext(boolean underPressure) {
+    private void visit(Replica replica, boolean underPressure) {
         if (leftInRound-- <= 0) {
-            leftInRound = clock.size();
+            leftInRound = replicas.size();
             roundBeganMillis = tickMillis;
         }
-        Replica replica = clock.remove();
         Role role = replica.role();
         boolean idle = (role == null || role.tidy(tickWallMillis, underPressure && replica.isCold(tickMillis)))
                 && !replica.dirty

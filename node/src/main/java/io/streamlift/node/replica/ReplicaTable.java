@@ -31,6 +31,23 @@ final class ReplicaTable {
         return null;
     }
 
+    /** For the {@link Prefetcher}: reads where a search for the stream would begin. */
+    int touch(StreamName stream) {
+        int slot = home(hashOf(stream));
+        return hashes[slot] + (replicas[slot] == null ? 0 : 1);
+    }
+
+    /** For the {@link Prefetcher}: nearly always the same as {@link #get}, and found without reading any replica. */
+    @Nullable
+    Replica guess(StreamName stream) {
+        int hash = hashOf(stream);
+        int slot = home(hash);
+        while (hashes[slot] != 0 && hashes[slot] != hash) {
+            slot = next(slot);
+        }
+        return replicas[slot];
+    }
+
     /** The stream must not be in the table. */
     void add(Replica replica) {
         if (++size > hashes.length / 2) {

@@ -115,6 +115,7 @@ public final class Sealer {
     /** Makes at most one call a turn, to keep turns short. The journal's open batch must have been submitted. */
     public void flush() {
         if (callsOut < MAX_CALLS_OUT && hasWork()) {
+            prefetch();
             List<Seal> seals = new ArrayList<>();
             List<Sealing> sealing = new ArrayList<>();
             for (int bytes = 0; bytes < BYTES_PER_CALL && seals.size() < REPLICAS_PER_CALL && hasMoreWork(); ) {
@@ -126,6 +127,12 @@ public final class Sealer {
         }
         while (!barriers.isEmpty() && barriers.element().afterSeals() <= applied) {
             barriers.remove().done().run();
+        }
+    }
+
+    private void prefetch() {
+        if (large.isEmpty()) {
+            cache.prefetcher().fetch(dirty.stream().limit(REPLICAS_PER_CALL).toList());
         }
     }
 

@@ -12,6 +12,7 @@ import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.node.replica.Prefetcher;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
@@ -88,6 +89,13 @@ public final class Shard {
     public void receive(Sender sender, List<PeerMessage> messages) {
         Peers peers = context.peers;
         boolean admitted = peers.admit(sender) && !stopped;
+        Prefetcher prefetcher = context.cache.prefetcher();
+        for (PeerMessage message : messages) {
+            if (message instanceof StreamMessage about) {
+                prefetcher.want(about.stream());
+            }
+        }
+        prefetcher.fetchWanted();
         for (PeerMessage message : messages) {
             if (message instanceof StreamMessage about && admitted) {
                 Replica replica = context.cache.get(about.stream());

@@ -12,8 +12,8 @@ import java.util.concurrent.locks.LockSupport;
  * when it is not. See journal/filling-a-batch.md.
  */
 final class Linger {
-    private static final double WANTED_BUSY_SHARE = Double.parseDouble(System.getProperty("busy", "0.35"));
-    private static final long MAX_SPACING_NANOS = Long.getLong("spacing", 1_500_000);
+    private static final double WANTED_BUSY_SHARE = 0.35;
+    private static final long MAX_SPACING_NANOS = 1_500_000;
     private static final long WINDOW_NANOS = 20_000_000;
 
     /** About what parking oversleeps by. */

@@ -1,6 +1,7 @@
 package io.streamlift.server.net;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.util.concurrent.FastThreadLocal;
@@ -38,6 +39,10 @@ final class ClientConnection extends Connection implements ClientLink {
     /** How long a client may hold memory without finishing a frame, or without taking an answer. */
     private static final long STALL_MILLIS = 30_000;
 
+    /** Serving a request takes about as long as this many bytes of events do, however short it is. */
+    private static final int REQUEST_WEIGHT_BYTES = 256;
+
+    private static final int READ_BYTES = 64 << 10;
     private static final int SCRATCH_KEPT_BYTES = 4 << 20;
     private static final FastThreadLocal<WireWriter> SCRATCH = new FastThreadLocal<>() {
         @Override
@@ -72,6 +77,9 @@ final class ClientConnection extends Connection implements ClientLink {
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
         session = node.connect(this);
+        channel.config()
+                .setRecvByteBufAllocator(
+                        new AdaptiveRecvByteBufAllocator(4 << 10, 4 << 10, READ_BYTES).maxMessagesPerRead(1));
         var watch = channel.eventLoop()
                 .scheduleWithFixedDelay(this::closeIfStalled, STALL_MILLIS, STALL_MILLIS, TimeUnit.MILLISECONDS);
         var _ = channel.closeFuture().addListener(_ -> watch.cancel(false));
@@ -87,7 +95,7 @@ final class ClientConnection extends Connection implements ClientLink {
         }
         if (session != null && !requests.isEmpty()) {
             session.receive().accept(requests);
-            intake.handedOut(payload.length);
+            intake.handedOut(payload.length + REQUEST_WEIGHT_BYTES * requests.size());
         }
     }
 

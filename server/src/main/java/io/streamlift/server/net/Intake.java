@@ -12,16 +12,17 @@ import java.util.concurrent.atomic.AtomicInteger;
  * reading and TCP pushes back on the senders. Belongs to the reading loop.
  */
 final class Intake {
-    private static final int MARKER_EVERY_BYTES = 512 << 10;
-    private static final int LIMIT_BYTES = 4 << 20;
+    private static final int MARKERS_PER_LIMIT = 4;
 
     private final Loop own;
     private final List<Loop> all;
+    private final int limitBytes;
     private final Set<Runnable> waiting = new LinkedHashSet<>();
     private long unmarkedBytes;
     private long markedBytes;
 
-    Intake(Loop own, List<Loop> all) {
+    Intake(Loop own, List<Loop> all, int limitBytes) {
+        this.limitBytes = limitBytes;
         this.own = own;
         this.all = all;
     }
@@ -29,7 +30,7 @@ final class Intake {
     /** Counts input that has just been given to the core. */
     void handedOut(int bytes) {
         unmarkedBytes += bytes;
-        if (unmarkedBytes < MARKER_EVERY_BYTES) {
+        if (unmarkedBytes < limitBytes / MARKERS_PER_LIMIT) {
             return;
         }
         long marked = unmarkedBytes;
@@ -46,7 +47,7 @@ final class Intake {
 
     /** If there is no room, remembers to run {@code resume} once there is. */
     boolean hasRoom(Runnable resume) {
-        if (markedBytes < LIMIT_BYTES) {
+        if (markedBytes < limitBytes) {
             return true;
         }
         waiting.add(resume);
@@ -55,7 +56,7 @@ final class Intake {
 
     private void passed(long bytes) {
         markedBytes -= bytes;
-        if (markedBytes < LIMIT_BYTES && !waiting.isEmpty()) {
+        if (markedBytes < limitBytes && !waiting.isEmpty()) {
             List<Runnable> resumed = List.copyOf(waiting);
             waiting.clear();
             resumed.forEach(Runnable::run);

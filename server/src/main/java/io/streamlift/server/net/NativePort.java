@@ -23,6 +23,11 @@ public final class NativePort {
 
     private static final int READ_BYTES = 256 << 10;
 
+    /** What may wait for the loops. Clients get less, since what peers send finishes work that has been begun. */
+    private static final int FROM_CLIENTS_BYTES = 1 << 20;
+
+    private static final int FROM_PEERS_BYTES = 4 << 20;
+
     private final List<Lane> lanes;
     private final ClientMemory memory;
     private final AtomicInteger connections = new AtomicInteger();
@@ -36,7 +41,8 @@ public final class NativePort {
     /** Binds at once. {@code clientBytes} bounds what all client connections together may hold. */
     public NativePort(InetSocketAddress address, Loop acceptor, List<Loop> loops, long clientBytes) {
         lanes = loops.stream()
-                .map(loop -> new Lane(loop, new Intake(loop, loops), new Intake(loop, loops)))
+                .map(loop -> new Lane(
+                        loop, new Intake(loop, loops, FROM_CLIENTS_BYTES), new Intake(loop, loops, FROM_PEERS_BYTES)))
                 .toList();
         memory = new ClientMemory(clientBytes);
         ChannelFuture bound = new ServerBootstrap()

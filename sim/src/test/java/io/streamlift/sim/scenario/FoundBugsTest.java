@@ -38,6 +38,21 @@ class FoundBugsTest {
     }
 
     @Test
+    void aLeaderThatWasIdleIsNotTakenForStuck() {
+        growAndRest("a", "b", "c");
+        // A tail keeps the leader in memory between appends.
+        stream.subscribe(0);
+        stream.appendAndAwaitAck("before the pause");
+        cluster.runFor(ofSeconds(2));
+        List.of(a, b, c).forEach(node -> node.disk().slowTo(ofMillis(300)));
+
+        stream.appendAndAwaitAck("after it");
+
+        assertThat(a.stats().get("leaders_isolated_total")).isZero();
+        cluster.healAndVerify();
+    }
+
+    @Test
     void anUnprovenMemberDoesNotBecomeTheWholeQuorum() {
         growAndRest("a", "b", "c");
 
