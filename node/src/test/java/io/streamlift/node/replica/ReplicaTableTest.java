@@ -2,7 +2,6 @@ package io.streamlift.node.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.streamlift.cli.Replica;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.HashMap;
