@@ -72,6 +72,9 @@ final class ClusterCommand {
             String http,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String grpc,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             String zone,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
@@ -184,6 +187,7 @@ final class ClusterCommand {
                 process.log().toString(),
                 process.address(),
                 process.http(),
+                process.isRegistryMember() ? null : process.grpc(),
                 process.isRegistryMember() ? null : process.zone(),
                 process.isRegistryMember() ? process.isLeader() : null,
                 process.cpuSeconds(),

@@ -60,6 +60,11 @@ public final class LocalProcess {
         return "http://" + entry.httpAddress();
     }
 
+    /** {@code host:port} for stock KurrentDB clients, which a node serves on its HTTP port. */
+    public String grpc() {
+        return entry.httpAddress();
+    }
+
     public Path dataDir() {
         return home.resolve("data");
     }

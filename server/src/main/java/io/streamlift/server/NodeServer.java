@@ -2,6 +2,7 @@ package io.streamlift.server;
 
 import io.streamlift.client.ClientOptions;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.kurrent.KurrentApi;
 import io.streamlift.node.ClientSession;
 import io.streamlift.node.Node;
 import io.streamlift.node.host.ClientLink;
@@ -9,6 +10,7 @@ import io.streamlift.node.host.Host;
 import io.streamlift.node.host.NodeSettings;
 import io.streamlift.registry.link.RegistryLink;
 import io.streamlift.server.access.Gate;
+import io.streamlift.server.access.GrpcDoorkeeper;
 import io.streamlift.server.fault.FaultSwitch;
 import io.streamlift.server.http.HttpApi;
 import io.streamlift.server.loop.Halt;
@@ -50,6 +52,7 @@ public final class NodeServer {
     private final List<Loop> loops;
     private final Gate gate;
     private final NativePort port;
+    private final KurrentApi kurrent;
     private final HttpApi http;
     private final Node node;
     private final CompletableFuture<Endpoint> serving = new CompletableFuture<>();
@@ -89,7 +92,9 @@ public final class NodeServer {
         NodeSettings settings = new NodeSettings(
                 options.name(), options.zone(), options.advertised(), options.advertisedHttp(), heapBytes / 3);
         node = new Node(settings, storage.storage(), hosts, UUID::randomUUID, new Outcome());
-        http = new HttpApi(Addresses.resolve(options.http()), gate, this::ownClient, this::isServing, this::stats);
+        kurrent = new KurrentApi(options.advertisedHttp(), new GrpcDoorkeeper(gate), this::ownClient, this::isServing);
+        http = new HttpApi(
+                Addresses.resolve(options.http()), gate, this::ownClient, this::isServing, this::stats, kurrent::adopt);
     }
 
     /** Returns at once. The node serves when it has replayed its journal and the registry has answered. */
@@ -142,6 +147,8 @@ public final class NodeServer {
         Map<String, Long> stats = new TreeMap<>(node.stats().snapshot());
         stats.put("connections", (long) port.connections());
         stats.put("client_buffer_bytes", port.clientBytesHeld());
+        stats.put("grpc_calls", (long) kurrent.openCalls());
+        stats.put("grpc_held_bytes", kurrent.heldBytes());
         stats.put("disk_used_bytes", storage.storage().usedBytes());
         stats.put("disk_free_bytes", storage.storage().freeBytes());
         return new NodeMetrics(stats, node.stats().appends());

@@ -47,7 +47,8 @@ class ArchitectureTest {
         mayUse("storage", "protocol");
         mayUse("registry", "protocol", "storage");
         mayUse("node", "protocol", "storage");
-        mayUse("server", "protocol", "client", "storage", "registry", "node");
+        mayUse("kurrent", "protocol", "client");
+        mayUse("server", "kurrent", "protocol", "client", "storage", "registry", "node");
         mayUse("sim", "protocol", "client", "storage", "registry", "node");
         mayUse("local", "protocol", "client");
         mayUse("workload", "protocol", "client", "local");

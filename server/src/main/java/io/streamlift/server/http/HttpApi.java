@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** One node's HTTP port. */
@@ -37,6 +39,7 @@ public final class HttpApi implements AutoCloseable {
     private final Routes routes;
     private final Optional<SslContext> tls;
     private final SiteCheck siteCheck;
+    private final Consumer<ChannelPipeline> grpc;
     private final Channel listener;
 
     /**
@@ -45,14 +48,18 @@ public final class HttpApi implements AutoCloseable {
      * @param client gives a client of this node's cluster, the same each time; asked only while the node serves
      * @param serving until it is true, the API and the health check answer 503
      * @param stats the node's figures; asked only while it serves
+     * @param grpc takes over each connection that speaks HTTP/2
      */
     public HttpApi(
             InetSocketAddress address,
             Gate gate,
             Supplier<StreamliftClient> client,
             BooleanSupplier serving,
-            Supplier<NodeMetrics> stats) {
-        tls = gate.publicTls();
+            Supplier<NodeMetrics> stats,
+            Consumer<ChannelPipeline> grpc) {
+        this.grpc = grpc;
+        // In this order, browsers and curl get HTTP/1.1. Only gRPC clients, which offer nothing else, get HTTP/2.
+        tls = gate.publicTls("http/1.1", "h2");
         routes = new Routes(gate, client, serving, () -> metrics(serving.getAsBoolean(), stats));
         siteCheck =
                 new SiteCheck(!gate.isSecured() && address.getAddress().isLoopbackAddress(), address.getHostString());
@@ -107,6 +114,7 @@ public final class HttpApi implements AutoCloseable {
         tls.ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
         channel.pipeline()
                 .addLast(
+                        new Http2Detour(grpc),
                         new IdleStateHandler(0, 0, IDLE_SECONDS),
                         new HttpServerCodec(),
                         new HttpServerExpectContinueHandler(),

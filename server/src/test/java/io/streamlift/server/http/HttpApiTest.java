@@ -36,7 +36,8 @@ class HttpApiTest {
             Gate.open(),
             () -> client,
             serving::get,
-            () -> NodeMetrics.none().with(Map.of("tails", 2L, "tails_total", 5L)));
+            () -> NodeMetrics.none().with(Map.of("tails", 2L, "tails_total", 5L)),
+            _ -> {});
     private final HttpClient http = HttpClient.newHttpClient();
 
     @BeforeEach

@@ -1,0 +1,74 @@
+package io.streamlift.kurrent;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.streamlift.kurrent.grpc.Call;
+import io.streamlift.kurrent.grpc.CallException;
+import io.streamlift.kurrent.grpc.Receiver;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a call's messages until its caller is known, and then passes them to its method. */
+final class Admission implements Receiver {
+    private static final int MESSAGE_OVERHEAD_BYTES = 32;
+
+    private final Call call;
+    private final Queue<byte[]> early = new ArrayDeque<>(2);
+    private boolean sentAll;
+    private @Nullable Receiver method;
+
+    Admission(Call call, Doorkeeper doorkeeper, Function<Optional<Pass>, Receiver> start) {
+        this.call = call;
+        CompletableFuture<Optional<Pass>> identified = doorkeeper
+                .identify(call.header("authorization"))
+                .exceptionally(unsure -> {
+                    throw Problem.refused(String.valueOf(Problem.cause(unsure).getMessage()));
+                });
+        Problem.orElse(call, identified, pass -> {
+            pass.ifPresent(this::watch);
+            handOver(start.apply(pass));
+        });
+    }
+
+    @Override
+    public void message(byte[] encoded) throws InvalidProtocolBufferException {
+        if (method != null) {
+            method.message(encoded);
+        } else {
+            early.add(encoded);
+            call.hold(MESSAGE_OVERHEAD_BYTES + encoded.length);
+            call.setReading(false);
+        }
+    }
+
+    @Override
+    public void sentAll() {
+        sentAll = true;
+        if (method != null) {
+            method.sentAll();
+        }
+    }
+
+    private void watch(Pass pass) {
+        call.whenGone(pass.onRevoked(() -> call.thread().execute(() -> call.fail(Problem.unidentified()))));
+    }
+
+    private void handOver(Receiver started) {
+        call.setReading(true);
+        try {
+            while (!early.isEmpty() && !call.hasEnded()) {
+                call.release(MESSAGE_OVERHEAD_BYTES + early.element().length);
+                started.message(early.remove());
+            }
+        } catch (InvalidProtocolBufferException e) {
+            throw CallException.of(e);
+        }
+        method = started;
+        if (sentAll && !call.hasEnded()) {
+            started.sentAll();
+        }
+    }
+}

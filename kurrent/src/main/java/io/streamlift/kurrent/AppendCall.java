@@ -1,0 +1,53 @@
+package io.streamlift.kurrent;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.streamlift.kurrent.grpc.Call;
+import io.streamlift.kurrent.grpc.Receiver;
+import io.streamlift.kurrent.schema.AppendAnswer;
+import io.streamlift.kurrent.schema.AppendPart;
+import org.jspecify.annotations.Nullable;
+
+/** One append. Nothing is stored unless the caller sends all of it. */
+final class AppendCall implements Receiver {
+    private final Call call;
+    private final Streams streams;
+    private @Nullable Draft draft;
+
+    AppendCall(Call call, Streams streams) {
+        this.call = call;
+        this.streams = streams;
+    }
+
+    @Override
+    public void message(byte[] encoded) throws InvalidProtocolBufferException {
+        AppendPart part = AppendPart.parseFrom(encoded);
+        if (draft == null && part.hasTarget()) {
+            draft = new Draft(call, part.getTarget());
+        } else if (draft != null && part.hasEvent()) {
+            draft.add(part.getEvent());
+        } else {
+            throw outOfOrder();
+        }
+    }
+
+    @Override
+    public void sentAll() {
+        if (draft == null) {
+            throw outOfOrder();
+        }
+        Expectation expected = Expectation.of(draft.target());
+        Problem.orElse(call, draft.submit(streams), outcome -> {
+            AppendAnswer.Builder answer = AppendAnswer.newBuilder();
+            if (outcome.accepted()) {
+                answer.setWritten(Wire.written(outcome.nextPosition()));
+            } else {
+                answer.setConflict(expected.asConflict(outcome.nextPosition()));
+            }
+            call.finish(answer.build());
+        });
+    }
+
+    private static Problem outOfOrder() {
+        return Problem.malformed("an append is its options, and then its events");
+    }
+}

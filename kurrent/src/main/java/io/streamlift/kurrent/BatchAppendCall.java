@@ -1,0 +1,139 @@
+package io.streamlift.kurrent;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.streamlift.kurrent.grpc.Call;
+import io.streamlift.kurrent.grpc.Receiver;
+import io.streamlift.kurrent.schema.BatchAnswer;
+import io.streamlift.kurrent.schema.BatchPart;
+import io.streamlift.kurrent.schema.Id;
+import io.streamlift.kurrent.schema.Name;
+import io.streamlift.kurrent.schema.Target;
+import io.streamlift.kurrent.schema.Time;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * All of one client's appends, for as long as it stays connected. Those to one stream are made one after another:
+ * KurrentDB stores them in the order they were sent, and a retry across a promotion would otherwise overtake.
+ */
+final class BatchAppendCall implements Receiver {
+    /** The caller is held back while appends of this size together are whole and unanswered. */
+    private static final long MAX_OWED_BYTES = 4 << 20;
+
+    /** A deadline by the caller's clock may seem past already, when it is only that the clocks differ. */
+    private static final long MIN_PATIENCE_BY_CLOCK_MILLIS = 2_000;
+
+    private record Whole(Id id, Draft draft, long deadlineNanos) {}
+
+    private final Call call;
+    private final Streams streams;
+    private final Map<UUID, Draft> arriving = new HashMap<>();
+
+    /** The first of each queue is under way. */
+    private final Map<Name, Queue<Whole>> queues = new HashMap<>();
+
+    private long owedBytes;
+    private boolean sentAll;
+
+    BatchAppendCall(Call call, Streams streams) {
+        this.call = call;
+        this.streams = streams;
+    }
+
+    @Override
+    public void message(byte[] encoded) throws InvalidProtocolBufferException {
+        BatchPart part = BatchPart.parseFrom(encoded);
+        UUID id = Wire.id(part.getAppend());
+        Draft draft = arriving.computeIfAbsent(id, _ -> new Draft(call, part.getTarget()));
+        part.getEventsList().forEach(draft::add);
+        if (part.getLast()) {
+            arriving.remove(id);
+            long patienceNanos = TimeUnit.MILLISECONDS.toNanos(patienceMillis(draft.target()));
+            enqueue(new Whole(part.getAppend(), draft, System.nanoTime() + patienceNanos));
+        }
+    }
+
+    @Override
+    public void sentAll() {
+        sentAll = true;
+        owe(0);
+    }
+
+    private void enqueue(Whole append) {
+        owe(append.draft().heldBytes());
+        Queue<Whole> queue = queues.computeIfAbsent(append.draft().target().getStream(), _ -> new ArrayDeque<>(1));
+        queue.add(append);
+        if (queue.size() == 1) {
+            submitFirst(queue);
+        }
+    }
+
+    private void submitFirst(Queue<Whole> queue) {
+        Whole append = queue.element();
+        Duration left = Duration.ofNanos(append.deadlineNanos() - System.nanoTime());
+        CompletableFuture<Streams.Outcome> outcome = left.isPositive()
+                ? append.draft().submit(streams.within(Optional.of(left)))
+                : CompletableFuture.failedFuture(Problem.refused("earlier appends to the stream used up its time"));
+        Target target = append.draft().target();
+        BatchAnswer.Builder answer =
+                BatchAnswer.newBuilder().setAppend(append.id()).setStream(target.getStream());
+        CompletableFuture<BatchAnswer.Builder> filled = outcome.thenApply(result -> {
+                    if (!result.accepted()) {
+                        throw Problem.conflict(Expectation.of(target), result.nextPosition());
+                    }
+                    return answer.setWritten(Wire.written(result.nextPosition()));
+                })
+                .exceptionally(
+                        failure -> answer.setProblem(Problem.from(failure).asBatchAnswer()));
+        Problem.orElse(call, filled, _ -> answerFirst(queue, answer.build()));
+    }
+
+    private void answerFirst(Queue<Whole> queue, BatchAnswer answer) {
+        long bytes = queue.remove().draft().heldBytes();
+        if (queue.isEmpty()) {
+            queues.remove(answer.getStream());
+        } else if (!call.hasEnded()) {
+            submitFirst(queue);
+        }
+        call.send(List.of(answer), () -> {
+            call.release(bytes);
+            owe(-bytes);
+        });
+    }
+
+    private void owe(long moreBytes) {
+        owedBytes += moreBytes;
+        if (sentAll && owedBytes == 0) {
+            call.finish();
+        } else {
+            call.setReading(owedBytes < MAX_OWED_BYTES);
+        }
+    }
+
+    private static long patienceMillis(Target target) {
+        long most = Streams.MAX_PATIENCE.toMillis();
+        return switch (target.getDeadlineCase()) {
+            case ANSWER_BY ->
+                Math.clamp(
+                        millis(target.getAnswerBy()) - System.currentTimeMillis(), MIN_PATIENCE_BY_CLOCK_MILLIS, most);
+            // .NET's "infinite" is -1 ms.
+            case ANSWER_WITHIN -> {
+                long within = millis(target.getAnswerWithin());
+                yield within <= 0 ? most : Math.min(within, most);
+            }
+            case DEADLINE_NOT_SET -> most;
+        };
+    }
+
+    private static long millis(Time time) {
+        return 1_000 * Math.clamp(time.getSeconds(), -(1L << 40), 1L << 40) + time.getNanos() / 1_000_000;
+    }
+}

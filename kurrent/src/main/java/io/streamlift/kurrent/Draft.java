@@ -1,0 +1,73 @@
+package io.streamlift.kurrent;
+
+import io.streamlift.kurrent.grpc.Call;
+import io.streamlift.kurrent.schema.NewEvent;
+import io.streamlift.kurrent.schema.Target;
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.stream.Event;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** An append while its parts arrive. A fault in one is kept for the answer, and what follows it is dropped. */
+final class Draft {
+    /** Roughly what the heap spends on an append, and on an event, beside their contents. */
+    private static final int APPEND_OVERHEAD_BYTES = 512;
+
+    private static final int EVENT_OVERHEAD_BYTES = 128;
+
+    private final Call call;
+    private final Target target;
+    private final List<Event> events = new ArrayList<>();
+    private long contentBytes;
+    private long heldBytes;
+    private @Nullable Problem fault;
+
+    Draft(Call call, Target target) {
+        this.call = call;
+        this.target = target;
+        hold(APPEND_OVERHEAD_BYTES + target.getSerializedSize());
+    }
+
+    Target target() {
+        return target;
+    }
+
+    long heldBytes() {
+        return heldBytes;
+    }
+
+    void add(NewEvent part) {
+        if (fault != null) {
+            return;
+        }
+        try {
+            Event event = Wire.event(part);
+            int bytes = event.type().length() + event.metadata().length + event.data().length;
+            contentBytes += 2 * Long.BYTES + bytes;
+            if (contentBytes > Limits.MAX_APPEND_BYTES) {
+                throw Problem.tooLarge("an append takes " + Limits.MAX_APPEND_BYTES + " bytes at most");
+            }
+            events.add(event);
+            hold(EVENT_OVERHEAD_BYTES + bytes);
+        } catch (Problem problem) {
+            fault = problem;
+        }
+    }
+
+    CompletableFuture<Streams.Outcome> submit(Streams streams) {
+        try {
+            return fault != null
+                    ? CompletableFuture.failedFuture(fault)
+                    : streams.append(Wire.stream(target.getStream()), Expectation.of(target), events);
+        } catch (Problem problem) {
+            return CompletableFuture.failedFuture(problem);
+        }
+    }
+
+    private void hold(int bytes) {
+        heldBytes += bytes;
+        call.hold(bytes);
+    }
+}

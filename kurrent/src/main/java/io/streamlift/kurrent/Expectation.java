@@ -1,0 +1,74 @@
+package io.streamlift.kurrent;
+
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.kurrent.schema.AppendAnswer;
+import io.streamlift.kurrent.schema.BatchAnswer;
+import io.streamlift.kurrent.schema.Target;
+
+/**
+ * The state in which a writer expects a stream. KurrentDB names the position of the last event, where Streamlift names
+ * the next, and this is the one place that adds or takes the 1.
+ *
+ * @param nextPosition as {@link StreamliftClient#append} takes it: 0 for no stream, or "any"
+ * @param someEvent whether the stream must exist
+ */
+record Expectation(long nextPosition, boolean someEvent) {
+    static Expectation of(Target target) {
+        return switch (target.getExpectedCase()) {
+            case LAST_POSITION -> after(target.getLastPosition());
+            case NO_STREAM -> new Expectation(0, false);
+            case ANYTHING -> new Expectation(StreamliftClient.ANY_POSITION, false);
+            case SOME_EVENT -> new Expectation(StreamliftClient.ANY_POSITION, true);
+            case EXPECTED_NOT_SET -> throw Problem.malformed("a write must say what it expects of the stream");
+        };
+    }
+
+    /** Clients give an empty stream the last position -1, and send that back. No other negative may pass for "any". */
+    private static Expectation after(long lastPosition) {
+        if (lastPosition < -1 || lastPosition == Long.MAX_VALUE) {
+            throw Problem.malformed("no stream can end at " + Long.toUnsignedString(lastPosition));
+        }
+        return new Expectation(lastPosition + 1, false);
+    }
+
+    boolean isMetBy(long actualNext) {
+        return nextPosition == StreamliftClient.ANY_POSITION
+                ? !someEvent || actualNext > 0
+                : nextPosition == actualNext;
+    }
+
+    AppendAnswer.Conflict asConflict(long actualNext) {
+        AppendAnswer.Conflict.Builder conflict = AppendAnswer.Conflict.newBuilder();
+        if (actualNext == 0) {
+            conflict.setNoStream(Wire.NOTHING);
+        } else {
+            conflict.setLastPosition(actualNext - 1);
+        }
+        if (someEvent) {
+            conflict.setExpectedSomeEvent(Wire.NOTHING);
+        } else if (nextPosition == 0) {
+            conflict.setExpectedNoStream(Wire.NOTHING);
+        } else {
+            conflict.setExpectedLastPosition(nextPosition - 1);
+        }
+        return conflict.build();
+    }
+
+    /** The same facts under other field numbers. */
+    BatchAnswer.Conflict asBatchConflict(long actualNext) {
+        BatchAnswer.Conflict.Builder conflict = BatchAnswer.Conflict.newBuilder();
+        if (actualNext == 0) {
+            conflict.setNoStream(Wire.NOTHING);
+        } else {
+            conflict.setLastPosition(actualNext - 1);
+        }
+        if (someEvent) {
+            conflict.setExpectedSomeEvent(Wire.NOTHING);
+        } else if (nextPosition == 0) {
+            conflict.setExpectedNoStream(Wire.NOTHING);
+        } else {
+            conflict.setExpectedLastPosition(nextPosition - 1);
+        }
+        return conflict.build();
+    }
+}

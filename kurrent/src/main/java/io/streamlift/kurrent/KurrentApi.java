@@ -1,0 +1,123 @@
+package io.streamlift.kurrent;
+
+import io.netty.channel.ChannelPipeline;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.kurrent.grpc.Call;
+import io.streamlift.kurrent.grpc.CallException;
+import io.streamlift.kurrent.grpc.GrpcServer;
+import io.streamlift.kurrent.grpc.OneMessage;
+import io.streamlift.kurrent.grpc.Receiver;
+import io.streamlift.kurrent.grpc.Status;
+import io.streamlift.kurrent.schema.Features;
+import io.streamlift.kurrent.schema.Nothing;
+import io.streamlift.kurrent.schema.ReadRequest;
+import io.streamlift.protocol.access.Right;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** The methods that a node serves. */
+public final class KurrentApi {
+    private static final long MAX_HELD_BYTES = 64 << 20;
+
+    /** Clients choose their behaviour by this. It is the first long-term release to tell a subscriber "caught up". */
+    private static final String LIKE_VERSION = "23.10.0";
+
+    private static final String STREAMS = "/event_store.client.streams.Streams/";
+
+    /** Starts serving a call, for a caller that may be unknown. */
+    private interface Method {
+        Receiver start(Call call, Optional<Pass> pass);
+    }
+
+    private final Doorkeeper doorkeeper;
+    private final Supplier<StreamliftClient> client;
+    private final BooleanSupplier serving;
+    private final Map<String, Method> methods = new TreeMap<>();
+    private final GrpcServer server = new GrpcServer(this::start, MAX_HELD_BYTES);
+
+    /**
+     * @param url at which clients reach this node, as the registry has it
+     * @param client gives a client of this node's cluster; asked only while the node serves
+     * @param serving while it is false calls are answered UNAVAILABLE, which sends clients to another node
+     */
+    public KurrentApi(String url, Doorkeeper doorkeeper, Supplier<StreamliftClient> client, BooleanSupplier serving) {
+        this.doorkeeper = doorkeeper;
+        this.client = client;
+        this.serving = serving;
+        serveStreams("Append", AppendCall::new);
+        serveStreams("BatchAppend", BatchAppendCall::new);
+        serveStreams(
+                "Read",
+                (call, streams) ->
+                        new OneMessage<>(ReadRequest.parser(), request -> read(call, streams, request.getQuery())));
+        // Clients send no credentials with these two.
+        methods.put(
+                "/event_store.client.gossip.Gossip/Read",
+                (call, pass) -> new OneMessage<>(
+                        Nothing.parser(), _ -> Gossip.answer(call, client.get(), url, pass.isPresent())));
+        methods.put(
+                "/event_store.client.server_features.ServerFeatures/GetSupportedMethods",
+                (call, _) -> new OneMessage<>(Nothing.parser(), _ -> call.finish(features())));
+    }
+
+    /** Takes over a connection whose next bytes are HTTP/2's preface. */
+    public void adopt(ChannelPipeline connection) {
+        server.adopt(connection);
+    }
+
+    public int openCalls() {
+        return server.openCalls();
+    }
+
+    public long heldBytes() {
+        return server.heldBytes();
+    }
+
+    private void serveStreams(String name, BiFunction<Call, Streams, Receiver> method) {
+        methods.put(STREAMS + name, (call, pass) -> {
+            Streams streams = new Streams(client.get(), pass.orElseThrow(Problem::unidentified));
+            return method.apply(call, streams.within(call.timeout()));
+        });
+    }
+
+    private Receiver start(Call call) {
+        Method method = methods.get(call.path());
+        if (method == null) {
+            throw Problem.unsupported(call.path());
+        }
+        if (!serving.getAsBoolean()) {
+            throw new CallException(Status.UNAVAILABLE, "this node is starting or stopping");
+        }
+        return new Admission(call, doorkeeper, pass -> method.start(call, pass));
+    }
+
+    private static void read(Call call, Streams streams, ReadRequest.Query query) {
+        if (query.hasAllStreams()) {
+            throw Problem.unsupported("$all");
+        }
+        Source source = Source.of(query);
+        streams.require(Right.READ, source.stream());
+        if (query.hasSubscribe()) {
+            new SubscribeCall(call, streams, source).start(query.getStream());
+        } else {
+            new ReadCall(call, streams, source, query).start();
+        }
+    }
+
+    private Features features() {
+        Features.Builder features = Features.newBuilder().setServerVersion(LIKE_VERSION);
+        for (String path : methods.keySet()) {
+            String lower = path.toLowerCase(Locale.ROOT);
+            int slash = lower.lastIndexOf('/');
+            features.addMethods(Features.Method.newBuilder()
+                    .setService(lower.substring(1, slash))
+                    .setName(lower.substring(slash + 1)));
+        }
+        return features.build();
+    }
+}

@@ -1,0 +1,11 @@
+package io.streamlift.kurrent;
+
+import io.streamlift.protocol.access.Right;
+
+/** What the caller of one call may do. The client that serves it may do anything, so this is asked first. */
+public interface Pass {
+    boolean allows(Right right, String stream);
+
+    /** Runs the action, on any thread, if the token is or gets revoked. Returns what to run to stop watching. */
+    Runnable onRevoked(Runnable action);
+}

@@ -1,0 +1,68 @@
+package io.streamlift.kurrent;
+
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.kurrent.grpc.Call;
+import io.streamlift.kurrent.schema.ReadAnswer;
+import io.streamlift.kurrent.schema.ReadRequest;
+import io.streamlift.protocol.stream.StoredEvent;
+import java.util.List;
+
+/** A read of any length. The next page is fetched only when the caller has taken the last. */
+final class ReadCall {
+    private static final int PAGE_EVENTS = 1_000;
+    private static final int PAGE_BYTES = 256 << 10;
+
+    private final Call call;
+    private final Streams streams;
+    private final Source source;
+    private final boolean backward;
+    private long from;
+    private long wanted;
+    private boolean found;
+
+    ReadCall(Call call, Streams streams, Source source, ReadRequest.Query query) {
+        this.call = call;
+        this.streams = new Streams(streams.client().withMaxReadBytes(PAGE_BYTES), streams.pass());
+        this.source = source;
+        this.backward = query.getBackward();
+        this.wanted = query.getCount() < 0 ? Long.MAX_VALUE : query.getCount();
+        this.from = switch (query.getStream().getFromCase()) {
+            case POSITION -> Source.position(query.getStream());
+            case BEGINNING -> 0;
+            case END -> backward ? StreamliftClient.END : Long.MAX_VALUE;
+            case FROM_NOT_SET -> throw Problem.malformed("a read must say where it starts");
+        };
+    }
+
+    void start() {
+        if (wanted == 0) {
+            call.finish();
+        } else {
+            fetch();
+        }
+    }
+
+    private void fetch() {
+        int limit = (int) Math.min(wanted, PAGE_EVENTS);
+        Problem.orElse(call, streams.read(source.stream(), from, limit, backward), page -> {
+            if (page.isPresent() || found) {
+                pass(page.orElse(List.of()));
+            } else {
+                call.finish(ReadAnswer.newBuilder()
+                        .setMissing(ReadAnswer.Missing.newBuilder().setStream(source.name()))
+                        .build());
+            }
+        });
+    }
+
+    private void pass(List<StoredEvent> events) {
+        if (events.isEmpty()) {
+            call.finish();
+            return;
+        }
+        found = true;
+        wanted -= events.size();
+        from = events.getLast().position() + (backward ? -1 : 1);
+        call.send(source.answers(events), wanted == 0 || from < 0 ? call::finish : this::fetch);
+    }
+}

@@ -1,0 +1,44 @@
+package io.streamlift.kurrent;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.streamlift.kurrent.schema.Name;
+import io.streamlift.kurrent.schema.ReadAnswer;
+import io.streamlift.kurrent.schema.ReadRequest;
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.StoredEvent;
+import java.util.List;
+
+/** The stream that a read or a subscription is of, and how its caller wants the events. */
+record Source(String stream, Name name, boolean idsAsText) {
+    static Source of(ReadRequest.Query query) {
+        Name name = query.getStream().getStream();
+        return new Source(Wire.stream(name), name, query.getIds().hasText());
+    }
+
+    /** Positions are unsigned on the wire. Those too large for a long are beyond every stream's end anyway. */
+    static long position(ReadRequest.Start start) {
+        long beyond = Long.MAX_VALUE - 1;
+        return start.getPosition() < 0 ? beyond : Math.min(start.getPosition(), beyond);
+    }
+
+    List<ReadAnswer> answers(List<StoredEvent> events) {
+        return events.stream().map(this::answer).toList();
+    }
+
+    private ReadAnswer answer(StoredEvent stored) {
+        Event event = stored.event();
+        return ReadAnswer.newBuilder()
+                .setFound(ReadAnswer.Found.newBuilder()
+                        .setNoGlobalPosition(Wire.NOTHING)
+                        .setEvent(ReadAnswer.Stored.newBuilder()
+                                .setId(Wire.id(event.id(), idsAsText))
+                                .setStream(name)
+                                .setPosition(stored.position())
+                                .putProperties(Wire.TYPE, event.type())
+                                .putProperties(Wire.CONTENT_TYPE, event.json() ? Wire.JSON : "application/octet-stream")
+                                .putProperties("created", Long.toString(stored.timeMillis() * Wire.TICKS_A_MILLISECOND))
+                                .setMetadata(UnsafeByteOperations.unsafeWrap(event.metadata()))
+                                .setData(UnsafeByteOperations.unsafeWrap(event.data()))))
+                .build();
+    }
+}

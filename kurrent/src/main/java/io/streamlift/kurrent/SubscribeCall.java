@@ -1,0 +1,98 @@
+package io.streamlift.kurrent;
+
+import io.streamlift.client.EventBatch;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.StreamliftException;
+import io.streamlift.client.SubscriptionListener;
+import io.streamlift.kurrent.grpc.Call;
+import io.streamlift.kurrent.schema.ReadAnswer;
+import io.streamlift.kurrent.schema.ReadRequest;
+import java.time.Instant;
+import java.util.UUID;
+
+/**
+ * A subscription, which outlasts moves and failovers as the Java client's does. A batch counts against its window until
+ * the caller has taken it. The listener's methods move to the call's thread, in order.
+ */
+final class SubscribeCall implements SubscriptionListener {
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final Call call;
+    private final Streams streams;
+    private final Source source;
+    private boolean fromEnd;
+    private long nextPosition;
+
+    /** Where the stream ended when the subscription opened, until the caller has been told that it got there. */
+    private long caughtUpAt = NEVER;
+
+    SubscribeCall(Call call, Streams streams, Source source) {
+        this.call = call;
+        this.streams = streams;
+        this.source = source;
+    }
+
+    void start(ReadRequest.Start start) {
+        long from = switch (start.getFromCase()) {
+            // A subscriber names the last event it has, where a reader names the first it wants.
+            case POSITION -> Source.position(start) + 1;
+            case BEGINNING -> 0;
+            case END -> StreamliftClient.END;
+            case FROM_NOT_SET -> throw Problem.malformed("a subscription must say where it starts");
+        };
+        fromEnd = from == StreamliftClient.END;
+        try {
+            call.whenGone(streams.client().subscribe(source.stream(), from, this)::close);
+        } catch (StreamliftException invalid) {
+            throw Problem.from(invalid);
+        }
+    }
+
+    @Override
+    public void onOpen(long from) {
+        call.thread().execute(() -> {
+            nextPosition = from;
+            call.send(ReadAnswer.newBuilder()
+                    .setSubscribed(ReadAnswer.Subscribed.newBuilder()
+                            .setSubscription(UUID.randomUUID().toString()))
+                    .build());
+            if (fromEnd) {
+                expectEnd(from);
+            } else {
+                Problem.orElse(call, streams.end(source.stream()), this::expectEnd);
+            }
+        });
+    }
+
+    @Override
+    public void onEvents(EventBatch batch) {
+        Runnable release = batch.hold();
+        call.thread().execute(() -> {
+            call.send(source.answers(batch.events()), release);
+            nextPosition = batch.nextPosition();
+            tellIfCaughtUp();
+        });
+    }
+
+    @Override
+    public void onError(StreamliftException error) {
+        call.thread().execute(() -> call.fail(Problem.from(error)));
+    }
+
+    private void expectEnd(long end) {
+        caughtUpAt = end;
+        tellIfCaughtUp();
+    }
+
+    private void tellIfCaughtUp() {
+        if (caughtUpAt == NEVER || nextPosition < caughtUpAt) {
+            return;
+        }
+        caughtUpAt = NEVER;
+        ReadAnswer.CaughtUp.Builder news = ReadAnswer.CaughtUp.newBuilder().setTime(Wire.time(Instant.now()));
+        if (nextPosition > 0) {
+            news.setLastPosition(nextPosition - 1);
+        }
+        call.send(ReadAnswer.newBuilder().setCaughtUp(news).build());
+    }
+}

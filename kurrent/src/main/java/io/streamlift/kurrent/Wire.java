@@ -1,0 +1,86 @@
+package io.streamlift.kurrent;
+
+import io.streamlift.kurrent.schema.Id;
+import io.streamlift.kurrent.schema.Name;
+import io.streamlift.kurrent.schema.NewEvent;
+import io.streamlift.kurrent.schema.Nothing;
+import io.streamlift.kurrent.schema.Time;
+import io.streamlift.kurrent.schema.Written;
+import io.streamlift.protocol.stream.Event;
+import java.time.Instant;
+import java.util.UUID;
+
+/** Turns the schema's small values into Streamlift's, and back. */
+final class Wire {
+    static final Nothing NOTHING = Nothing.getDefaultInstance();
+    static final String TYPE = "type";
+    static final String CONTENT_TYPE = "content-type";
+    static final String JSON = "application/json";
+
+    /** KurrentDB's times are in .NET's ticks. */
+    static final long TICKS_A_MILLISECOND = 10_000;
+
+    private static final int ID_CHARACTERS = 36;
+
+    private Wire() {}
+
+    static String stream(Name name) {
+        if (!name.getUtf8().isValidUtf8()) {
+            throw Problem.malformed("the stream name is not UTF-8");
+        }
+        String stream = name.getUtf8().toStringUtf8();
+        if (stream.startsWith("$")) {
+            // They would be ordinary, empty streams here, where a client expects what KurrentDB writes to them.
+            throw Problem.unsupported("system streams such as " + stream);
+        }
+        return stream;
+    }
+
+    static Event event(NewEvent event) {
+        String type = event.getPropertiesOrDefault(TYPE, "");
+        boolean json = event.getPropertiesOrDefault(CONTENT_TYPE, "").equals(JSON);
+        return new Event(
+                id(event.getId()),
+                type,
+                event.getMetadata().toByteArray(),
+                event.getData().toByteArray(),
+                json);
+    }
+
+    static UUID id(Id id) {
+        if (id.hasHalves()) {
+            return new UUID(id.getHalves().getHigh(), id.getHalves().getLow());
+        }
+        try {
+            // Without the length, "1-2-3-4-5" would pass, and give one id two spellings.
+            if (id.getText().length() == ID_CHARACTERS) {
+                return UUID.fromString(id.getText());
+            }
+        } catch (IllegalArgumentException notHexadecimal) {
+            throw Problem.malformed("an id must be a UUID: " + notHexadecimal.getMessage());
+        }
+        throw Problem.malformed("an id must be a UUID");
+    }
+
+    static Id id(UUID id, boolean asText) {
+        return asText
+                ? Id.newBuilder().setText(id.toString()).build()
+                : Id.newBuilder()
+                        .setHalves(Id.Halves.newBuilder()
+                                .setHigh(id.getMostSignificantBits())
+                                .setLow(id.getLeastSignificantBits()))
+                        .build();
+    }
+
+    static Written written(long nextPosition) {
+        Written.Builder written = Written.newBuilder().setNoGlobalPosition(NOTHING);
+        return (nextPosition == 0 ? written.setNoStream(NOTHING) : written.setLastPosition(nextPosition - 1)).build();
+    }
+
+    static Time time(Instant instant) {
+        return Time.newBuilder()
+                .setSeconds(instant.getEpochSecond())
+                .setNanos(instant.getNano())
+                .build();
+    }
+}

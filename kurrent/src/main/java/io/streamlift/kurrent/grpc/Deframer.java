@@ -1,0 +1,77 @@
+package io.streamlift.kurrent.grpc;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Map;
+
+/** Cuts a call's bytes into messages. Each has a byte that says whether it is compressed, and a length, before it. */
+final class Deframer {
+    static final int PREFIX_BYTES = 5;
+
+    /** What stock clients allow themselves, so that an append that is too large is told so in its own terms. */
+    private static final int MAX_MESSAGE_BYTES = 17 << 20;
+
+    private static final byte[] EMPTY = {};
+
+    private final Memory.Account account;
+    private final ByteBuffer prefix = ByteBuffer.allocate(PREFIX_BYTES);
+    private byte[] message = EMPTY;
+    private int filled;
+
+    Deframer(Memory.Account account) {
+        this.account = account;
+    }
+
+    /** Takes bytes up to the end of one message at most, and hands that on if it is whole. */
+    void take(ByteBuf in, Receiver receiver) throws InvalidProtocolBufferException {
+        while (prefix.hasRemaining()) {
+            if (!in.isReadable()) {
+                return;
+            }
+            prefix.put(in.readByte());
+        }
+        int length = declaredLength();
+        int count = Math.min(length - filled, in.readableBytes());
+        if (filled + count > message.length) {
+            // Grown as bytes arrive, since a declared length costs the caller nothing.
+            int capacity = Math.min(length, 2 * (filled + count));
+            account.hold(capacity - message.length);
+            message = Arrays.copyOf(message, capacity);
+        }
+        in.readBytes(message, filled, count);
+        filled += count;
+        if (filled == length) {
+            byte[] whole = message;
+            reset();
+            receiver.message(whole);
+        }
+    }
+
+    boolean isInMessage() {
+        return prefix.position() > 0;
+    }
+
+    void reset() {
+        account.release(message.length);
+        message = EMPTY;
+        filled = 0;
+        prefix.clear();
+    }
+
+    private int declaredLength() {
+        if (prefix.get(0) != 0) {
+            throw new CallException(
+                    Status.UNIMPLEMENTED,
+                    "compressed messages are not supported",
+                    Map.of("grpc-accept-encoding", "identity"));
+        }
+        int length = prefix.getInt(1);
+        if (length < 0 || length > MAX_MESSAGE_BYTES) {
+            throw new CallException(
+                    Status.RESOURCE_EXHAUSTED, "a message takes " + MAX_MESSAGE_BYTES + " bytes at most");
+        }
+        return length;
+    }
+}

@@ -1,0 +1,37 @@
+package io.streamlift.server.access;
+
+import io.streamlift.kurrent.Doorkeeper;
+import io.streamlift.kurrent.Pass;
+import io.streamlift.protocol.access.Right;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** The gate, as the gRPC API asks it. */
+public record GrpcDoorkeeper(Gate gate) implements Doorkeeper {
+    @Override
+    public CompletableFuture<Optional<Pass>> identify(String authorization) {
+        return gate.identify(Gate.tokenIn(authorization))
+                .thenApply(caller -> Optional.<Pass>of(new CallersPass(caller)))
+                .exceptionallyCompose(failure -> isUnidentified(failure)
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private static boolean isUnidentified(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        return cause instanceof Denial denial && denial.kind() == Denial.Kind.UNIDENTIFIED;
+    }
+
+    private record CallersPass(Caller caller) implements Pass {
+        @Override
+        public boolean allows(Right right, String stream) {
+            return caller.may(right, stream);
+        }
+
+        @Override
+        public Runnable onRevoked(Runnable action) {
+            return caller.onRevoked(action);
+        }
+    }
+}

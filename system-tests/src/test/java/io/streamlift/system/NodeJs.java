@@ -1,0 +1,66 @@
+package io.streamlift.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** Runs the tests under {@code src/test/node}, with the packages that its lock file names. */
+final class NodeJs {
+    private static final Path HOME = Path.of("src", "test", "node");
+    private static final Path LOCK_FILE = HOME.resolve("package-lock.json");
+    private static final Path INSTALLED = HOME.resolve("node_modules/.installed-from.json");
+
+    private NodeJs() {}
+
+    /** Skips the test on a machine without Node.js, unless that is continuous integration. */
+    static void install() throws IOException, InterruptedException {
+        assumeTrue(
+                System.getenv("CI") != null
+                        || Arrays.stream(System.getenv("PATH").split(":", -1))
+                                .anyMatch(dir -> Files.isExecutable(Path.of(dir, "npm"))),
+                "this test needs Node.js and npm");
+        // Test classes run in several processes at once.
+        try (FileChannel turn = FileChannel.open(
+                        Path.of("target", "npm.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                var _ = turn.lock()) {
+            if (!Files.exists(INSTALLED) || Files.mismatch(LOCK_FILE, INSTALLED) >= 0) {
+                run(List.of("npm", "ci", "--ignore-scripts", "--no-audit", "--no-fund"), Map.of());
+                Files.copy(LOCK_FILE, INSTALLED, StandardCopyOption.REPLACE_EXISTING);
+            }
+        }
+    }
+
+    /** Fails, with all that the script printed, unless it exits with 0. */
+    static void run(String script, Map<String, String> environment) throws IOException, InterruptedException {
+        run(List.of("node", script), environment);
+    }
+
+    private static void run(List<String> command, Map<String, String> environment)
+            throws IOException, InterruptedException {
+        Path output = Files.createTempFile(Path.of("target"), "node-", ".log");
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .directory(HOME.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(output.toFile());
+        builder.environment().putAll(environment);
+        Process process = builder.start();
+        try {
+            boolean passed = process.waitFor(4, TimeUnit.MINUTES) && process.exitValue() == 0;
+            assertThat(passed)
+                    .as("%s, which printed:%n%s", command, Files.readString(output))
+                    .isTrue();
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+}

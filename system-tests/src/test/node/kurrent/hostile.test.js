@@ -1,0 +1,78 @@
+// What no stock client would send, over bare HTTP/2.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import http2 from "node:http2";
+import { after, test } from "node:test";
+import { binaryEvent } from "@kurrent/kurrentdb-client";
+import { connect, eventually, gauge, nodes, numbered, range, read } from "./cluster.js";
+
+const [node] = nodes;
+const client = connect([node]);
+const session = http2.connect(`http://${node.grpc}`, { maxSessionMemory: 500 });
+after(() => Promise.all([session.destroy(), client.dispose()]));
+
+function open(method, headers = {}) {
+  const path = `/event_store.client.streams.Streams/${method}`;
+  return session.request({ ":method": "POST", ":path": path, "content-type": "application/grpc", ...headers });
+}
+
+function frame(message, length = message.length, compressed = 0) {
+  const prefix = Buffer.of(compressed, 0, 0, 0, 0);
+  prefix.writeUInt32BE(length, 1);
+  return Buffer.concat([prefix, Buffer.from(message)]);
+}
+
+const field = (number, ...content) => [(number << 3) | 2, content.flat().length, ...content.flat()];
+const name = (stream) => field(1, field(3, [...Buffer.from(stream)]));
+
+async function answerTo(method, body, headers) {
+  const [answer] = await once(open(method, headers).end(body).resume(), "response");
+  return answer;
+}
+
+test("what cannot be understood is answered with a status, and the connection goes on", async () => {
+  const status = async (...call) => Number((await answerTo(...call))["grpc-status"]);
+  const [INVALID_ARGUMENT, RESOURCE_EXHAUSTED, UNIMPLEMENTED] = [3, 8, 12];
+  assert.equal(await status("Read", frame([0xff, 0xff, 0xff])), INVALID_ARGUMENT);
+  assert.equal(await status("Read", frame([])), INVALID_ARGUMENT);
+  assert.equal(await status("Read", Buffer.of()), INVALID_ARGUMENT);
+  assert.equal(await status("Read", frame([]), { "grpc-timeout": "soon" }), INVALID_ARGUMENT);
+  assert.equal(await status("Read", frame([], 2 ** 32 - 1)), RESOURCE_EXHAUSTED);
+  assert.equal(await status("Read", frame([], 0, 1)), UNIMPLEMENTED);
+  assert.equal(await status("Append", frame(field(2))), INVALID_ARGUMENT);
+  assert.equal((await answerTo("Read", "{}", { "content-type": "application/json" }))[":status"], 415);
+});
+
+test("an append that is cut short stores nothing", async () => {
+  const target = frame(field(1, name("cut"), field(4)));
+  const event = frame(field(2, field(1, field(1, [8, 1]))));
+  const cut = Buffer.concat([target, event, event.subarray(0, 7)]);
+  assert.equal((await answerTo("Append", cut))["grpc-status"], "3");
+  await assert.rejects(read(client, "cut"), { type: "stream-not-found" });
+  await answerTo("Append", Buffer.concat([target, event]));
+  assert.equal((await read(client, "cut")).length, 1);
+});
+
+test("callers that never finish a message, or never read one, are cut off before they crowd others out", async () => {
+  await client.appendToStream("heavy", binaryEvent({ type: "big", data: new Uint8Array(1_000_000) }));
+  const subscribe = frame(field(1, field(1, name("heavy"), field(3)), field(6)));
+  const unfinished = () => {
+    const call = open("Append");
+    call.write(frame(Buffer.alloc(12 << 20), 16 << 20));
+    return call;
+  };
+  const stalls = {
+    writers: () => range(0, 8).map(unfinished),
+    readers: () => range(0, 90).map(() => open("Read").end(subscribe)),
+  };
+  for (const [who, stall] of Object.entries(stalls)) {
+    const calls = stall().map((call) => call.on("error", () => {}));
+    const cutOff = () => calls.some((call) => call.rstCode === http2.constants.NGHTTP2_ENHANCE_YOUR_CALM);
+    await eventually(`some ${who} are cut off`, cutOff);
+    assert.ok((await gauge(node, "grpc_held_bytes")) <= 64 << 20);
+    await client.appendToStream("served", numbered(0, 1));
+    assert.equal((await read(client, "heavy")).length, 1);
+    calls.forEach((call) => call.close(http2.constants.NGHTTP2_CANCEL));
+    await eventually("their memory is given back", async () => (await gauge(node, "grpc_held_bytes")) === 0);
+  }
+});
