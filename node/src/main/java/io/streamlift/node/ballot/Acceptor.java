@@ -12,9 +12,11 @@ import io.streamlift.protocol.cluster.NodeList;
 /** The rule for following: how a replica answers candidates and leaders. No answer leaves before what it states is flushed. */
 public final class Acceptor {
     private final ShardContext shard;
+    private final Importer importer;
 
     public Acceptor(ShardContext shard) {
         this.shard = shard;
+        this.importer = new Importer(shard, this::follow);
     }
 
     public void prepare(Replica replica, int from, Ballot ballot) {
@@ -30,10 +32,14 @@ public final class Acceptor {
             shard.stats.count(Stat.PIECES_SHED);
             return;
         }
-        Ballot ballot = message.ballot();
-        if (!accepts(replica, from, ballot)) {
-            return;
+        if (accepts(replica, from, message.ballot())) {
+            importer.take(replica, from, message);
         }
+    }
+
+    private void follow(Replica replica, int from, StreamMessage.Replicate message) {
+        Ballot ballot = message.ballot();
+        Piece piece = message.piece();
         StreamLog log = replica.log();
         if (!log.holds(piece.after())) {
             answer(

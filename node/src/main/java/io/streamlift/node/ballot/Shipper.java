@@ -53,6 +53,9 @@ final class Shipper {
      */
     private long backlogEnd = -1;
 
+    /** Where the log ended when the last backlog had all been sent. A member may take that in before it holds it. */
+    private long sentBacklogEnd;
+
     Shipper(ShardContext shard, Replica replica, Term term, Progress member, Point from) {
         this.shard = shard;
         this.replica = replica;
@@ -66,6 +69,13 @@ final class Shipper {
     /** Starts a sync node's copy. */
     void beginBacklog() {
         backlogEnd = replica.log().last().position();
+    }
+
+    private void endBacklog() {
+        if (backlogEnd >= 0) {
+            backlogEnd = -1;
+            sentBacklogEnd = sent.position();
+        }
     }
 
     /** Sends what there is room for, and at least an empty message if the member has not been sent {@code round}. */
@@ -140,7 +150,7 @@ final class Shipper {
         }
         bytesSinceNotice = sent.isAfter(piece.committed()) ? bytesSinceNotice + bytes : 0;
         if (sent.equals(replica.log().last())) {
-            backlogEnd = -1;
+            endBacklog();
         }
         shard.send(
                 member.node,
@@ -159,7 +169,7 @@ final class Shipper {
         if (replica.log().last().isAfter(sent)) {
             term.pumpSoon();
         } else {
-            backlogEnd = -1;
+            endBacklog();
         }
     }
 
@@ -213,7 +223,7 @@ final class Shipper {
 
     /** Whether it is being sent entries as they come, and keeping up. */
     boolean isLive() {
-        return member.held != Progress.BEFORE_MARK && backlogEnd < 0 && unackedBytes < WINDOW_BYTES / 2;
+        return member.held >= sentBacklogEnd && backlogEnd < 0 && unackedBytes < WINDOW_BYTES / 2;
     }
 
     /** For how long the copy has made no progress, through no fault of the pacer. */

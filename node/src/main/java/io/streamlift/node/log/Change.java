@@ -17,6 +17,9 @@ public sealed interface Change {
     /** Replaces whatever follows the piece's starting point. */
     record Write(Piece piece) implements Change {}
 
+    /** Makes the log end at a committed point, up to which storage already holds the history. */
+    record Skip(Point end, long lastTimeMillis) implements Change {}
+
     /** Drops the copy, because the record of {@code leftOutEpoch} did not list this node, and takes a record. */
     record Drop(int leftOutEpoch, StreamRecord record) implements Change {}
 
@@ -35,6 +38,7 @@ public sealed interface Change {
             case 3 -> new Drop(in.varint(), StreamRecord.read(in));
             case 4 -> new Doubt(NodeList.read(in));
             case 5 -> new Prove(in.varint());
+            case 6 -> new Skip(Point.read(in, Ballot.NONE), in.varlong());
             default -> throw new MalformedException("unknown change " + tag);
         };
     }
@@ -66,6 +70,11 @@ public sealed interface Change {
             case Prove(var boot) -> {
                 out.u8(5);
                 out.varint(boot);
+            }
+            case Skip(var end, var lastTimeMillis) -> {
+                out.u8(6);
+                end.write(out, Ballot.NONE);
+                out.varint(lastTimeMillis);
             }
         }
     }

@@ -73,7 +73,7 @@ public final class Recovery {
         WireWriter scratch = new WireWriter();
         List<Seal> seals = new ArrayList<>();
         for (ReplicaState state : changed) {
-            seals.add(state.seal(scratch));
+            seals.add(state.seal(scratch, List.of()));
             if (seals.size() == SEALS_PER_WRITE) {
                 storage.sealNow(seals);
                 seals = new ArrayList<>();

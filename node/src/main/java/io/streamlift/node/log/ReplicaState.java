@@ -10,6 +10,7 @@ import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.Seal;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,10 @@ public final class ReplicaState {
     private boolean promiseIsOwn;
     private boolean inSync;
     private boolean sealedUnsettled;
+
+    /** Whether storage has been given any chunk. It may have some beyond the end of the log. */
+    private boolean hasHistory;
+
     private boolean historyDropped;
 
     private ReplicaState(StreamName stream) {
@@ -46,15 +51,24 @@ public final class ReplicaState {
             state.provenBoot = in.varint();
             state.promiseIsOwn = in.bool();
             state.inSync = in.bool();
+            state.hasHistory = in.bool();
             state.log = StreamLog.read(in, state.promised);
             state.sealedUnsettled = state.isUnsettled();
         }
         return state;
     }
 
-    /** Takes a snapshot for storage. The caller releases the log up to {@link StreamLog#sealed} once it is applied. */
-    public Seal seal(WireWriter scratch) {
-        List<Chunk> chunks = log.takeChunks();
+    /**
+     * Takes a snapshot for storage. The caller releases the log up to {@link StreamLog#sealed} once it is applied.
+     *
+     * @param fetched committed history from a peer, to be stored along with the log's own
+     */
+    public Seal seal(WireWriter scratch, List<Chunk> fetched) {
+        List<Chunk> own = log.takeChunks();
+        List<Chunk> chunks = fetched.isEmpty()
+                ? own
+                : Stream.concat(fetched.stream(), own.stream()).toList();
+        hasHistory |= !chunks.isEmpty();
         scratch.clear();
         summary().write(scratch);
         scratch.varint(version);
@@ -62,6 +76,7 @@ public final class ReplicaState {
         scratch.varint(provenBoot);
         scratch.bool(promiseIsOwn);
         scratch.bool(inSync);
+        scratch.bool(hasHistory);
         log.write(scratch, promised);
         Seal seal = new Seal(stream, scratch.toByteArray(), historyDropped, 0, chunks, isUnsettled(), sealedUnsettled);
         historyDropped = false;
@@ -91,12 +106,18 @@ public final class ReplicaState {
                 log.write(piece);
                 inSync = false;
             }
+            case Change.Skip(var end, var lastTimeMillis) -> {
+                check(end.isAfter(log.last()), "a log skips forward", end, log.last());
+                log = new StreamLog(end, lastTimeMillis);
+                inSync = false;
+            }
             case Change.Drop(var leftOutEpoch, var newer) -> {
                 check(leftOutEpoch > promised.epoch(), "only a later epoch drops a copy", leftOutEpoch, promised);
                 take(newer);
                 promised = Ballot.floorOf(leftOutEpoch);
                 promiseIsOwn = false;
-                historyDropped |= log.sealed().position() > 0;
+                historyDropped |= hasHistory;
+                hasHistory = false;
                 log = new StreamLog();
                 waitsFor = NodeList.EMPTY;
             }

@@ -1,6 +1,7 @@
 package io.streamlift.node.log;
 
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.storage.Chunk;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -25,6 +26,17 @@ public final class Runs {
             size += block.sizeBytes();
         }
         return EventBlock.concat(backward ? blocks.reversed() : blocks);
+    }
+
+    /** Those of these committed runs that have events, as storage takes them. */
+    public static List<Chunk> toChunks(List<Run> runs) {
+        List<Chunk> chunks = new ArrayList<>(runs.size());
+        for (Run run : runs) {
+            if (run.events().count() > 0) {
+                chunks.add(run.toChunk());
+            }
+        }
+        return chunks;
     }
 
     /** Joins neighbours among committed runs for as long as they stay within {@link Run#MERGED_BYTES}. */

@@ -216,12 +216,7 @@ public final class StreamLog {
             mergeCommittedSteps();
             return List.of();
         }
-        List<Chunk> chunks = new ArrayList<>(1);
-        for (Run run : Runs.merge(runs(sealed, committed(), Integer.MAX_VALUE))) {
-            if (run.events().count() > 0) {
-                chunks.add(run.toChunk());
-            }
-        }
+        List<Chunk> chunks = Runs.toChunks(Runs.merge(runs(sealed, committed(), Integer.MAX_VALUE)));
         sealed = committed();
         sealedTimeMillis = chunks.getLast().events().lastTimeMillis();
         return chunks;

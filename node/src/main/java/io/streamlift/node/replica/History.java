@@ -184,7 +184,7 @@ public final class History {
                 .toList();
         if (!chunks.isEmpty()) {
             stats.count(Stat.HISTORY_MENDED);
-            sealer.mend(replica, chunks);
+            sealer.store(replica, chunks, () -> {});
         }
     }
 

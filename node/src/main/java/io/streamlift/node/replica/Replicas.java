@@ -127,6 +127,11 @@ public final class Replicas {
         }
     }
 
+    /** Moves the log's end to a committed point, up to which storage durably holds the history. */
+    public void skip(Replica replica, Point end, long lastTimeMillis) {
+        change(replica, new Change.Skip(end, lastTimeMillis));
+    }
+
     /** Raises the commit point. That is not journalled: it can always be learnt again. */
     public void commit(Replica replica, Point point) {
         if (replica.log().commit(point)) {

@@ -44,6 +44,7 @@ public final class Sealer {
     private final ArrayDeque<Replica> large = new ArrayDeque<>();
     private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
     private long unsealedBytes;
+    private long fetchedBytes;
     private long taken;
     private long applied;
     private long ripeBeforeMillis = Long.MIN_VALUE;
@@ -81,28 +82,27 @@ public final class Sealer {
         turn.open();
     }
 
-    /** Stores intact copies of damaged history. */
-    void mend(Replica replica, List<Chunk> chunks) {
+    /** Stores committed history that a peer has sent, without the journal. It is not durable when {@code applied} runs. */
+    public void store(Replica replica, List<Chunk> chunks, Runnable applied) {
         journal.submit();
-        List<Sealing> sealing = new ArrayList<>();
-        Seal seal = snapshot(replica, sealing);
-        List<Chunk> all = new ArrayList<>(chunks);
-        all.addAll(seal.chunks());
-        submit(
-                List.of(new Seal(
-                        seal.stream(),
-                        seal.state(),
-                        seal.dropHistory(),
-                        seal.truncateBelow(),
-                        all,
-                        seal.unsettled(),
-                        seal.wasUnsettled())),
-                sealing);
+        long bytes =
+                chunks.stream().mapToLong(chunk -> chunk.events().sizeBytes()).sum();
+        fetchedBytes += bytes;
+        List<Sealing> sealing = new ArrayList<>(1);
+        submit(List.of(snapshot(replica, chunks, sealing)), sealing, () -> {
+            fetchedBytes -= bytes;
+            applied.run();
+        });
     }
 
     /** Whether storage has fallen so far behind that writes should be refused. */
     public boolean isOverloaded() {
         return unsealedBytes > 2 * limitBytes;
+    }
+
+    /** Whether storage has yet to take so much of what was given to {@link #store} that no more should be. */
+    public boolean isFlooded() {
+        return fetchedBytes > limitBytes / 2;
     }
 
     public void tick() {
@@ -121,9 +121,10 @@ public final class Sealer {
             for (int bytes = 0; bytes < BYTES_PER_CALL && seals.size() < REPLICAS_PER_CALL && hasMoreWork(); ) {
                 Replica replica = takeNext();
                 bytes += replica.unsealedBytes;
-                seals.add(snapshot(replica, sealing));
+                seals.add(snapshot(replica, List.of(), sealing));
             }
-            submit(seals, sealing);
+            callsOut++;
+            submit(seals, sealing, () -> callsOut--);
         }
         while (!barriers.isEmpty() && barriers.element().afterSeals() <= applied) {
             barriers.remove().done().run();
@@ -164,27 +165,26 @@ public final class Sealer {
         return replica;
     }
 
-    private Seal snapshot(Replica replica, List<Sealing> sealing) {
+    private Seal snapshot(Replica replica, List<Chunk> fetched, List<Sealing> sealing) {
         unsealedBytes -= replica.unsealedBytes;
         replica.unsealedBytes = 0;
         replica.pins++;
-        Seal seal = replica.state().seal(scratch);
+        Seal seal = replica.state().seal(scratch, fetched);
         sealing.add(new Sealing(replica, replica.log(), replica.log().sealed()));
         return seal;
     }
 
-    private void submit(List<Seal> seals, List<Sealing> sealing) {
+    private void submit(List<Seal> seals, List<Sealing> sealing, Runnable done) {
         long takenSoFar = taken;
-        callsOut++;
         stats.add(Stat.REPLICAS_SEALED, seals.size());
         storage.seal(seals, dirty.isEmpty() ? journal.openBatch() : dirty.element().dirtySinceBatch, () -> {
-            callsOut--;
             applied = takenSoFar;
             for (Sealing each : sealing) {
                 each.log().release(each.sealed());
                 each.replica().pins--;
                 cache.account(each.replica());
             }
+            done.run();
             turn.open();
         });
         if (hasWork()) {

@@ -36,6 +36,7 @@ class DecodersTest {
             new Change.Promise(JOINT, true),
             new Change.Write(PIECE),
             new Change.Prove(1),
+            new Change.Skip(new Point(JOINT, 900), 5),
             new Change.Doubt(NEEDS));
 
     @Test
@@ -90,14 +91,14 @@ class DecodersTest {
     void sealedStates() {
         ReplicaState state = ReplicaState.of(STREAM, null);
         CHANGES.forEach(state::apply);
-        byte[] sealed = state.seal(new WireWriter()).state();
+        byte[] sealed = state.seal(new WireWriter(), List.of()).state();
 
         ReplicaState restored = ReplicaState.of(STREAM, sealed);
 
         assertThat(restored.summary()).isEqualTo(new Summary(STREAM, RECORD, JOINT, POINT));
         assertThat(restored.waitsFor()).isEqualTo(NEEDS);
         assertThat(restored.log().committed()).isEqualTo(PIECE.committed());
-        assertThat(restored.seal(new WireWriter()).state()).isEqualTo(sealed);
+        assertThat(restored.seal(new WireWriter(), List.of()).state()).isEqualTo(sealed);
         fuzz(sealed, MUTATIONS, bytes -> ReplicaState.of(STREAM, bytes));
     }
 
