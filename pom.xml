@@ -22,6 +22,7 @@
     <module>node</module>
     <module>kurrent</module>
     <module>server</module>
+    <module>authority</module>
     <module>local-cluster</module>
     <module>workload</module>
     <module>fault-run</module>

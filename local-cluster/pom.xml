@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.streamlift</groupId>
+      <artifactId>streamlift-authority</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.streamlift</groupId>
       <artifactId>streamlift-client</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -59,6 +59,9 @@ final class BenchCommand implements Callable<Integer> {
     @Nullable
     Path dir;
 
+    @Option(names = "--secure", description = "Give the cluster TLS, and the load a token.")
+    boolean secure;
+
     @Mixin
     Output output;
 
@@ -67,7 +70,8 @@ final class BenchCommand implements Callable<Integer> {
         int hotRate = Math.min(HOT_RATE, rate / 5);
         MainJob job = new MainJob(streams, nodes, rate - hotRate, hotRate, seconds);
         PrintWriter progress = output.command.commandLine().getErr();
-        Recording recording = Runner.run(job.bench(), new Site.Own(dir, false, false, null), Display.on(progress));
+        Recording recording =
+                Runner.run(job.bench(), new Site.Own(dir, false, false, null, secure), Display.on(progress));
         progress.println("\n" + Summary.text(recording) + "\n");
         progress.flush();
 

@@ -53,6 +53,11 @@ final class ClusterCommand {
         @Option(names = "--faults", description = "Make each node obey the fault file DIR/NAME/faults. For tests.")
         boolean faults;
 
+        @Option(
+                names = "--secure",
+                description = "Speak TLS and demand tokens. Makes DIR/certs, and DIR/admin.token with every right.")
+        boolean secure;
+
         ClusterOptions options() {
             int count = Objects.requireNonNullElse(nodes, 3);
             return new ClusterOptions(
@@ -88,13 +93,16 @@ final class ClusterCommand {
             description = "If DIR holds a cluster already, its stopped processes start again on their data.")
     void up(@Mixin Directory dir, @Mixin Shape shape, @Mixin Output output) {
         if (!LocalCluster.existsIn(dir.path)) {
-            show(LocalCluster.start(dir.path, shape.options()), output);
+            show(LocalCluster.start(dir.path, shape.options(), shape.secure), output);
             return;
         }
         LocalCluster cluster = dir.open();
         if (shape.nodes != null && shape.nodes != cluster.nodes().size()) {
             throw new IllegalArgumentException(
                     dir.path + " holds a cluster of " + cluster.nodes().size() + " nodes; see 'cluster add-nodes'");
+        }
+        if (shape.secure && !cluster.isSecured()) {
+            throw new IllegalArgumentException(dir.path + " holds a cluster that was made without --secure");
         }
         cluster.start(cluster.processes());
         show(cluster, output);

@@ -6,12 +6,9 @@ import java.net.InetAddress;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** What the commands that run a server share. */
 final class Listening {
-    private static final Logger LOG = LoggerFactory.getLogger(Listening.class);
 
     /** A clean stop. */
     interface Stop {
@@ -25,9 +22,6 @@ final class Listening {
         InetAddress host = Addresses.resolve(listen).getAddress();
         if (chosen == null && host.isAnyLocalAddress()) {
             throw new IllegalArgumentException("nobody can connect to " + listen + "; give --advertise too");
-        }
-        if (!host.isLoopbackAddress()) {
-            LOG.warn("Whoever can reach {} has full control: there is no authentication. Keep it private", listen);
         }
         String address = Objects.requireNonNullElse(chosen, listen);
         Addresses.resolve(address);

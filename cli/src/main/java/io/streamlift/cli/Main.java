@@ -32,6 +32,8 @@ import picocli.CommandLine.ScopeType;
             RebalanceCommand.class,
             RegistryCommand.class,
             SettingsCommand.class,
+            CertsCommand.class,
+            TokenCommand.class,
             SimCommand.class,
             FaultsCommand.class,
             BenchCommand.class,

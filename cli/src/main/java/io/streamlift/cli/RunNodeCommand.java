@@ -1,5 +1,7 @@
 package io.streamlift.cli;
 
+import io.streamlift.protocol.tls.Role;
+import io.streamlift.protocol.tls.Tls;
 import io.streamlift.server.NodeOptions;
 import io.streamlift.server.NodeServer;
 import io.streamlift.server.net.Addresses;
@@ -8,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -18,7 +21,7 @@ import picocli.CommandLine.Option;
         footer = {
             "%nExample:",
             "  streamlift node run --name n1 --zone a --data-dir /var/lib/streamlift --listen 10.0.0.11:7400 \\",
-            "    --registry 10.0.0.1:7300,10.0.0.2:7300,10.0.0.3:7300"
+            "    --registry 10.0.0.1:7300,10.0.0.2:7300,10.0.0.3:7300 --tls certs/n1"
         })
 final class RunNodeCommand implements Callable<Integer> {
     private static final int MAX_LOOPS = 64;
@@ -76,6 +79,9 @@ final class RunNodeCommand implements Callable<Integer> {
     @Nullable
     Path faultFile;
 
+    @Mixin
+    ServerSecurity security;
+
     @Override
     public Integer call() throws InterruptedException {
         if (loops < 1 || loops > MAX_LOOPS || cacheMib < 16) {
@@ -83,11 +89,23 @@ final class RunNodeCommand implements Callable<Integer> {
         }
         String advertised = Listening.advertised(listen, advertise);
         String httpListen = http != null ? http : Listening.hostOf(listen) + ":" + (Listening.portOf(listen) + 1);
+        Tls tls = security.load(Role.NODE, listen, httpListen);
         boolean anyHost = Addresses.resolve(httpListen).getAddress().isAnyLocalAddress();
-        String url =
-                "http://" + Listening.hostOf(anyHost ? advertised : httpListen) + ":" + Listening.portOf(httpListen);
+        String url = (tls == null ? "http://" : "https://") + Listening.hostOf(anyHost ? advertised : httpListen) + ":"
+                + Listening.portOf(httpListen);
         NodeServer server = new NodeServer(new NodeOptions(
-                name, zone, dataDir, listen, advertised, httpListen, url, registry, loops, cacheMib << 20, faultFile));
+                name,
+                zone,
+                dataDir,
+                listen,
+                advertised,
+                httpListen,
+                url,
+                registry,
+                loops,
+                cacheMib << 20,
+                tls,
+                faultFile));
         server.start();
         Listening.untilSignalled(server::stop);
         return 0;

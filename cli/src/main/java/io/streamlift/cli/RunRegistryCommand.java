@@ -1,5 +1,7 @@
 package io.streamlift.cli;
 
+import io.streamlift.protocol.tls.Role;
+import io.streamlift.protocol.tls.Tls;
 import io.streamlift.registry.server.RegistryServer;
 import io.streamlift.registry.server.RegistrySettings;
 import io.streamlift.server.RegistryHealth;
@@ -13,6 +15,7 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -24,7 +27,7 @@ import picocli.CommandLine.Option;
         footer = {
             "%nExample:",
             "  streamlift registry run --name r1 --data-dir /var/lib/streamlift-registry --listen 10.0.0.1:7300 \\",
-            "    --registry 10.0.0.1:7300,10.0.0.2:7300,10.0.0.3:7300 --create"
+            "    --registry 10.0.0.1:7300,10.0.0.2:7300,10.0.0.3:7300 --tls certs/r1 --create"
         })
 final class RunRegistryCommand implements Callable<Integer> {
     @Option(names = "--name", required = true, paramLabel = "NAME", description = "Unique in the registry.")
@@ -64,16 +67,21 @@ final class RunRegistryCommand implements Callable<Integer> {
                     + " directory is an old copy.")
     boolean vouched;
 
+    @Mixin
+    ServerSecurity security;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         // The gRPC inside Ratis logs trivia past SLF4J.
         Logger.getLogger("").setLevel(Level.WARNING);
+        Tls tls = security.load(Role.REGISTRY, listen, http);
         RegistrySettings settings = RegistrySettings.of(
                         name, dataDir, listen, Listening.advertised(listen, advertise), members, create)
-                .withVouched(vouched);
+                .withVouched(vouched)
+                .withTls(tls);
         RegistryServer member = RegistryServer.start(settings, reason -> Halt.now(reason, null));
         if (http != null) {
-            RegistryHealth.serve(Addresses.resolve(http), member);
+            RegistryHealth.serve(Addresses.resolve(http), tls, member);
         }
         Listening.untilSignalled(member::close);
         return 0;

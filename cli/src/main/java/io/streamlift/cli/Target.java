@@ -1,6 +1,7 @@
 package io.streamlift.cli;
 
 import io.streamlift.client.ClientOptions;
+import io.streamlift.client.Credentials;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.local.LocalCluster;
 import io.streamlift.protocol.registry.AdminRequest;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Gives a command the options that say which cluster it talks to. */
@@ -29,13 +31,19 @@ final class Target {
     @Option(names = "--timeout", paramLabel = "S", description = "How long to retry a request. Default: 15 s.")
     double timeoutSeconds = 15;
 
+    @Mixin
+    ClientSecurity security;
+
     Session connect() {
-        List<String> addresses = dir != null ? LocalCluster.open(dir).addresses() : seeds;
+        LocalCluster local = dir == null ? null : LocalCluster.open(dir);
+        List<String> addresses = local != null ? local.addresses() : seeds;
         if (addresses == null || addresses.isEmpty()) {
             throw new IllegalArgumentException("say which cluster, with --dir DIR or --connect HOST:PORT");
         }
         Duration deadline = Duration.ofMillis(Math.round(timeoutSeconds * 1000));
-        return new Session(StreamliftClient.connect(ClientOptions.of(addresses).withDeadline(deadline)));
+        Credentials credentials = local != null ? security.credentials(local) : security.credentials();
+        return new Session(StreamliftClient.connect(
+                ClientOptions.of(addresses).withDeadline(deadline).withCredentials(credentials)));
     }
 
     /** Connects for one request to the registry. */

@@ -62,6 +62,9 @@ final class WorkloadCommand {
                 description = "With --connect: be runner i of n, counted from 0. Runner 0 starts the waves.")
         String share = "0/1";
 
+        @Mixin
+        ClientSecurity security;
+
         Plan plan(boolean paced, long cap) throws IOException {
             if (!Files.isRegularFile(file)) {
                 throw new IllegalArgumentException("there is no file " + file);
@@ -104,19 +107,27 @@ final class WorkloadCommand {
         @Option(names = "--preloaded", description = "With --connect: 'workload preload' has loaded this share.")
         boolean preloaded;
 
+        @Option(names = "--secure", description = "Give the cluster TLS, and the load a token.")
+        boolean secure;
+
         Site site(Load load) {
             Share share = Share.parse(load.share);
             if (load.seeds.isEmpty()) {
                 require(
                         share.of() == 1 && startAt == null && !preloaded,
                         "--share, --start-at and --preloaded need --connect");
-                return new Site.Own(dir, keep, dropCaches, profiles);
+                return new Site.Own(dir, keep, dropCaches, profiles, secure);
             }
             require(
-                    dir == null && !keep && !dropCaches && profiles == null,
-                    "--dir, --keep, --drop-caches and --profile do not go with --connect");
+                    dir == null && !keep && !dropCaches && profiles == null && !secure,
+                    "--dir, --keep, --drop-caches, --profile and --secure do not go with --connect");
             require(share.of() == 1 || startAt != null, "runners that share a workload need --start-at");
-            return new Site.Running(load.seeds, share, startAt == null ? null : instantOf(startAt), preloaded);
+            return new Site.Running(
+                    load.seeds,
+                    share,
+                    startAt == null ? null : instantOf(startAt),
+                    preloaded,
+                    load.security.credentials());
         }
 
         private static Instant instantOf(String time) {
@@ -166,7 +177,8 @@ final class WorkloadCommand {
             description = "Afterwards runners can agree on a start without guessing how long loading takes.")
     void preload(@Mixin Load load) throws IOException {
         require(!load.seeds.isEmpty(), "preload needs --connect");
-        Site.Running site = new Site.Running(load.seeds, Share.parse(load.share), null, false);
+        Site.Running site =
+                new Site.Running(load.seeds, Share.parse(load.share), null, false, load.security.credentials());
         Runner.preload(load.plan(true, 0), site, Display.on(out()));
     }
 

@@ -17,6 +17,7 @@ import java.util.List;
  * @param subscriptionWindowBytes how much each subscription may be sent ahead of its listener
  * @param maxReadBytes a read stops short of its limit once it holds this much
  * @param maxRoutes how many streams that are not led by their slot's home to remember, at 12 bytes each
+ * @param credentials for a secured cluster
  */
 public record ClientOptions(
         List<String> seeds,
@@ -25,7 +26,8 @@ public record ClientOptions(
         int maxBytesInFlight,
         int subscriptionWindowBytes,
         int maxReadBytes,
-        int maxRoutes) {
+        int maxRoutes,
+        Credentials credentials) {
     /** Throws {@link IllegalArgumentException} for a value that cannot work. */
     public ClientOptions {
         seeds = List.copyOf(seeds);
@@ -43,7 +45,8 @@ public record ClientOptions(
 
     /** A deadline of 30 s, one connection to a node, 256 MiB in flight, 128 KiB windows and 64 MiB reads. */
     public static ClientOptions of(List<String> seeds) {
-        return new ClientOptions(seeds, Duration.ofSeconds(30), 1, 256 << 20, 128 << 10, 64 << 20, 1 << 23);
+        return new ClientOptions(
+                seeds, Duration.ofSeconds(30), 1, 256 << 20, 128 << 10, 64 << 20, 1 << 23, Credentials.NONE);
     }
 
     public static ClientOptions of(String... seeds) {
@@ -52,31 +55,79 @@ public record ClientOptions(
 
     public ClientOptions withDeadline(Duration value) {
         return new ClientOptions(
-                seeds, value, connectionsPerNode, maxBytesInFlight, subscriptionWindowBytes, maxReadBytes, maxRoutes);
+                seeds,
+                value,
+                connectionsPerNode,
+                maxBytesInFlight,
+                subscriptionWindowBytes,
+                maxReadBytes,
+                maxRoutes,
+                credentials);
     }
 
     public ClientOptions withConnectionsPerNode(int value) {
         return new ClientOptions(
-                seeds, deadline, value, maxBytesInFlight, subscriptionWindowBytes, maxReadBytes, maxRoutes);
+                seeds,
+                deadline,
+                value,
+                maxBytesInFlight,
+                subscriptionWindowBytes,
+                maxReadBytes,
+                maxRoutes,
+                credentials);
     }
 
     public ClientOptions withMaxBytesInFlight(int value) {
         return new ClientOptions(
-                seeds, deadline, connectionsPerNode, value, subscriptionWindowBytes, maxReadBytes, maxRoutes);
+                seeds,
+                deadline,
+                connectionsPerNode,
+                value,
+                subscriptionWindowBytes,
+                maxReadBytes,
+                maxRoutes,
+                credentials);
     }
 
     public ClientOptions withSubscriptionWindowBytes(int value) {
-        return new ClientOptions(seeds, deadline, connectionsPerNode, maxBytesInFlight, value, maxReadBytes, maxRoutes);
+        return new ClientOptions(
+                seeds, deadline, connectionsPerNode, maxBytesInFlight, value, maxReadBytes, maxRoutes, credentials);
     }
 
     public ClientOptions withMaxReadBytes(int value) {
         return new ClientOptions(
-                seeds, deadline, connectionsPerNode, maxBytesInFlight, subscriptionWindowBytes, value, maxRoutes);
+                seeds,
+                deadline,
+                connectionsPerNode,
+                maxBytesInFlight,
+                subscriptionWindowBytes,
+                value,
+                maxRoutes,
+                credentials);
     }
 
     public ClientOptions withMaxRoutes(int value) {
         return new ClientOptions(
-                seeds, deadline, connectionsPerNode, maxBytesInFlight, subscriptionWindowBytes, maxReadBytes, value);
+                seeds,
+                deadline,
+                connectionsPerNode,
+                maxBytesInFlight,
+                subscriptionWindowBytes,
+                maxReadBytes,
+                value,
+                credentials);
+    }
+
+    public ClientOptions withCredentials(Credentials value) {
+        return new ClientOptions(
+                seeds,
+                deadline,
+                connectionsPerNode,
+                maxBytesInFlight,
+                subscriptionWindowBytes,
+                maxReadBytes,
+                maxRoutes,
+                value);
     }
 
     private static void require(boolean holds, String rule) {

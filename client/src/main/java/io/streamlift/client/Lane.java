@@ -33,6 +33,8 @@ final class Lane {
         loop = new IoLoop(
                 "streamlift-client-" + index,
                 2L * capacityBytes + Limits.MAX_FRAME_BYTES,
+                options.credentials().tls(),
+                options.credentials().token(),
                 transport -> new ClientCore(
                         transport,
                         options.seeds(),

@@ -24,8 +24,10 @@ final class Launcher {
 
     private final Layout layout;
     private final ClusterOptions options;
+    private final Keyring keyring;
 
-    Launcher(Layout layout) {
+    Launcher(Layout layout, Keyring keyring) {
+        this.keyring = keyring;
         this.layout = layout;
         this.options = layout.options();
     }
@@ -53,6 +55,9 @@ final class Launcher {
         command.addAll(entry.registry() ? registryArguments(createRegistry) : nodeArguments(entry, home));
         command.addAll(List.of("--name", entry.name(), "--listen", entry.address(), "--http", entry.httpAddress()));
         command.addAll(List.of("--data-dir", home.resolve("data").toString(), "--registry", registryAddresses()));
+        if (keyring.exists()) {
+            command.addAll(List.of("--tls", keyring.certificateOf(entry).toString()));
+        }
         ProcessBuilder builder = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(

@@ -1,5 +1,6 @@
 package io.streamlift.local;
 
+import io.streamlift.client.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -23,27 +24,45 @@ public final class LocalCluster implements AutoCloseable {
     private final Path dir;
     private final List<LocalProcess> processes = new CopyOnWriteArrayList<>();
     private final Faults faults;
+    private final Keyring keyring;
+    private final Probe probe;
     private final @Nullable Reaper reaper;
     private volatile Layout layout;
 
     private LocalCluster(Path dir, Layout layout) {
         this.dir = dir;
         this.layout = layout;
+        this.keyring = new Keyring(dir);
+        this.probe = keyring.probe();
         this.faults = new Faults(dir, this::nodes);
         this.reaper = layout.options().detached() ? null : new Reaper();
     }
 
     /** Makes a new cluster in the directory, and returns once every process serves. */
     public static LocalCluster start(Path dir, ClusterOptions options) {
+        return start(dir, options, false);
+    }
+
+    /**
+     * As {@link #start}. If {@code secured}, every port speaks TLS: the certificates are put in {@code certs}, and a
+     * token with every right in {@code admin.token}.
+     */
+    public static LocalCluster start(Path dir, ClusterOptions options, boolean secured) {
         if (existsIn(dir)) {
             throw new IllegalStateException("there is already a cluster in " + dir);
         }
         Layout layout = Layout.of(options);
+        if (secured) {
+            new Keyring(dir).create();
+        }
         layout.save(dir.toAbsolutePath());
         LocalCluster cluster = open(dir);
         try {
             cluster.processes.forEach(process -> process.launch(true));
             cluster.processes.forEach(LocalProcess::awaitServing);
+            if (secured) {
+                cluster.keyring.makeToken(cluster.addresses());
+            }
             return cluster;
         } catch (RuntimeException e) {
             cluster.close();
@@ -94,6 +113,20 @@ public final class LocalCluster implements AutoCloseable {
     /** Every node's {@code host:port}, to give to a client. */
     public List<String> addresses() {
         return nodes().stream().map(LocalProcess::address).toList();
+    }
+
+    public boolean isSecured() {
+        return keyring.exists();
+    }
+
+    /** The operator's certificate, which cannot be revoked; or none, if the cluster is plain. */
+    public Credentials operator() {
+        return keyring.operator();
+    }
+
+    /** The token in {@code admin.token}, which HTTP takes too; or none, if the cluster is plain. */
+    public Credentials admin() {
+        return keyring.admin();
     }
 
     /** Empty during an election, or while the registry has no majority. */
@@ -162,7 +195,7 @@ public final class LocalCluster implements AutoCloseable {
     Process launch(Layout.Entry entry, Path home, boolean createRegistry) {
         try {
             Files.createDirectories(home);
-            Process process = new Launcher(layout).launch(entry, home, createRegistry);
+            Process process = new Launcher(layout, keyring).launch(entry, home, createRegistry);
             if (reaper != null) {
                 reaper.watch(process);
             }
@@ -170,6 +203,10 @@ public final class LocalCluster implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException("cannot start " + entry.name() + ": " + e.getMessage(), e);
         }
+    }
+
+    Probe probe() {
+        return probe;
     }
 
     /** A majority that votes will elect a leader. Without one, a registry starts only when every member is there. */

@@ -2,9 +2,6 @@ package io.streamlift.local;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.HttpURLConnection;
-import java.net.Proxy;
-import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,7 +54,7 @@ public final class LocalProcess {
 
     /** The URL of its HTTP API, without a slash at the end. */
     public String http() {
-        return "http://" + entry.httpAddress();
+        return (cluster.isSecured() ? "https://" : "http://") + entry.httpAddress();
     }
 
     /** {@code host:port} for stock KurrentDB clients, which a node serves on its HTTP port. */
@@ -217,22 +214,9 @@ public final class LocalProcess {
         if (!isRunning() || isPaused()) {
             return Optional.empty();
         }
-        try {
-            var request =
-                    (HttpURLConnection) URI.create(http() + "/healthz").toURL().openConnection(Proxy.NO_PROXY);
-            request.setConnectTimeout(PROBE_MILLIS);
-            request.setReadTimeout(PROBE_MILLIS);
-            try {
-                boolean serving = request.getResponseCode() == HttpURLConnection.HTTP_OK;
-                String body =
-                        serving ? new String(request.getInputStream().readAllBytes(), StandardCharsets.UTF_8) : "";
-                return Optional.of(new Health(serving, body.contains("\"leader\":true")));
-            } finally {
-                request.disconnect();
-            }
-        } catch (IOException silent) {
-            return Optional.empty();
-        }
+        return cluster.probe()
+                .get(http() + "/healthz", PROBE_MILLIS)
+                .map(page -> new Health(page.ok(), page.text().contains("\"leader\":true")));
     }
 
     private void await(BooleanSupplier ready) {

@@ -1,5 +1,6 @@
 package io.streamlift.server;
 
+import io.streamlift.protocol.tls.Tls;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param advertisedHttp the URL at which they reach {@code http}
  * @param registry addresses of the registry's members
  * @param cacheBytes what storage may take outside the Java heap
+ * @param tls its certificate, or null to speak in the clear and let anyone do anything
  * @param faultFile null, except in tests
  */
 public record NodeOptions(
@@ -24,4 +26,5 @@ public record NodeOptions(
         List<String> registry,
         int loops,
         long cacheBytes,
+        @Nullable Tls tls,
         @Nullable Path faultFile) {}

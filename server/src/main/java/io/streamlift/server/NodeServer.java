@@ -1,6 +1,8 @@
 package io.streamlift.server;
 
+import io.netty.handler.ssl.SslContext;
 import io.streamlift.client.ClientOptions;
+import io.streamlift.client.Credentials;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.kurrent.KurrentApi;
 import io.streamlift.node.ClientSession;
@@ -76,16 +78,17 @@ public final class NodeServer {
         loops = IntStream.range(0, options.loops())
                 .mapToObj(index -> new Loop("shard-" + index))
                 .toList();
-        RegistryLink registry = new RegistryLink(options.registry());
-        gate = new Gate(null, registry::ask);
-        port = new NativePort(Addresses.resolve(options.listen()), acceptor, loops, heapBytes / 4);
+        RegistryLink registry = new RegistryLink(options.registry(), options.tls());
+        gate = new Gate(options.tls(), registry::ask);
+        port = new NativePort(Addresses.resolve(options.listen()), gate, acceptor, loops, heapBytes / 4);
 
         WallClock clock = new WallClock(System::nanoTime, System::currentTimeMillis);
         acceptor.repeat(WallClock.STEER_MILLIS, clock::steer);
 
+        Optional<SslContext> peerTls = gate.peerTls();
         List<Host> hosts = new ArrayList<>();
         for (Loop loop : loops) {
-            PeerLinks peers = new PeerLinks(loop, hosts.size(), serving, heapBytes / 2 / loops.size());
+            PeerLinks peers = new PeerLinks(loop, hosts.size(), serving, peerTls, heapBytes / 2 / loops.size());
             Host host = new LoopHost(loop, clock, peers, registry, gate);
             hosts.add(faults.map(switched -> switched.wrap(host)).orElse(host));
         }
@@ -138,7 +141,8 @@ public final class NodeServer {
             InetSocketAddress bound = port.address();
             InetAddress host =
                     bound.getAddress().isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : bound.getAddress();
-            ownClient = StreamliftClient.connect(ClientOptions.of(host.getHostAddress() + ":" + bound.getPort()));
+            ownClient = StreamliftClient.connect(ClientOptions.of(host.getHostAddress() + ":" + bound.getPort())
+                    .withCredentials(options.tls() == null ? Credentials.NONE : Credentials.of(options.tls())));
         }
         return ownClient;
     }
@@ -146,6 +150,11 @@ public final class NodeServer {
     private NodeMetrics stats() {
         Map<String, Long> stats = new TreeMap<>(node.stats().snapshot());
         stats.put("connections", (long) port.connections());
+        if (options.tls() != null) {
+            stats.put(
+                    "certificate_expiry_timestamp_seconds",
+                    options.tls().expiry().getEpochSecond());
+        }
         stats.put("client_buffer_bytes", port.clientBytesHeld());
         stats.put("grpc_calls", (long) kurrent.openCalls());
         stats.put("grpc_held_bytes", kurrent.heldBytes());

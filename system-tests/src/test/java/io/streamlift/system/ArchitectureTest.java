@@ -50,7 +50,8 @@ class ArchitectureTest {
         mayUse("kurrent", "protocol", "client");
         mayUse("server", "kurrent", "protocol", "client", "storage", "registry", "node");
         mayUse("sim", "protocol", "client", "storage", "registry", "node");
-        mayUse("local", "protocol", "client");
+        mayUse("authority", "protocol");
+        mayUse("local", "protocol", "client", "authority");
         mayUse("workload", "protocol", "client", "local");
         mayUse("faults", "protocol", "client", "local");
     }

@@ -61,7 +61,7 @@ final class Dispatcher {
         this.random = random;
         this.links = new Links(transport, this);
         this.router = new Router(new RouteCache(maxRoutes, random.split()), links);
-        this.seeds = new Seeds(transport, seedAddresses, random.nextInt(), this::adopt);
+        this.seeds = new Seeds(transport, seedAddresses, random.nextInt(), this::adopt, this::denied);
     }
 
     static int ticks(long millis) {
@@ -143,6 +143,11 @@ final class Dispatcher {
 
     void unpark() {
         removeAll(parked, call -> true).forEach(this::dispatch);
+    }
+
+    /** A node has turned down the client's credentials, and so would the others: waiting for one is pointless. */
+    void denied(String reason) {
+        removeAll(parked, call -> true).forEach(call -> call.fail(ErrorCode.DENIED, reason));
     }
 
     void heardOfView(long version, int node) {

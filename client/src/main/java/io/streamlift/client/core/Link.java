@@ -1,5 +1,6 @@
 package io.streamlift.client.core;
 
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.wire.Hello;
@@ -247,6 +248,11 @@ final class Link {
         public void greeted(Hello.Reply reply) {
             if (!isCurrent()) {
                 return;
+            }
+            if (reply.denied()) {
+                Dispatcher.removeAll(unsent, call -> true)
+                        .forEach(call -> call.fail(ErrorCode.DENIED, reply.refusal()));
+                dispatcher.denied(reply.refusal());
             }
             if (!reply.accepted()) {
                 giveUp(reply.refusal());

@@ -21,16 +21,23 @@ final class Seeds {
     private final Transport transport;
     private final List<String> addresses;
     private final Consumer<ClusterView> found;
+    private final Consumer<String> denied;
     private final List<Visit> visits = new ArrayList<>();
     private int next;
     private long nextVisitMillis = Long.MIN_VALUE;
     private String lastProblem;
 
-    Seeds(Transport transport, List<String> addresses, int first, Consumer<ClusterView> found) {
+    Seeds(
+            Transport transport,
+            List<String> addresses,
+            int first,
+            Consumer<ClusterView> found,
+            Consumer<String> denied) {
         this.transport = transport;
         this.addresses = List.copyOf(addresses);
         this.next = Math.floorMod(first, addresses.size());
         this.found = found;
+        this.denied = denied;
         this.lastProblem = "none of " + addresses + " has answered";
     }
 
@@ -74,6 +81,9 @@ final class Seeds {
 
         @Override
         public void greeted(Hello.Reply reply) {
+            if (reply.denied() && visits.contains(this)) {
+                denied.accept(reply.refusal());
+            }
             if (!reply.accepted()) {
                 broke(reply.refusal());
             } else if (visits.contains(this)) {

@@ -11,6 +11,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A thread that owns one {@link ClientCore} and its sockets. Each turn it reads what has arrived, runs what other
@@ -38,14 +40,21 @@ public final class IoLoop {
      * Makes the loop, to be {@link #start}ed.
      *
      * @param maxBacklogBytes a connection with more than this waiting to be written is broken off
+     * @param tls null to speak in the clear
+     * @param token sent in each greeting, or empty
      */
-    public IoLoop(String name, long maxBacklogBytes, Function<Transport, ClientCore> newCore) {
+    public IoLoop(
+            String name,
+            long maxBacklogBytes,
+            @Nullable SSLContext tls,
+            String token,
+            Function<Transport, ClientCore> newCore) {
         try {
             selector = Selector.open();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        sockets = new Sockets(selector, task -> execute(ignored -> task.run()), maxBacklogBytes);
+        sockets = new Sockets(selector, task -> execute(ignored -> task.run()), maxBacklogBytes, tls, token);
         core = newCore.apply(sockets);
         thread = new LoopThread(this::run, name);
     }

@@ -21,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** One connection: the greeting, then frames each way. Any trouble at all breaks it, and the core takes it from there. */
@@ -33,6 +34,7 @@ final class Socket implements Transport.Channel {
     private final Transport.Inbound inbound;
     private final FrameReader frames = new FrameReader();
     private final Queue<ByteBuffer> backlog = new ArrayDeque<>();
+    private final @Nullable TlsLayer tls;
     private long backlogBytes;
     private @Nullable SocketChannel channel;
     private boolean greeted;
@@ -42,6 +44,7 @@ final class Socket implements Transport.Channel {
         this.shared = shared;
         this.hello = hello;
         this.inbound = inbound;
+        tls = shared.tls == null ? null : new TlsLayer(shared.tls, this::write, this::takeFrames);
     }
 
     void connect(InetSocketAddress address) {
@@ -65,7 +68,11 @@ final class Socket implements Transport.Channel {
     @Override
     public void send(List<Request> requests) {
         try {
-            write(shared.encode(requests));
+            if (tls == null) {
+                write(shared.encode(requests));
+            } else {
+                tls.send(shared.encode(requests));
+            }
         } catch (IOException e) {
             breakSoon(e);
         }
@@ -95,6 +102,8 @@ final class Socket implements Transport.Channel {
             if (!closed && key().isWritable()) {
                 writeBacklog();
             }
+        } catch (SSLException e) {
+            breakNow(new IOException("TLS failed: " + e.getMessage(), e));
         } catch (IOException | MalformedException e) {
             breakNow(e);
         }
@@ -114,24 +123,41 @@ final class Socket implements Transport.Channel {
 
     private void greet() throws IOException {
         key().interestOps(SelectionKey.OP_READ);
-        write(ByteBuffer.wrap(Frames.wrap(hello.encode())));
+        ByteBuffer greeting = ByteBuffer.wrap(Frames.wrap(hello.encode()));
+        if (tls == null) {
+            write(greeting);
+        } else {
+            tls.begin(greeting);
+        }
     }
 
     private void read() throws IOException {
         ByteBuffer input = shared.input;
         for (int i = 0; i < READS_PER_TURN && !closed; i++) {
             input.clear();
+            if (tls != null) {
+                tls.resume(input);
+            }
             int count = requireNonNull(channel).read(input);
             if (count < 0) {
                 throw new EOFException("the connection was closed");
             }
             input.flip();
-            while (input.hasRemaining() && !closed) {
-                take(frames.next(input, greeted ? Limits.MAX_FRAME_BYTES : Hello.MAX_BYTES));
+            if (tls == null) {
+                takeFrames(input);
+            } else {
+                inbound.progressed();
+                tls.receive(input);
             }
-            if (count < input.capacity()) {
+            if (input.limit() < input.capacity()) {
                 return;
             }
+        }
+    }
+
+    private void takeFrames(ByteBuffer input) {
+        while (input.hasRemaining() && !closed) {
+            take(frames.next(input, greeted ? Limits.MAX_FRAME_BYTES : Hello.MAX_BYTES));
         }
     }
 

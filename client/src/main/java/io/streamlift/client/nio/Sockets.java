@@ -13,6 +13,8 @@ import java.nio.channels.Selector;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /** The real {@link Transport}, and what the sockets of one loop share. */
 final class Sockets implements Transport {
@@ -28,12 +30,16 @@ final class Sockets implements Transport {
     final Selector selector;
     final Executor loop;
     final long maxBacklogBytes;
+    final TlsLayer.@Nullable Shared tls;
     final ByteBuffer input = ByteBuffer.allocateDirect(BUFFER_BYTES);
 
+    private final String token;
     private final long originNanos = System.nanoTime();
     private WireWriter output = new WireWriter(BUFFER_BYTES);
 
-    Sockets(Selector selector, Executor loop, long maxBacklogBytes) {
+    Sockets(Selector selector, Executor loop, long maxBacklogBytes, @Nullable SSLContext tls, String token) {
+        this.tls = tls == null ? null : new TlsLayer.Shared(tls);
+        this.token = token;
         this.selector = selector;
         this.loop = loop;
         this.maxBacklogBytes = maxBacklogBytes;
@@ -46,7 +52,7 @@ final class Sockets implements Transport {
 
     @Override
     public Channel open(String address, Hello hello, Inbound inbound) {
-        Socket socket = new Socket(this, hello, inbound);
+        Socket socket = new Socket(this, hello.withToken(token), inbound);
         RESOLVER.execute(() -> {
             try {
                 InetSocketAddress unresolved = Addresses.parse(address);

@@ -25,6 +25,9 @@ public final class Tls {
     /** The only version spoken where both ends are ours. */
     public static final String VERSION = "TLSv1.3";
 
+    /** How a TLS handshake begins. A greeting in the clear begins with a zero. */
+    public static final byte FIRST_BYTE = 22;
+
     private static final char[] NO_PASSWORD = {};
 
     private final X509TrustManager authorities;

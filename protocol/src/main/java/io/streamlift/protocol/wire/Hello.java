@@ -10,8 +10,9 @@ import java.util.UUID;
  * @param cluster the cluster the caller belongs to, or {@link #ANY_CLUSTER} if it has not learned that yet
  * @param from the caller's node id, or 0 if it is no node
  * @param to the node id it expects at this address, or 0 for any
+ * @param token a client's, or empty
  */
-public record Hello(int version, Role role, UUID cluster, int from, int to) {
+public record Hello(int version, Role role, UUID cluster, int from, int to, String token) {
     public static final int VERSION = 1;
     public static final UUID ANY_CLUSTER = new UUID(0, 0);
 
@@ -32,15 +33,20 @@ public record Hello(int version, Role role, UUID cluster, int from, int to) {
      * Who answered, and whether it will go on. Every version of the protocol must be able to read this.
      *
      * @param refusal why the connection is about to be closed, or empty if it is accepted
+     * @param denied whether the refusal is of the caller's credentials, so that trying again will not help
      */
-    public record Reply(int version, UUID cluster, int node, String refusal) {
+    public record Reply(int version, UUID cluster, int node, String refusal, boolean denied) {
         public static Reply refuse(String reason) {
-            return new Reply(VERSION, ANY_CLUSTER, 0, reason);
+            return new Reply(VERSION, ANY_CLUSTER, 0, reason, false);
+        }
+
+        public static Reply deny(String reason) {
+            return new Reply(VERSION, ANY_CLUSTER, 0, reason, true);
         }
 
         public static Reply decode(byte[] payload) {
             WireReader in = afterMagic(payload);
-            return new Reply(in.varint(), in.uuid(), in.varint(), in.string());
+            return new Reply(in.varint(), in.uuid(), in.varint(), in.string(), in.hasMore() && in.bool());
         }
 
         public boolean accepted() {
@@ -53,26 +59,33 @@ public record Hello(int version, Role role, UUID cluster, int from, int to) {
             out.uuid(cluster);
             out.varint(node);
             out.string(refusal);
+            out.bool(denied);
             return out.toByteArray();
         }
     }
 
     public static Hello client(UUID cluster, int to) {
-        return new Hello(VERSION, Role.CLIENT, cluster, 0, to);
+        return new Hello(VERSION, Role.CLIENT, cluster, 0, to, "");
     }
 
     public static Hello peer(UUID cluster, int from, int to) {
-        return new Hello(VERSION, Role.PEER, cluster, from, to);
+        return new Hello(VERSION, Role.PEER, cluster, from, to, "");
     }
 
     public static Hello registryUser(UUID cluster) {
-        return new Hello(VERSION, Role.REGISTRY_USER, cluster, 0, 0);
+        return new Hello(VERSION, Role.REGISTRY_USER, cluster, 0, 0, "");
     }
 
     /** Later versions may add fields at the end, so that this one can still tell them why it refuses. */
     public static Hello decode(byte[] payload) {
         WireReader in = afterMagic(payload);
-        return new Hello(in.varint(), in.oneOf(Role.values()), in.uuid(), in.varint(), in.varint());
+        return new Hello(
+                in.varint(),
+                in.oneOf(Role.values()),
+                in.uuid(),
+                in.varint(),
+                in.varint(),
+                in.hasMore() ? in.string() : "");
     }
 
     public byte[] encode() {
@@ -82,12 +95,17 @@ public record Hello(int version, Role role, UUID cluster, int from, int to) {
         out.uuid(cluster);
         out.varint(from);
         out.varint(to);
+        out.string(token);
         return out.toByteArray();
+    }
+
+    public Hello withToken(String text) {
+        return new Hello(version, role, cluster, from, to, text);
     }
 
     /** The reply of the process with this identity. Whether it serves the role is for the process to check. */
     public Reply answer(UUID ownCluster, int ownNode) {
-        return new Reply(VERSION, ownCluster, ownNode, objection(ownCluster, ownNode));
+        return new Reply(VERSION, ownCluster, ownNode, objection(ownCluster, ownNode), false);
     }
 
     private String objection(UUID ownCluster, int ownNode) {

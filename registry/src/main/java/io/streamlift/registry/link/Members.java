@@ -3,6 +3,7 @@ package io.streamlift.registry.link;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
 import io.streamlift.protocol.wire.Hello;
 import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
@@ -34,6 +35,7 @@ final class Members {
     private static final long REFRESH_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final EventLoop loop;
+    private final @Nullable SslContext tls;
     private final List<String> seeds;
     private final Runnable onLeader;
     private final Map<String, Connection> connections = new LinkedHashMap<>();
@@ -47,7 +49,8 @@ final class Members {
     private UUID cluster = Hello.ANY_CLUSTER;
     private volatile @Nullable String leader;
 
-    Members(EventLoop loop, List<String> seeds, Runnable onLeader) {
+    Members(EventLoop loop, @Nullable SslContext tls, List<String> seeds, Runnable onLeader) {
+        this.tls = tls;
         this.loop = loop;
         this.seeds = seeds;
         this.onLeader = onLeader;
@@ -118,7 +121,7 @@ final class Members {
         for (String address : addresses) {
             Connection connection = connections.get(address);
             if (connection == null || connection.isClosed()) {
-                connections.put(address, Connection.open(loop, address, () -> locate(address)));
+                connections.put(address, Connection.open(loop, tls, address, () -> locate(address)));
             } else {
                 locate(address);
             }

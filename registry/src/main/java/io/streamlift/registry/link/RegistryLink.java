@@ -8,10 +8,12 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.tls.Tls;
 import io.streamlift.registry.wire.Addresses;
 import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.Connection;
+import io.streamlift.registry.wire.RegistryTls;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -56,12 +58,17 @@ public final class RegistryLink implements AutoCloseable {
 
     /** Takes {@code host:port} of one or more members, and learns the rest. Connects when first asked. */
     public RegistryLink(List<String> addresses) {
+        this(addresses, null);
+    }
+
+    /** As a node with this certificate, or in the clear if it is null. */
+    public RegistryLink(List<String> addresses, @Nullable Tls tls) {
         if (addresses.isEmpty()) {
             throw new IllegalArgumentException("give the address of at least one registry member");
         }
         addresses.forEach(Addresses::parse);
         seeds = List.copyOf(addresses);
-        members = new Members(loop, seeds, this::dispatch);
+        members = new Members(loop, RegistryTls.calling(tls), seeds, this::dispatch);
     }
 
     /** Completes normally within about three seconds, with {@code Unavailable} if need be, on the link's thread. */

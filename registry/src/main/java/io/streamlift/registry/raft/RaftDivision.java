@@ -3,6 +3,7 @@ package io.streamlift.registry.raft;
 import static io.streamlift.protocol.Invariants.check;
 
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.tls.Tls;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.state.Command;
 import io.streamlift.registry.wire.Peer;
@@ -36,6 +37,7 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
 
 /** One Ratis server under one id, in our terms. Its futures fail if it cannot serve, most often as it does not lead. */
 public final class RaftDivision implements AutoCloseable {
@@ -64,6 +66,7 @@ public final class RaftDivision implements AutoCloseable {
             List<Peer> founders,
             long snapshotEntries,
             int slowness,
+            @Nullable Tls tls,
             RatisStateMachine machine)
             throws IOException {
         this.machine = machine;
@@ -75,6 +78,7 @@ public final class RaftDivision implements AutoCloseable {
                 .setGroup(RaftGroup.valueOf(group, founder ? toRatis(founders) : List.of()))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setProperties(RaftTuning.properties(directory, snapshotEntries, slowness))
+                .setParameters(RaftTuning.parameters(tls))
                 .setStateMachine(machine)
                 .build();
         try {

@@ -1,16 +1,21 @@
 package io.streamlift.registry.raft;
 
+import io.streamlift.protocol.tls.Role;
+import io.streamlift.protocol.tls.Tls;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
+import org.jspecify.annotations.Nullable;
 
 /** Where Ratis's defaults are changed, and why. */
 final class RaftTuning {
@@ -68,6 +73,16 @@ final class RaftTuning {
         Log.setPurgePreservationLogNum(properties, snapshotEntries / 4);
         Log.setPurgeGap(properties, 1);
         return properties;
+    }
+
+    /** With TLS, both ends of each of Raft's connections must show the certificate of a registry member. */
+    static Parameters parameters(@Nullable Tls tls) {
+        Parameters parameters = new Parameters();
+        if (tls != null) {
+            GrpcConfigKeys.TLS.setConf(
+                    parameters, new GrpcTlsConfig(tls.keys().getKeyManagers()[0], tls.trusting(Role.REGISTRY), true));
+        }
+        return parameters;
     }
 
     private static TimeDuration millis(long millis) {

@@ -3,6 +3,7 @@ package io.streamlift.registry.raft;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.tls.Tls;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.registry.state.Command;
 import io.streamlift.registry.state.Registry;
@@ -53,6 +54,7 @@ public final class ReplicatedRegistry implements AutoCloseable {
      *
      * @param founders the members to assume if the log names none
      * @param slowness what to multiply the election timeouts by
+     * @param tls the member's certificate, or null to speak in the clear
      * @param onFailure told when this member must stop
      */
     public ReplicatedRegistry(
@@ -62,11 +64,13 @@ public final class ReplicatedRegistry implements AutoCloseable {
             List<Peer> founders,
             long snapshotEntries,
             int slowness,
+            @Nullable Tls tls,
             BiConsumer<String, Throwable> onFailure)
             throws IOException {
         this.onFailure = onFailure;
         RatisStateMachine machine = new RatisStateMachine(state, directory, snapshotEntries, onFailure);
-        raft = new RaftDivision(directory.resolve("raft"), group, id, founders, snapshotEntries, slowness, machine);
+        raft = new RaftDivision(
+                directory.resolve("raft"), group, id, founders, snapshotEntries, slowness, tls, machine);
         proposer = new Proposer(
                 requests -> raft.commit(new Command(clusterIfFirst, System.currentTimeMillis(), requests)),
                 leaderThread);

@@ -3,22 +3,29 @@ package io.streamlift.registry.server;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.SslHandler;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.wire.Hello;
+import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.FrameHandler;
+import java.util.Optional;
 
 /** The serving end of one connection. It stops reading while the caller does not read, or has too many calls open. */
 final class CallHandler extends FrameHandler {
     private static final int MAX_OPEN = 4096;
 
     private final Service service;
+    private final boolean secured;
+    private boolean mayActAsMember;
     private int open;
 
-    CallHandler(Service service) {
+    CallHandler(Service service, boolean secured) {
+        this.secured = secured;
         this.service = service;
     }
 
@@ -26,9 +33,14 @@ final class CallHandler extends FrameHandler {
     @Override
     protected boolean onGreeting(Channel channel, byte[] payload) {
         Hello hello = Hello.decode(payload);
-        Hello.Reply reply = hello.role() == Hello.Role.REGISTRY_USER
-                ? hello.answer(hello.cluster(), NodeList.NOBODY)
-                : Hello.Reply.refuse("this is a member of the registry; clients connect to nodes");
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        mayActAsMember = !secured
+                || (tls != null && Role.ofPeer(tls.engine().getSession()).equals(Optional.of(Role.REGISTRY)));
+        Hello.Reply reply = secured && tls == null
+                ? Hello.Reply.deny("this registry speaks only TLS; give the server --tls")
+                : hello.role() == Hello.Role.REGISTRY_USER
+                        ? hello.answer(hello.cluster(), NodeList.NOBODY)
+                        : Hello.Reply.refuse("this is a member of the registry; clients connect to nodes");
         var _ = channel.writeAndFlush(greeting(reply.encode()));
         return reply.accepted();
     }
@@ -37,6 +49,9 @@ final class CallHandler extends FrameHandler {
     protected void onFrame(Channel channel, WireReader in) {
         long number = in.varlong();
         Call call = Call.read(in);
+        if (!mayActAsMember && !(call instanceof Call.Ask || call instanceof Call.Locate)) {
+            throw new MalformedException("only a member of the registry may make that call");
+        }
         open++;
         throttle(channel);
         var _ = service.answer(call).thenAcceptAsync(answer -> send(channel, number, answer), channel.eventLoop());

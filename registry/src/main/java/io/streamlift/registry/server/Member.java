@@ -129,6 +129,7 @@ final class Member implements AutoCloseable {
                     membership.founders(),
                     settings.snapshotEntries(),
                     slowness,
+                    settings.tls(),
                     onFailure);
             run = new Run(registry, new MembershipChanges(registry, peer), peer, admitted);
         } catch (IOException | RuntimeException e) {

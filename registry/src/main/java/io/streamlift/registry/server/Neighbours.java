@@ -2,6 +2,7 @@ package io.streamlift.registry.server;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Blocking calls to other members, each over a connection of its own. Only admission makes them, and rarely. */
 final class Neighbours {
@@ -23,9 +25,11 @@ final class Neighbours {
     private static final long JOIN_MILLIS = 5_000;
 
     private final EventLoopGroup loops;
+    private final @Nullable SslContext tls;
     private final Set<String> addresses;
 
-    Neighbours(EventLoopGroup loops, List<String> seeds) {
+    Neighbours(EventLoopGroup loops, @Nullable SslContext tls, List<String> seeds) {
+        this.tls = tls;
         this.loops = loops;
         addresses = new LinkedHashSet<>(seeds);
     }
@@ -73,7 +77,7 @@ final class Neighbours {
         EventLoop loop = loops.next();
         loop.execute(() -> {
             CompletableFuture<Void> ready = new CompletableFuture<>();
-            Connection connection = Connection.open(loop, address, () -> ready.complete(null));
+            Connection connection = Connection.open(loop, tls, address, () -> ready.complete(null));
             connection.whenClosed(() -> answer.complete(Optional.empty()));
             var _ = ready.thenRun(() -> connection.call(call, got -> answer.complete(Optional.ofNullable(got))));
             var _ = answer.thenRunAsync(connection::close, loop);

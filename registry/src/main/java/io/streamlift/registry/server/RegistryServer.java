@@ -4,6 +4,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.streamlift.registry.wire.RegistryTls;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -32,12 +33,17 @@ public final class RegistryServer implements AutoCloseable {
         this.onFailure = onFailure;
         member = new Member(settings, directory, this::fail);
         try {
-            port = new Port(settings.listen(), loops, new Service(member));
+            port = new Port(settings.listen(), settings.tls(), loops, new Service(member));
         } catch (IOException e) {
             stopNetwork();
             throw e;
         }
-        admission = new Admission(settings, directory, member, new Neighbours(loops, settings.members()), this::fail);
+        admission = new Admission(
+                settings,
+                directory,
+                member,
+                new Neighbours(loops, RegistryTls.calling(settings.tls()), settings.members()),
+                this::fail);
         admissionThread =
                 Thread.ofPlatform().name("registry-admission").daemon().start(admission);
     }

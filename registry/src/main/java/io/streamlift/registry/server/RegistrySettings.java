@@ -1,10 +1,12 @@
 package io.streamlift.registry.server;
 
+import io.streamlift.protocol.tls.Tls;
 import io.streamlift.registry.state.MemberNames;
 import io.streamlift.registry.wire.Addresses;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How to run one member. The constructor throws {@link IllegalArgumentException} with a sentence for a bad setting.
@@ -16,6 +18,7 @@ import java.util.stream.Stream;
  * @param vouched the operator's word that the directory is not an old copy, so that the member votes without waiting
  *     for others that are gone. A wrong word can lose records
  * @param snapshotEntries how many commands to apply between snapshots, at most
+ * @param tls its certificate, or null to speak in the clear and believe anyone
  */
 public record RegistrySettings(
         String name,
@@ -25,7 +28,8 @@ public record RegistrySettings(
         List<String> members,
         boolean create,
         boolean vouched,
-        long snapshotEntries) {
+        long snapshotEntries,
+        @Nullable Tls tls) {
     private static final long SNAPSHOT_ENTRIES = 16_384;
 
     public RegistrySettings {
@@ -51,14 +55,21 @@ public record RegistrySettings(
 
     public static RegistrySettings of(
             String name, Path dataDirectory, String listen, String advertised, List<String> members, boolean create) {
-        return new RegistrySettings(name, dataDirectory, listen, advertised, members, create, false, SNAPSHOT_ENTRIES);
+        return new RegistrySettings(
+                name, dataDirectory, listen, advertised, members, create, false, SNAPSHOT_ENTRIES, null);
     }
 
     public RegistrySettings withVouched(boolean word) {
-        return new RegistrySettings(name, dataDirectory, listen, advertised, members, create, word, snapshotEntries);
+        return new RegistrySettings(
+                name, dataDirectory, listen, advertised, members, create, word, snapshotEntries, tls);
+    }
+
+    public RegistrySettings withTls(@Nullable Tls own) {
+        return new RegistrySettings(
+                name, dataDirectory, listen, advertised, members, create, vouched, snapshotEntries, own);
     }
 
     RegistrySettings withSnapshotEntries(long entries) {
-        return new RegistrySettings(name, dataDirectory, listen, advertised, members, create, vouched, entries);
+        return new RegistrySettings(name, dataDirectory, listen, advertised, members, create, vouched, entries, tls);
     }
 }

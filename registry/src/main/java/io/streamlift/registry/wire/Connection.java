@@ -6,9 +6,11 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.wire.Hello;
 import io.streamlift.protocol.wire.MalformedException;
@@ -40,7 +42,7 @@ public final class Connection extends FrameHandler {
     }
 
     /** Begins to connect. {@code onReady} runs once the member has answered the greeting, which a paused one never does. */
-    public static Connection open(EventLoop loop, String address, Runnable onReady) {
+    public static Connection open(EventLoop loop, @Nullable SslContext tls, String address, Runnable onReady) {
         Connection connection = new Connection(onReady);
         InetSocketAddress target;
         try {
@@ -54,7 +56,15 @@ public final class Connection extends FrameHandler {
                 .group(loop)
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.TCP_NODELAY, true)
-                .handler(connection)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        if (tls != null) {
+                            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                        }
+                        channel.pipeline().addLast(connection);
+                    }
+                })
                 .connect(target);
         connection.channel = connecting.channel();
         var _ = connecting.addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
@@ -135,7 +145,7 @@ public final class Connection extends FrameHandler {
         if (reply.accepted()) {
             channel.eventLoop().execute(onReady);
         } else {
-            LOG.warn("{} will not serve as a registry member: {}", channel.remoteAddress(), reply.refusal());
+            complain(channel, "it will not serve as a registry member: " + reply.refusal());
         }
         return reply.accepted();
     }

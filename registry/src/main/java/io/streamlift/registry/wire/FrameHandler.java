@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
 import io.netty.util.ReferenceCountUtil;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.wire.FrameReader;
@@ -15,6 +16,8 @@ import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,6 +26,9 @@ import org.slf4j.LoggerFactory;
 /** Either end of a connection: a greeting, then frames. Anything malformed closes it. */
 public abstract class FrameHandler extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(FrameHandler.class);
+
+    private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final AtomicLong COMPLAINED_NANOS = new AtomicLong(System.nanoTime() - QUIET_NANOS);
 
     private final FrameReader frames = new FrameReader();
     private boolean greeted;
@@ -47,6 +53,15 @@ public abstract class FrameHandler extends ChannelInboundHandlerAdapter {
         }
         Frames.end(out, start);
         return Unpooled.wrappedBuffer(out.array(), 0, out.size());
+    }
+
+    /** At most once a second, since whoever has the wrong certificate will go on trying. */
+    protected static void complain(Channel channel, String reason) {
+        long now = System.nanoTime();
+        long last = COMPLAINED_NANOS.get();
+        if (now - last >= QUIET_NANOS && COMPLAINED_NANOS.compareAndSet(last, now)) {
+            LOG.warn("closing the connection with {}: {}", channel.remoteAddress(), reason);
+        }
     }
 
     protected static ByteBuf greeting(byte[] payload) {
@@ -76,8 +91,8 @@ public abstract class FrameHandler extends ChannelInboundHandlerAdapter {
 
     @Override
     public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (cause instanceof MalformedException) {
-            LOG.warn("closing the connection with {}: {}", context.channel().remoteAddress(), cause.getMessage());
+        if (cause instanceof MalformedException || cause instanceof DecoderException) {
+            complain(context.channel(), String.valueOf(cause.getMessage()));
         } else if (!(cause instanceof IOException)) {
             LOG.error("closing the connection with {}", context.channel().remoteAddress(), cause);
         }

@@ -1,5 +1,9 @@
 package io.streamlift.server.access;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.concurrent.CompletionException;
+
 /** Why a request is not served. The message is fit to show to whoever sent it. */
 public final class Denial extends RuntimeException {
     /** What the caller should do about it. */
@@ -17,6 +21,15 @@ public final class Denial extends RuntimeException {
     Denial(Kind kind, String message) {
         super(message, null, false, false);
         this.kind = kind;
+    }
+
+    /** The denial that a future failed with, however it was wrapped. */
+    public static Denial in(Throwable failure) {
+        return (Denial) (failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure);
+    }
+
+    public String reason() {
+        return requireNonNull(getMessage());
     }
 
     public Kind kind() {

@@ -1,7 +1,5 @@
 package io.streamlift.server.access;
 
-import static java.util.Objects.requireNonNull;
-
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
@@ -40,8 +38,7 @@ final class Errands {
                             : new Response.Failure(
                                     errand.id(),
                                     ErrorCode.DENIED,
-                                    String.valueOf(
-                                            requireNonNull(failure.getCause()).getMessage()));
+                                    Denial.in(failure).reason());
                 });
     }
 

@@ -115,8 +115,8 @@ public final class Gate {
                     allowed.add(request);
                 } else {
                     String reason =
-                            caller.lacks(needed, Objects.toString(stream, "")).getMessage();
-                    denied.add(new Response.Failure(request.id(), ErrorCode.DENIED, String.valueOf(reason)));
+                            caller.lacks(needed, Objects.toString(stream, "")).reason();
+                    denied.add(new Response.Failure(request.id(), ErrorCode.DENIED, reason));
                 }
             }
         }
@@ -156,6 +156,7 @@ public final class Gate {
                 .map(own -> build(SslContextBuilder.forClient()
                         .keyManager(own.keys())
                         .protocols(Tls.VERSION)
+                        .endpointIdentificationAlgorithm(null)
                         .trustManager(own.trusting(Role.NODE))));
     }
 

@@ -12,6 +12,8 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.server.access.Caller;
+import io.streamlift.server.access.Gate;
 import io.streamlift.server.loop.Loop;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +22,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +58,9 @@ final class ClientConnection extends Connection implements ClientLink {
     private final Intake intake;
     private final ClientMemory memory;
     private final Endpoint node;
+    private final Gate gate;
+    private final Caller caller;
+    private final Consumer<List<Response>> answers = this::send;
     private final Queue<ByteBuf> outbox = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean writeScheduled = new AtomicBoolean();
     private final AtomicLong unsentBytes = new AtomicLong();
@@ -66,9 +72,12 @@ final class ClientConnection extends Connection implements ClientLink {
     private boolean readProgress = true;
     private boolean writeProgress = true;
 
-    ClientConnection(Channel channel, Endpoint node, Loop loop, Intake intake, ClientMemory memory) {
+    ClientConnection(
+            Channel channel, Endpoint node, Gate gate, Caller caller, Loop loop, Intake intake, ClientMemory memory) {
         super(channel, Limits.MAX_FRAME_BYTES);
         this.node = node;
+        this.gate = gate;
+        this.caller = caller;
         this.loop = loop;
         this.intake = intake;
         this.memory = memory;
@@ -82,14 +91,19 @@ final class ClientConnection extends Connection implements ClientLink {
                         new AdaptiveRecvByteBufAllocator(4 << 10, 4 << 10, READ_BYTES).maxMessagesPerRead(1));
         var watch = channel.eventLoop()
                 .scheduleWithFixedDelay(this::closeIfStalled, STALL_MILLIS, STALL_MILLIS, TimeUnit.MILLISECONDS);
-        var _ = channel.closeFuture().addListener(_ -> watch.cancel(false));
+        Runnable unwatch = caller.onRevoked(() ->
+                loop.execute(() -> leave(ErrorCode.DENIED, caller.revocation().reason())));
+        var _ = channel.closeFuture().addListener(_ -> {
+            watch.cancel(false);
+            unwatch.run();
+        });
     }
 
     @Override
     void onFrame(byte[] payload) {
         readProgress = true;
         List<Response> rejections = new ArrayList<>();
-        List<Request> requests = ClientCodec.decodeRequests(payload, rejections::add);
+        List<Request> requests = gate.screen(caller, ClientCodec.decodeRequests(payload, rejections::add), answers);
         if (!rejections.isEmpty()) {
             send(rejections);
         }
@@ -110,10 +124,17 @@ final class ClientConnection extends Connection implements ClientLink {
 
     @Override
     void onMalformed(String reason) {
+        leave(ErrorCode.INVALID, reason);
+    }
+
+    private void leave(ErrorCode code, String reason) {
+        if (closed) {
+            return;
+        }
         Complaints.closing(channel, reason);
         write();
         end();
-        Farewell.say(channel, ClientCodec.encodeResponses(List.of(new Response.Failure(0, ErrorCode.INVALID, reason))));
+        Farewell.say(channel, ClientCodec.encodeResponses(List.of(new Response.Failure(0, code, reason))));
     }
 
     @Override

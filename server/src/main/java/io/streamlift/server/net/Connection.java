@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.server.loop.Halt;
 import java.io.IOException;
@@ -52,6 +53,9 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (cause instanceof IOException) {
             var _ = channel.close();
+        } else if (cause instanceof DecoderException) {
+            // TLS is the only decoder in front of us, and whatever it cannot read came from outside.
+            close("TLS failed: " + cause.getMessage());
         } else {
             Halt.now("the connection with " + channel.remoteAddress() + " broke an invariant", cause);
         }

@@ -5,14 +5,21 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
+import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.wire.Frames;
 import io.streamlift.protocol.wire.Hello;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.server.access.Caller;
+import io.streamlift.server.access.Denial;
 import io.streamlift.server.loop.Loop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -60,12 +67,17 @@ final class Greeting extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof DecoderException) {
+            Complaints.closing(channel, "TLS failed: " + cause.getMessage());
+        }
         var _ = channel.close();
     }
 
     private void onFrame(byte[] payload) {
         Endpoint node = port.node();
-        if (node == null) {
+        if (port.gate().isSecured() && tls().isEmpty()) {
+            deny("this cluster speaks only TLS; a client needs its ca.pem and a token");
+        } else if (node == null) {
             over = true;
             Farewell.say(channel, Hello.Reply.refuse("this node is starting").encode());
         } else if (peerHello != null) {
@@ -84,17 +96,56 @@ final class Greeting extends ChannelInboundHandlerAdapter {
         } else if (!reply.accepted()) {
             over = true;
             Farewell.say(channel, reply.encode());
-        } else {
-            var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(Frames.wrap(reply.encode())));
-            if (hello.role() == Hello.Role.PEER) {
-                peerHello = hello;
-            } else {
+        } else if (hello.role() == Hello.Role.CLIENT) {
+            identify(hello, caller -> {
+                accept(reply);
                 NativePort.Lane lane = port.laneForClient();
                 moveTo(
                         lane.loop(),
-                        () -> new ClientConnection(channel, node, lane.loop(), lane.fromClients(), port.memory()));
-            }
+                        () -> new ClientConnection(
+                                channel, node, port.gate(), caller, lane.loop(), lane.fromClients(), port.memory()));
+            });
+        } else if (port.gate().isSecured() && !provenRole().equals(Optional.of(Role.NODE))) {
+            deny("only a node's certificate can open a peer's connection");
+        } else {
+            accept(reply);
+            peerHello = hello;
         }
+    }
+
+    /** A token decides alone, so that an operator can use one to act with fewer rights. */
+    private void identify(Hello hello, Consumer<Caller> admit) {
+        if (hello.token().isEmpty() && provenRole().isPresent()) {
+            admit.accept(Caller.UNLIMITED);
+            return;
+        }
+        over = true;
+        channel.config().setAutoRead(false);
+        var _ = port.gate()
+                .identify(hello.token())
+                .whenCompleteAsync(
+                        (caller, failure) -> {
+                            if (failure == null) {
+                                admit.accept(caller);
+                            } else if (Denial.in(failure).kind() == Denial.Kind.UNSURE) {
+                                refuse(Denial.in(failure).reason());
+                            } else {
+                                deny(Denial.in(failure).reason());
+                            }
+                        },
+                        channel.eventLoop());
+    }
+
+    private Optional<Role> provenRole() {
+        return tls().flatMap(tls -> Role.ofPeer(tls.engine().getSession()));
+    }
+
+    private Optional<SslHandler> tls() {
+        return Optional.ofNullable(channel.pipeline().get(SslHandler.class));
+    }
+
+    private void accept(Hello.Reply reply) {
+        var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(Frames.wrap(reply.encode())));
     }
 
     private void moveTo(Loop loop, Supplier<Connection> connection) {
@@ -113,13 +164,22 @@ final class Greeting extends ChannelInboundHandlerAdapter {
     private void handOver(Connection connection) {
         channel.pipeline().replace(this, "connection", connection);
         channel.config().setAutoRead(true);
-        early.forEach(channel.pipeline()::fireChannelRead);
+        // Not from the head of the pipeline, where TLS would take them for records.
+ early.forEach(bytes -> connection.channelRead(channel.pipeline().context(connection), bytes));
     }
 
     private void refuse(String reason) {
+        turnAway(Hello.Reply.refuse(reason));
+    }
+
+    private void deny(String reason) {
+        turnAway(Hello.Reply.deny(reason));
+    }
+
+    private void turnAway(Hello.Reply reply) {
         over = true;
-        Complaints.closing(channel, reason);
-        Farewell.say(channel, Hello.Reply.refuse(reason).encode());
+        Complaints.closing(channel, reply.refusal());
+        Farewell.say(channel, reply.encode());
     }
 
     private void closeIfSilent() {

@@ -6,10 +6,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.handler.ssl.SslContext;
+import io.streamlift.server.access.Gate;
 import io.streamlift.server.loop.Loop;
 import io.streamlift.server.loop.Sockets;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,8 @@ public final class NativePort {
 
     private final List<Lane> lanes;
     private final ClientMemory memory;
+    private final Gate gate;
+    private final Optional<SslContext> tls;
     private final AtomicInteger connections = new AtomicInteger();
     private final Channel listener;
     private volatile @Nullable Endpoint node;
@@ -39,7 +44,9 @@ public final class NativePort {
     record Lane(Loop loop, Intake fromClients, Intake fromPeers) {}
 
     /** Binds at once. {@code clientBytes} bounds what all client connections together may hold. */
-    public NativePort(InetSocketAddress address, Loop acceptor, List<Loop> loops, long clientBytes) {
+    public NativePort(InetSocketAddress address, Gate gate, Loop acceptor, List<Loop> loops, long clientBytes) {
+        this.gate = gate;
+        tls = gate.nativeTls();
         lanes = loops.stream()
                 .map(loop -> new Lane(
                         loop, new Intake(loop, loops, FROM_CLIENTS_BYTES), new Intake(loop, loops, FROM_PEERS_BYTES)))
@@ -89,6 +96,10 @@ public final class NativePort {
         return node;
     }
 
+    Gate gate() {
+        return gate;
+    }
+
     ClientMemory memory() {
         return memory;
     }
@@ -112,6 +123,7 @@ public final class NativePort {
         channel.config()
                 .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4 << 10, 4 << 10, READ_BYTES)
                         .maxMessagesPerRead(READS_PER_TURN));
+        tls.ifPresent(context -> channel.pipeline().addLast(new TlsOpening(context)));
         channel.pipeline().addLast(new Greeting(this, channel));
     }
 }

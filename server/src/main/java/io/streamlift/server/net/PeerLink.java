@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.ssl.SslContext;
 import io.streamlift.protocol.wire.Frames;
 import io.streamlift.protocol.wire.Hello;
 import io.streamlift.protocol.wire.WireWriter;
@@ -14,6 +15,7 @@ import io.streamlift.server.loop.Sockets;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -33,17 +35,20 @@ final class PeerLink {
     /** So high that it is never reached, and the distance to it measures the backlog. */
     private static final int HIGH_WATER_BYTES = 1 << 30;
 
-    private static final Executor RESOLVER = Thread::startVirtualThread;
+    /** For looking up names and for the arithmetic of a TLS handshake, neither of which should hold up appends. */
+    private static final Executor OFF_LOOP = Thread::startVirtualThread;
 
     private final Loop loop;
     private final int loopIndex;
     private final CompletableFuture<Endpoint> node;
+    private final Optional<SslContext> tls;
     private final int peer;
     private String address = "";
     private @Nullable Attempt attempt;
     private long pauseMillis;
 
-    PeerLink(Loop loop, int loopIndex, CompletableFuture<Endpoint> node, int peer) {
+    PeerLink(Loop loop, int loopIndex, CompletableFuture<Endpoint> node, Optional<SslContext> tls, int peer) {
+        this.tls = tls;
         this.loop = loop;
         this.loopIndex = loopIndex;
         this.node = node;
@@ -94,7 +99,7 @@ final class PeerLink {
 
         void resolve() {
             String target = address;
-            var _ = node.thenApplyAsync(_ -> Addresses.resolve(target), RESOLVER)
+            var _ = node.thenApplyAsync(_ -> Addresses.resolve(target), OFF_LOOP)
                     .whenComplete((resolved, unknown) -> loop.execute(() -> {
                         if (unknown == null) {
                             dial(resolved);
@@ -133,6 +138,8 @@ final class PeerLink {
                         @Override
                         protected void initChannel(Channel channel) {
                             Sockets.failWhenStuck(channel);
+                            tls.ifPresent(context ->
+                                    channel.pipeline().addLast(context.newHandler(channel.alloc(), OFF_LOOP)));
                             channel.pipeline().addLast(new Replies(channel));
                         }
                     })

@@ -1,9 +1,11 @@
 package io.streamlift.server.net;
 
+import io.netty.handler.ssl.SslContext;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.server.loop.Loop;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** One loop's links to its peers, each made when first used. Only that loop may call. */
@@ -18,6 +20,7 @@ public final class PeerLinks {
     private final int loopIndex;
     private final CompletableFuture<Endpoint> node;
     private final long budgetBytes;
+    private final Optional<SslContext> tls;
     private final Map<Integer, PeerLink> links = new HashMap<>();
 
     /**
@@ -26,7 +29,9 @@ public final class PeerLinks {
      * @param node completes when the node knows who it is; frames wait until then
      * @param budgetBytes the most that may wait on all these links together
      */
-    public PeerLinks(Loop loop, int loopIndex, CompletableFuture<Endpoint> node, long budgetBytes) {
+    public PeerLinks(
+            Loop loop, int loopIndex, CompletableFuture<Endpoint> node, Optional<SslContext> tls, long budgetBytes) {
+        this.tls = tls;
         this.loop = loop;
         this.loopIndex = loopIndex;
         this.node = node;
@@ -37,7 +42,7 @@ public final class PeerLinks {
     public void send(NodeInfo peer, byte[] frame) {
         PeerLink link = links.get(peer.id());
         if (link == null) {
-            link = new PeerLink(loop, loopIndex, node, peer.id());
+            link = new PeerLink(loop, loopIndex, node, tls, peer.id());
             links.put(peer.id(), link);
         }
         long backlog = link.backlogBytes();

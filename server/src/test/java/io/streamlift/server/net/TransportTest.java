@@ -2,6 +2,8 @@ package io.streamlift.server.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.authority.Authority;
+import io.streamlift.authority.Holder;
 import io.streamlift.node.host.ClientLink;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ClientCodec;
@@ -9,14 +11,19 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.tls.Role;
+import io.streamlift.protocol.tls.Tls;
 import io.streamlift.protocol.wire.Frames;
 import io.streamlift.protocol.wire.Hello;
+import io.streamlift.server.access.Gate;
 import io.streamlift.server.loop.Loop;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -27,10 +34,17 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import javax.net.SocketFactory;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass(name = "with TLS: {0}")
+@ValueSource(booleans = {false, true})
 @Timeout(60)
 class TransportTest {
     private static final UUID CLUSTER = UUID.randomUUID();
@@ -40,9 +54,19 @@ class TransportTest {
     private final Loop senderLoop = new Loop("sender");
     private final Recorder sender = new Recorder(1);
     private final Recorder receiver = new Recorder(2);
-    private final NativePort port =
-            new NativePort(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), acceptor, loops, 64 << 20);
-    private final PeerLinks links = new PeerLinks(senderLoop, 1, CompletableFuture.completedFuture(sender), 64 << 20);
+    private final @Nullable Tls tls;
+    private final NativePort port;
+    private final PeerLinks links;
+
+    TransportTest(boolean secured, @TempDir Path certs) {
+        tls = secured
+                ? Tls.load(Authority.create(certs).issue(new Holder(Role.NODE, "node", List.of()), Duration.ofDays(2)))
+                : null;
+        Gate gate = new Gate(tls, _ -> new CompletableFuture<>());
+        port = new NativePort(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), gate, acceptor, loops, 64 << 20);
+        links = new PeerLinks(senderLoop, 1, CompletableFuture.completedFuture(sender), gate.peerTls(), 64 << 20);
+    }
 
     @AfterEach
     void closeLoops() {
@@ -133,7 +157,11 @@ class TransportTest {
     }
 
     private Socket greet() throws IOException {
-        Socket client = new Socket(port.address().getAddress(), port.address().getPort());
+        SocketFactory sockets = tls == null
+                ? SocketFactory.getDefault()
+                : tls.context(Role.NODE).getSocketFactory();
+        Socket client =
+                sockets.createSocket(port.address().getAddress(), port.address().getPort());
         client.getOutputStream().write(Frames.wrap(Hello.client(CLUSTER, 2).encode()));
         assertThat(Hello.Reply.decode(readFrame(client)).accepted()).isTrue();
         return client;

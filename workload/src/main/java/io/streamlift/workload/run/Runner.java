@@ -1,7 +1,9 @@
 package io.streamlift.workload.run;
 
 import io.streamlift.client.BlockingClient;
+import io.streamlift.client.Credentials;
 import io.streamlift.local.LocalCluster;
+import io.streamlift.local.Probe;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
@@ -47,9 +49,10 @@ public final class Runner implements AutoCloseable {
     private final Violations violations = new Violations();
     private final Checker checker;
     private final Connections connections;
+    private final Probe probe;
     private final Dashboard dashboard;
 
-    private Runner(Plan plan, Share share, List<String> seeds, Display display) {
+    private Runner(Plan plan, Share share, List<String> seeds, Credentials credentials, Display display) {
         this.plan = plan;
         this.workload = plan.workload();
         this.share = share;
@@ -57,7 +60,8 @@ public final class Runner implements AutoCloseable {
         this.population = new Population(workload, plan.scaling().depth());
         this.payloads = new Payloads(workload);
         this.checker = new Checker(population, payloads, share, violations);
-        this.connections = new Connections(seeds, workload);
+        this.connections = new Connections(seeds, credentials, workload);
+        this.probe = Probe.with(credentials);
         this.dashboard = Dashboard.start(display);
     }
 
@@ -67,7 +71,11 @@ public final class Runner implements AutoCloseable {
             case Site.Own own -> {
                 try (OwnCluster cluster = OwnCluster.start(plan.workload(), own, display);
                         Runner runner = new Runner(
-                                plan, Share.WHOLE, cluster.processes().addresses(), display)) {
+                                plan,
+                                Share.WHOLE,
+                                cluster.processes().addresses(),
+                                cluster.processes().admin(),
+                                display)) {
                     Recording.Preload preload = runner.preload();
                     boolean cachesDropped = own.dropCaches() && cluster.dropCaches();
                     cluster.startProfiles();
@@ -77,7 +85,8 @@ public final class Runner implements AutoCloseable {
                 }
             }
             case Site.Running running -> {
-                try (Runner runner = new Runner(plan, running.share(), running.seeds(), display)) {
+                try (Runner runner =
+                        new Runner(plan, running.share(), running.seeds(), running.credentials(), display)) {
                     Recording.Preload preload = running.preloaded() ? new Recording.Preload(0, 0, 0) : runner.preload();
                     yield runner.play(preload, false, null, running.startAt());
                 }
@@ -87,7 +96,7 @@ public final class Runner implements AutoCloseable {
 
     /** Only loads a share of a running cluster, for a later run that is told so. */
     public static void preload(Plan plan, Site.Running site, Display display) {
-        try (Runner runner = new Runner(plan, site.share(), site.seeds(), display)) {
+        try (Runner runner = new Runner(plan, site.share(), site.seeds(), site.credentials(), display)) {
             runner.preload();
         }
     }
@@ -128,7 +137,7 @@ public final class Runner implements AutoCloseable {
             Instant start =
                     agreedStart != null ? agreedStart : Instant.now().plus(LEAD).truncatedTo(ChronoUnit.MILLIS);
             clock.startIn(Duration.between(Instant.now(), start));
-            Monitor monitor = Monitor.start(clock, share, cluster, connections.operator());
+            Monitor monitor = Monitor.start(clock, share, cluster, connections.operator(), probe);
             try (monitor) {
                 performance.play(display, dashboard);
             }

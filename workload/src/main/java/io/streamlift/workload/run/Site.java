@@ -1,5 +1,6 @@
 package io.streamlift.workload.run;
 
+import io.streamlift.client.Credentials;
 import io.streamlift.workload.format.Share;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -14,12 +15,18 @@ public sealed interface Site {
      * @param dir where to make it, or null for a temporary directory
      * @param keep whether to leave its data and logs
      * @param profiles where to put a flight recording of each process, or null to make none
+     * @param secured whether it speaks TLS, and checks a token
      */
     record Own(
             @Nullable Path dir,
             boolean keep,
             boolean dropCaches,
-            @Nullable Path profiles) implements Site {}
+            @Nullable Path profiles,
+            boolean secured) implements Site {
+        public Own(@Nullable Path dir, boolean keep, boolean dropCaches, @Nullable Path profiles) {
+            this(dir, keep, dropCaches, profiles, false);
+        }
+    }
 
     /**
      * One that is running already.
@@ -28,5 +35,10 @@ public sealed interface Site {
      * @param preloaded whether an earlier command has loaded it
      */
     record Running(
-            List<String> seeds, Share share, @Nullable Instant startAt, boolean preloaded) implements Site {}
+            List<String> seeds, Share share, @Nullable Instant startAt, boolean preloaded, Credentials credentials)
+            implements Site {
+        public Running(List<String> seeds, Share share, @Nullable Instant startAt, boolean preloaded) {
+            this(seeds, share, startAt, preloaded, Credentials.NONE);
+        }
+    }
 }

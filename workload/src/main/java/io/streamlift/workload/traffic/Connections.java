@@ -2,6 +2,7 @@ package io.streamlift.workload.traffic;
 
 import io.streamlift.client.BlockingClient;
 import io.streamlift.client.ClientOptions;
+import io.streamlift.client.Credentials;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.workload.format.Phase;
@@ -21,12 +22,14 @@ public final class Connections implements AutoCloseable {
     private final StreamliftClient operator;
 
     /** Returns once every client has found the cluster. */
-    public Connections(List<String> seeds, Workload workload) {
+    public Connections(List<String> seeds, Credentials credentials, Workload workload) {
         int writerCount = workload.phases().stream().mapToInt(Phase::mostRacers).reduce(LEAST_CLIENTS, Math::max);
         // An open loop must be able to run far ahead of a store that has stalled.
         int bytesInFlight = (int) Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 4 / writerCount);
-        ClientOptions options =
-                ClientOptions.of(seeds).withDeadline(Stage.PATIENCE).withMaxBytesInFlight(bytesInFlight);
+        ClientOptions options = ClientOptions.of(seeds)
+                .withCredentials(credentials)
+                .withDeadline(Stage.PATIENCE)
+                .withMaxBytesInFlight(bytesInFlight);
         writers = connect(writerCount, options);
         subscribers = connect(subscriberClients(workload), options);
         operator = StreamliftClient.connect(options);

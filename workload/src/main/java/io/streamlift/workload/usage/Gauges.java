@@ -1,13 +1,9 @@
 package io.streamlift.workload.usage;
 
 import io.streamlift.local.LocalProcess;
+import io.streamlift.local.Probe;
 import io.streamlift.protocol.registry.ClusterStatus;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.HttpURLConnection;
-import java.net.Proxy;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,18 +19,18 @@ final class Gauges {
 
     private Gauges() {}
 
-    static Series.Reading of(LocalProcess process) {
+    static Series.Reading of(LocalProcess process, Probe probe) {
         double cpuSeconds = process.cpuSeconds();
         boolean copies = !process.isRegistryMember() && process.isRunning();
         return new Series.Reading(
                 cpuSeconds,
                 process.residentBytes(),
                 sizeOf(process.dataDir()),
-                copies ? sum(metrics(process.http()), COPIED) : Double.NaN);
+                copies ? sum(metrics(probe, process.http()), COPIED) : Double.NaN);
     }
 
-    static Series.Reading of(ClusterStatus.NodeStatus node) {
-        String metrics = metrics(node.info().http());
+    static Series.Reading of(ClusterStatus.NodeStatus node, Probe probe) {
+        String metrics = metrics(probe, node.info().http());
         return new Series.Reading(
                 sum(metrics, "process_cpu_seconds_total"),
                 sum(metrics, "process_resident_memory_bytes"),
@@ -63,18 +59,8 @@ final class Gauges {
                 .orElse(Double.NaN);
     }
 
-    private static String metrics(String url) {
-        try {
-            var request =
-                    (HttpURLConnection) URI.create(url + "/metrics").toURL().openConnection(Proxy.NO_PROXY);
-            request.setConnectTimeout(TIMEOUT_MILLIS);
-            request.setReadTimeout(TIMEOUT_MILLIS);
-            try (InputStream body = request.getInputStream()) {
-                return new String(body.readAllBytes(), StandardCharsets.UTF_8);
-            }
-        } catch (IOException notAnswering) {
-            return "";
-        }
+    private static String metrics(Probe probe, String url) {
+        return probe.get(url + "/metrics", TIMEOUT_MILLIS).map(Probe.Page::text).orElse("");
     }
 
     private static String readOrEmpty(String file) {

@@ -3,6 +3,7 @@ package io.streamlift.workload.usage;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.local.LocalCluster;
 import io.streamlift.local.LocalProcess;
+import io.streamlift.local.Probe;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.workload.format.Share;
@@ -25,22 +26,25 @@ public final class Monitor implements AutoCloseable {
     private final Share share;
     private final @Nullable LocalCluster cluster;
     private final StreamliftClient client;
+    private final Probe probe;
     private final Map<String, Series> series = Collections.synchronizedMap(new LinkedHashMap<>());
     private final ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor();
     private final Thread thread = Thread.ofPlatform().name("monitor").daemon().unstarted(this::run);
     private volatile List<ClusterStatus.NodeStatus> remoteNodes = List.of();
     private volatile boolean closed;
 
-    private Monitor(RunClock clock, Share share, @Nullable LocalCluster cluster, StreamliftClient client) {
+    private Monitor(RunClock clock, Share share, @Nullable LocalCluster cluster, StreamliftClient client, Probe probe) {
         this.clock = clock;
         this.share = share;
         this.cluster = cluster;
+        this.probe = probe;
         this.client = client.withDeadline(Duration.ofSeconds(2));
     }
 
     /** Without a cluster of the runner's own, the leading share reads the nodes' metrics, and the others no node. */
-    public static Monitor start(RunClock clock, Share share, @Nullable LocalCluster cluster, StreamliftClient client) {
-        Monitor monitor = new Monitor(clock, share, cluster, client);
+    public static Monitor start(
+            RunClock clock, Share share, @Nullable LocalCluster cluster, StreamliftClient client, Probe probe) {
+        Monitor monitor = new Monitor(clock, share, cluster, client, probe);
         if (cluster == null && share.leads()) {
             monitor.refreshNodes().join();
         }
@@ -75,11 +79,11 @@ public final class Monitor implements AutoCloseable {
             if (cluster != null) {
                 for (LocalProcess process : cluster.processes()) {
                     ProcessUse.Role role = process.isRegistryMember() ? ProcessUse.Role.REGISTRY : ProcessUse.Role.NODE;
-                    read(process.name(), role, second, () -> Gauges.of(process));
+                    read(process.name(), role, second, () -> Gauges.of(process, probe));
                 }
             } else if (share.leads()) {
                 for (ClusterStatus.NodeStatus node : remoteNodes) {
-                    read(node.info().name(), ProcessUse.Role.NODE, second, () -> Gauges.of(node));
+                    read(node.info().name(), ProcessUse.Role.NODE, second, () -> Gauges.of(node, probe));
                 }
                 var _ = refreshNodes();
             }

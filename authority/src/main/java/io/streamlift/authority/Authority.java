@@ -1,0 +1,175 @@
+package io.streamlift.authority;
+
+import io.streamlift.protocol.tls.Pem;
+import io.streamlift.protocol.tls.Role;
+import io.streamlift.protocol.tls.Tls;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.Date;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
+
+/**
+ * One cluster's certificate authority, in a directory: {@code ca.pem}, {@code ca.key}, and for each holder a directory
+ * that {@link Tls#load} reads. Keys are on the curve P-256, which every stock client knows.
+ */
+public final class Authority {
+    /** The longest that Apple's clients accept of a server. */
+    public static final int USUAL_DAYS = 825;
+
+    private static final String KEY_FILE = "ca.key";
+    private static final Duration OWN_LIFE = Duration.ofDays(20 * 365);
+
+    /** A certificate is valid from before it was made, for machines whose clocks are behind. */
+    private static final Duration BACKDATING = Duration.ofDays(1);
+
+    private final Path dir;
+
+    private Authority(Path dir) {
+        this.dir = dir;
+    }
+
+    /** Makes a new authority, and never replaces one. */
+    public static Authority create(Path dir) {
+        if (Files.exists(dir.resolve(Tls.AUTHORITY_FILE)) || Files.exists(dir.resolve(KEY_FILE))) {
+            throw new IllegalArgumentException(dir + " has an authority already; 'certs add' makes more certificates");
+        }
+        try {
+            KeyPair keys = newKeys();
+            X500Name name = new X500Name("CN=Streamlift authority " + UUID.randomUUID());
+            X509v3CertificateBuilder own = draft(name, name, keys.getPublic(), OWN_LIFE)
+                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
+            writeKey(Files.createDirectories(dir).resolve(KEY_FILE), keys.getPrivate());
+            Files.writeString(dir.resolve(Tls.AUTHORITY_FILE), sign(own, keys.getPrivate()));
+            return new Authority(dir);
+        } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
+            throw new IllegalStateException("cannot make an authority in " + dir + ": " + e, e);
+        }
+    }
+
+    public static Authority open(Path dir) {
+        if (!Files.exists(dir.resolve(KEY_FILE))) {
+            throw new IllegalArgumentException("there is no " + dir.resolve(KEY_FILE) + "; see 'certs create'");
+        }
+        return new Authority(dir);
+    }
+
+    /** Makes a key and a certificate, in place of any of that name, and returns the directory to give the holder. */
+    public Path issue(Holder holder, Duration life) {
+        try {
+            // During a change of authority the file holds two, and the first is the one whose key is here.
+            X509Certificate issuer =
+                    Pem.certificates(dir.resolve(Tls.AUTHORITY_FILE)).getFirst();
+            KeyPair keys = newKeys();
+            X509v3CertificateBuilder certificate = draft(
+                            X500Name.getInstance(
+                                    issuer.getSubjectX500Principal().getEncoded()),
+                            new X500Name("OU=" + holder.role().unit() + ",CN=" + holder.name()),
+                            keys.getPublic(),
+                            life)
+                    .addExtension(
+                            Extension.authorityKeyIdentifier,
+                            false,
+                            new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(issuer.getPublicKey()));
+            limitUse(certificate, holder);
+
+            Path home = Files.createDirectories(dir.resolve(holder.name()));
+            String signed = sign(certificate, Pem.key(dir.resolve(KEY_FILE), issuer));
+            writeKey(home.resolve(Tls.KEY_FILE), keys.getPrivate());
+            Files.writeString(home.resolve(Tls.CERTIFICATE_FILE), signed);
+            Files.writeString(home.resolve(Tls.AUTHORITY_FILE), Files.readString(dir.resolve(Tls.AUTHORITY_FILE)));
+            return home;
+        } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
+            throw new IllegalStateException("cannot make a certificate for " + holder.name() + ": " + e, e);
+        }
+    }
+
+    /** An operator's certificate cannot serve, so it can pass for a node with no client, ours or another's. */
+    private static void limitUse(X509v3CertificateBuilder certificate, Holder holder) throws IOException {
+        certificate
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature));
+        if (holder.role() == Role.OPERATOR) {
+            certificate.addExtension(
+                    Extension.extendedKeyUsage, false, new ExtendedKeyUsage(KeyPurposeId.id_kp_clientAuth));
+            return;
+        }
+        KeyPurposeId[] both = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+        GeneralName[] hosts = Stream.concat(holder.hosts().stream(), Stream.of("localhost", "127.0.0.1", "::1"))
+                .distinct()
+                .map(host ->
+                        new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
+                .toArray(GeneralName[]::new);
+        certificate
+                .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(both))
+                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(hosts));
+    }
+
+    private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, PublicKey key, Duration life)
+            throws IOException, GeneralSecurityException {
+        Instant from = Instant.now().minus(BACKDATING);
+        BigInteger serial = new BigInteger(127, new SecureRandom());
+        return new JcaX509v3CertificateBuilder(
+                        issuer, serial, Date.from(from), Date.from(from.plus(life)), subject, key)
+                .addExtension(
+                        Extension.subjectKeyIdentifier,
+                        false,
+                        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
+    }
+
+    private static String sign(X509v3CertificateBuilder certificate, PrivateKey key)
+            throws IOException, OperatorCreationException {
+        return pem(
+                "CERTIFICATE",
+                certificate
+                        .build(new JcaContentSignerBuilder("SHA256withECDSA").build(key))
+                        .getEncoded());
+    }
+
+    private static KeyPair newKeys() throws GeneralSecurityException {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(new ECGenParameterSpec("secp256r1"));
+        return generator.generateKeyPair();
+    }
+
+    /** The file is its owner's alone from the moment it exists. */
+    private static void writeKey(Path file, PrivateKey key) throws IOException {
+        Files.deleteIfExists(file);
+        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(file, pem("PRIVATE KEY", key.getEncoded()));
+    }
+
+    private static String pem(String label, byte[] bytes) {
+        String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(bytes);
+        return "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n";
+    }
+}
