@@ -182,6 +182,17 @@ public final class StreamliftClient implements AutoCloseable {
                 answer -> Answers.expect(Response.View.class, answer).view());
     }
 
+    /**
+     * Runs the work on an I/O thread, so it must not block. The requests that it makes leave together, in one frame for
+     * each node, and that thread is woken once for all of them. Nothing about them is atomic. It is for a caller with
+     * hundreds at hand, who must itself bound how many batches it has waiting.
+     *
+     * @return completes when the work has run, which is before its requests are answered
+     */
+    public CompletableFuture<Void> batch(Runnable work) {
+        return CompletableFuture.runAsync(work, lanes.get(0).loop::executeBatch);
+    }
+
     /** Waves, and whatever else an operator asks of the registry. */
     public Admin admin() {
         return new Admin(this);

@@ -9,6 +9,9 @@ import java.util.function.Consumer;
 
 /** An append. Every attempt carries the same event ids, which is what makes repeating it safe (P6). */
 final class AppendCall extends StreamCall {
+    /** About as many bytes cost a node as much as a request does. */
+    private static final int BYTES_PER_WEIGHT = 8 << 10;
+
     private final long expected;
     private final EventBlock events;
 
@@ -21,6 +24,11 @@ final class AppendCall extends StreamCall {
     @Override
     Request attempt(Link link, long id) {
         return new Request.Append(id, stream, route.epoch(), insist, expected, events);
+    }
+
+    @Override
+    int weight() {
+        return 1 + events.sizeBytes() / BYTES_PER_WEIGHT;
     }
 
     @Override

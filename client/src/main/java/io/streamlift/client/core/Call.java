@@ -16,7 +16,9 @@ abstract class Call {
     private static final long MAX_PAUSE_MILLIS = 250;
 
     long deadlineMillis;
+    long queuedMillis;
     long sentMillis;
+    long sentTick;
 
     /** Attempts in a row that came to nothing. */
     int setbacks;
@@ -46,6 +48,11 @@ abstract class Call {
     /** Whether an attempt changes anything, so that not knowing its fate matters. */
     boolean hasEffect() {
         return false;
+    }
+
+    /** The room that an attempt takes in a {@link SendWindow}. */
+    int weight() {
+        return 1;
     }
 
     long patienceMillis() {

@@ -44,7 +44,8 @@ public final class ClientCore {
      * {@link ErrorCode#UNKNOWN} means that this call did not store the events and never will.
      */
     public void append(StreamName stream, long expected, EventBlock events, long timeoutMillis, Consumer<Response> to) {
-        dispatcher.dispatch(new AppendCall(stream, expected, events, deadline(timeoutMillis), to));
+        long now = transport.nowMillis();
+        dispatcher.dispatch(new AppendCall(stream, expected, events, deadline(now, timeoutMillis), to), now);
     }
 
     /**
@@ -134,6 +135,10 @@ public final class ClientCore {
     }
 
     private long deadline(long timeoutMillis) {
-        return transport.nowMillis() + Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS);
+        return deadline(transport.nowMillis(), timeoutMillis);
+    }
+
+    private static long deadline(long nowMillis, long timeoutMillis) {
+        return nowMillis + Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS);
     }
 }

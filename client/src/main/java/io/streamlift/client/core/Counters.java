@@ -15,6 +15,10 @@ final class Counters {
         MISSED_DEADLINES,
         BROKEN_CONNECTIONS,
         SILENT_NODES,
+        /** Times that the client cut down what it sends to a node. */
+        OVERLOADED_NODES,
+        /** Calls that were refused because they had waited too long for their turn at such a node. */
+        SHED_CALLS,
         /** Deliveries that did not start where the last one ended. Any is a bug in a node. */
         MISPLACED_DELIVERIES
     }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Carries each call from attempt to attempt: what an answer means, when to try again, and when to stop. */
 final class Dispatcher {
     private static final long TICK_MILLIS = 50;
+    private static final String NO_LEADER = "no leader was reached";
     private static final long VIEW_TIMEOUT_MILLIS = 2_000;
     private static final long MILLIS_BETWEEN_VIEWS = 200;
 
@@ -77,6 +78,11 @@ final class Dispatcher {
 
     /** Gives the call to the best node's link, or parks it, or ends it. */
     void dispatch(Call call) {
+        dispatch(call, transport.nowMillis());
+    }
+
+    /** The same, for a caller that has just read the clock. */
+    void dispatch(Call call, long nowMillis) {
         if (call.isDone()) {
             return;
         }
@@ -84,7 +90,7 @@ final class Dispatcher {
             call.fail(ErrorCode.REFUSED, "the client is closed");
             return;
         }
-        if (transport.nowMillis() >= call.deadlineMillis) {
+        if (nowMillis >= call.deadlineMillis) {
             missDeadline(call);
             return;
         }
@@ -92,7 +98,7 @@ final class Dispatcher {
         if (node == NodeList.NOBODY) {
             parked.add(call);
         } else {
-            links.to(node).submit(call);
+            links.to(node).submit(call, nowMillis);
         }
     }
 
@@ -105,7 +111,7 @@ final class Dispatcher {
             failed(call, failure, link.node);
         } else {
             if (call instanceof StreamCall streamCall) {
-                router.served(streamCall, link.node, requireNonNull(links.view()));
+                router.served(streamCall, link.node);
                 rations.succeeded(streamCall);
             }
             call.answered(response, link, this);
@@ -202,6 +208,10 @@ final class Dispatcher {
         return !closed && !holdingOff;
     }
 
+    long nowMillis() {
+        return transport.nowMillis();
+    }
+
     long earliestSendMillis() {
         return Math.max(transport.nowMillis(), holdOffUntilMillis);
     }
@@ -217,7 +227,7 @@ final class Dispatcher {
 
     private void resume(Pause pause) {
         if (pause.rationed() && pause.call() instanceof StreamCall call) {
-            rations.enqueue(call, Router.quorumOf(call, requireNonNull(links.view())));
+            rations.enqueue(call, router.quorumOf(call));
         } else {
             dispatch(pause.call());
         }
@@ -265,20 +275,14 @@ final class Dispatcher {
             retry(call, links.nameOf(from) + " knows only an old epoch");
             return;
         }
-        ClusterView view = requireNonNull(links.view());
-        int known = view.nodes().size();
+        int known = requireNonNull(links.view()).nodes().size();
         if (redirect.leader() > known || !redirect.record().quorum().all(node -> node <= known)) {
             refreshView(from);
         }
-        if (router.follow(call, from, redirect, view)) {
+        if (router.follow(call, from, redirect)) {
             dispatch(call);
         } else {
-            retry(
-                    call,
-                    "no leader was reached among "
-                            + redirect.record().quorum().stream()
-                                    .mapToObj(links::nameOf)
-                                    .toList());
+            retry(call, NO_LEADER);
         }
     }
 
@@ -311,11 +315,17 @@ final class Dispatcher {
 
     private void missDeadline(Call call) {
         counters.count(Counters.Of.MISSED_DEADLINES);
+        String problem = links.view() == null ? seeds.lastProblem() : call.lastProblem;
         if (call instanceof StreamCall streamCall) {
             router.forget(streamCall.stream);
+            if (problem.equals(NO_LEADER)) {
+                problem += " among "
+                        + streamCall.route.quorum().stream()
+                                .mapToObj(links::nameOf)
+                                .toList();
+            }
         }
-        call.fail(
-                ErrorCode.REFUSED, "time ran out: " + (links.view() == null ? seeds.lastProblem() : call.lastProblem));
+        call.fail(ErrorCode.REFUSED, "time ran out: " + problem);
     }
 
     /** Asks the node that showed it knows more. A view is large, so one is fetched at a time. */

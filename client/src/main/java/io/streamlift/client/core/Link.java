@@ -4,10 +4,12 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.wire.Hello;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,13 +39,18 @@ final class Link {
     private final Dispatcher dispatcher;
     private final Map<Long, Call> sent = new LinkedHashMap<>();
     private final Map<Long, Tail> tails = new LinkedHashMap<>();
-    private List<Call> unsent = new ArrayList<>();
+    private final Queue<Call> unsent = new ArrayDeque<>();
+    private final SendWindow window = new SendWindow();
     private List<Request> outbox = new ArrayList<>();
 
     private @Nullable Connection connection;
     private boolean open;
     private boolean down;
     private boolean flushDue;
+
+    /** Whether the last flush left calls behind for want of room. */
+    private boolean heldBack;
+
     private long lastId;
 
     private int silentTicks;
@@ -51,6 +58,7 @@ final class Link {
     private boolean pinged;
     private boolean usedSincePing;
     private int probeGapTicks;
+    private int ticksSinceSweep;
 
     Link(int node, boolean down, Links links, Dispatcher dispatcher) {
         this.node = node;
@@ -68,7 +76,8 @@ final class Link {
     }
 
     /** The call becomes an attempt only when it is flushed. Until then it is certain not to have been stored. */
-    void submit(Call call) {
+    void submit(Call call, long nowMillis) {
+        call.queuedMillis = nowMillis;
         unsent.add(call);
         requestFlush();
     }
@@ -98,24 +107,27 @@ final class Link {
         if (!open || connection == null) {
             return;
         }
-        List<Call> calls = unsent;
         List<Request> requests = outbox;
-        unsent = new ArrayList<>();
+        List<Call> late = new ArrayList<>(0);
         outbox = new ArrayList<>();
-        for (Call call : calls) {
+        while (!unsent.isEmpty() && window.hasRoom()) {
+            Call call = unsent.remove();
             if (nowMillis >= call.deadlineMillis) {
                 // Sending it after a pause of this process could outlast the node's memory of ids.
-                unsent.add(call);
+                late.add(call);
             } else if (!call.isDone()) {
                 call.sentMillis = nowMillis;
                 sent.put(++lastId, call);
+                window.sent(call);
                 requests.add(call.attempt(this, lastId));
                 usedSincePing = true;
             }
         }
+        heldBack = !unsent.isEmpty();
         if (!requests.isEmpty()) {
             connection.channel.send(requests);
         }
+        late.forEach(dispatcher::dispatch);
     }
 
     void tick(long nowMillis) {
@@ -123,6 +135,7 @@ final class Link {
         ticksSincePing++;
         if (open) {
             watch();
+            shed(nowMillis);
         } else if (connection == null) {
             if (down && silentTicks > probeGapTicks && links.mayConnect(node)) {
                 probeGapTicks = Math.min(2 * probeGapTicks + 1, MAX_TICKS_BETWEEN_PROBES);
@@ -167,6 +180,7 @@ final class Link {
             evicted.add(tail);
         }
         sent.clear();
+        window.clear();
         unsent.clear();
         tails.clear();
         evicted.forEach(call -> call.detached(false));
@@ -194,6 +208,31 @@ final class Link {
         }
     }
 
+    /**
+     * Refuses the calls that have waited for longer than they have left. If the queue could grow until the deadline,
+     * each call would be sent just too late, and the node's work on all of them would be wasted.
+     */
+    private void shed(long nowMillis) {
+        if (window.tick()) {
+            dispatcher.counters().count(Counters.Of.OVERLOADED_NODES);
+        }
+        while (open && !unsent.isEmpty() && hasWaitedHalfItsTime(unsent.element(), nowMillis)) {
+            dispatcher.counters().count(Counters.Of.SHED_CALLS);
+            unsent.remove().fail(ErrorCode.REFUSED, links.nameOf(node) + " is overloaded");
+        }
+        flushIfWaiting();
+    }
+
+    private boolean hasWaitedHalfItsTime(Call call, long nowMillis) {
+        return heldBack && nowMillis - call.queuedMillis > call.deadlineMillis - nowMillis;
+    }
+
+    private void flushIfWaiting() {
+        if (open && !unsent.isEmpty()) {
+            requestFlush();
+        }
+    }
+
     /** One pass over what is in flight stands in for a timer for each request. */
     private void expire(long nowMillis) {
         if (sent.isEmpty() && unsent.isEmpty()) {
@@ -202,7 +241,12 @@ final class Link {
         List<Call> unanswered = Dispatcher.removeAll(
                 sent.values(),
                 call -> nowMillis >= Math.min(call.deadlineMillis, call.sentMillis + call.patienceMillis()));
-        List<Call> late = Dispatcher.removeAll(unsent, call -> nowMillis >= call.deadlineMillis);
+        List<Call> late = List.of();
+        // A queue of a million is not walked at every tick. Its head is looked at by shed().
+        if (++ticksSinceSweep > unsent.size() / SendWindow.MOST) {
+            ticksSinceSweep = 0;
+            late = Dispatcher.removeAll(unsent, call -> nowMillis >= call.deadlineMillis);
+        }
         for (Call call : unanswered) {
             call.inDoubt = true;
             call.detached(true);
@@ -218,7 +262,7 @@ final class Link {
         }
     }
 
-    private void take(Response response) {
+    private void take(Response response, long nowMillis) {
         if (response instanceof Response.Pong pong) {
             pinged = false;
             dispatcher.heardOfView(pong.viewVersion(), node);
@@ -233,6 +277,8 @@ final class Link {
         Call call = sent.remove(id);
         if (call == null) {
             call = tails.get(id);
+        } else {
+            window.answered(call, response, nowMillis);
         }
         // With neither, it answers an attempt that was given up, and the one that replaced it will be answered too.
         if (call != null) {
@@ -269,9 +315,11 @@ final class Link {
         @Override
         public void received(List<Response> responses) {
             progressed();
+            long now = dispatcher.nowMillis();
             for (int i = 0; i < responses.size() && isCurrent(); i++) {
-                take(responses.get(i));
+                take(responses.get(i), now);
             }
+            flushIfWaiting();
         }
 
         @Override

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.Hello;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,6 +21,10 @@ final class Links {
     private final Dispatcher dispatcher;
     private final List<Link> all = new ArrayList<>();
     private final Queue<Link> toFlush = new ArrayDeque<>();
+
+    /** The first node of each slot. The view's own table is 16,384 objects, and cost every call two cache misses. */
+    private final int[] homes = new int[StreamName.SLOTS];
+
     private @Nullable Link[] byNode = new Link[0];
     private @Nullable ClusterView view;
 
@@ -40,6 +45,10 @@ final class Links {
             return false;
         }
         view = offered;
+        for (int slot = 0; slot < homes.length; slot++) {
+            NodeList nodes = slot < offered.slots().size() ? offered.slots().get(slot) : NodeList.EMPTY;
+            homes[slot] = nodes.isEmpty() ? NodeList.NOBODY : nodes.get(0);
+        }
         byNode = Arrays.copyOf(byNode, Math.max(byNode.length, offered.nodes().size() + 1));
         for (Link link : List.copyOf(all)) {
             if (offered.isRetired(link.node)) {
@@ -47,6 +56,10 @@ final class Links {
             }
         }
         return true;
+    }
+
+    int homeOf(StreamName stream) {
+        return homes[stream.slot()];
     }
 
     /** Whether to send calls to the node. What a link has seen counts for more than what the registry said. */

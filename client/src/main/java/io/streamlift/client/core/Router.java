@@ -40,7 +40,7 @@ final class Router {
     private int firstUntried(StreamCall call, ClusterView view) {
         Route route = call.route;
         boolean bySlot = route.quorum().isEmpty();
-        int first = route.leader() == NodeList.NOBODY && bySlot ? homeOf(call.stream, view) : route.leader();
+        int first = route.leader() == NodeList.NOBODY && bySlot ? links.homeOf(call.stream) : route.leader();
         boolean hasTurn = call.vouchedFor || !call.tried.contains(first);
         call.vouchedFor = false;
         if (hasTurn && links.isUsable(first)) {
@@ -61,7 +61,7 @@ final class Router {
     }
 
     /** Takes in a redirect that is not {@link #isStale}. Returns whether it names a leader in a newer epoch. */
-    boolean follow(StreamCall call, int from, Response.Redirect redirect, ClusterView view) {
+    boolean follow(StreamCall call, int from, Response.Redirect redirect) {
         StreamRecord record = redirect.record();
         boolean newer = record.epoch() > call.route.epoch();
         boolean onward = redirect.leader() != from && links.isUsable(redirect.leader());
@@ -76,15 +76,15 @@ final class Router {
             passOver(call, from);
         }
         if (redirect.leader() != NodeList.NOBODY) {
-            remember(call.stream, call.route, view);
+            remember(call.stream, call.route);
         }
         return newer && onward;
     }
 
     /** The nodes that the call depends on, as far as is known. */
-    static NodeList quorumOf(StreamCall call, ClusterView view) {
+    NodeList quorumOf(StreamCall call) {
         NodeList quorum = call.route.quorum();
-        return quorum.isEmpty() ? NodeList.of(homeOf(call.stream, view)) : quorum;
+        return quorum.isEmpty() ? NodeList.of(links.homeOf(call.stream)) : quorum;
     }
 
     static boolean isStale(StreamCall call, Response.Redirect redirect) {
@@ -98,12 +98,12 @@ final class Router {
     }
 
     /** Notes who served a call that had to search, so that the next goes straight there and need not insist. */
-    void served(StreamCall call, int node, ClusterView view) {
+    void served(StreamCall call, int node) {
         if (call.insist) {
             call.insist = false;
             call.tried = NodeList.EMPTY;
             call.route = new Route(call.route.epoch(), node, call.route.quorum());
-            remember(call.stream, call.route, view);
+            remember(call.stream, call.route);
         }
     }
 
@@ -112,20 +112,15 @@ final class Router {
         cache.remove(stream);
     }
 
-    private void remember(StreamName stream, Route route, ClusterView view) {
+    private void remember(StreamName stream, Route route) {
         Route cached = cache.get(stream);
         if (cached != null && cached.epoch() > route.epoch()) {
             return;
         }
-        if (route.leader() == homeOf(stream, view)) {
+        if (route.leader() == links.homeOf(stream)) {
             cache.remove(stream);
         } else {
             cache.put(stream, route);
         }
-    }
-
-    private static int homeOf(StreamName stream, ClusterView view) {
-        NodeList slot = view.slotOf(stream);
-        return slot.isEmpty() ? NodeList.NOBODY : slot.get(0);
     }
 }

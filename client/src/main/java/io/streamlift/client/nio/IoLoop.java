@@ -36,6 +36,10 @@ public final class IoLoop {
     private volatile boolean stopping;
     private volatile boolean ended;
 
+    // Touched only on the loop.
+    private boolean inBatch;
+    private int tasksRun;
+
     /**
      * Makes the loop, to be {@link #start}ed.
      *
@@ -70,12 +74,30 @@ public final class IoLoop {
 
     /** Runs the task on the loop, in order. After {@link #stop} it still runs, and finds the core closed. */
     public void execute(Consumer<ClientCore> task) {
+        if (thread.equals(Thread.currentThread()) && inBatch) {
+            tasksRun++;
+            task.accept(core);
+            return;
+        }
         tasks.add(task);
         if (ended) {
             drainAfterEnd();
         } else if (asleep.get() && asleep.compareAndSet(true, false)) {
             selector.wakeup();
         }
+    }
+
+    /** Runs the work on the loop, in order, and every task that it hands to this loop at once, as a part of it. */
+    public void executeBatch(Runnable work) {
+        execute(ignored -> {
+            boolean nested = inBatch;
+            inBatch = true;
+            try {
+                work.run();
+            } finally {
+                inBatch = nested;
+            }
+        });
     }
 
     /** Closes the core. Unless called on a loop, returns once every callback has been given its answer. */
@@ -128,7 +150,7 @@ public final class IoLoop {
     }
 
     private void runTasks(int limit) {
-        for (int i = 0; i < limit; i++) {
+        for (tasksRun = 0; tasksRun < limit; tasksRun++) {
             Consumer<ClientCore> task = tasks.poll();
             if (task == null) {
                 return;

@@ -38,8 +38,12 @@ public final class EventBlock {
 
     /** Encodes events with no time yet. Throws {@link IllegalArgumentException} if one is over a limit. */
     public static EventBlock of(List<Event> events) {
-        WireWriter out = new WireWriter(
-                events.isEmpty() ? 0 : 2 * HEADER_BYTES + events.get(0).data().length);
+        // Exact unless a type is not ASCII, so that the buffer can become the block without a copy.
+        long size = 0;
+        for (Event event : events) {
+            size += (long) HEADER_BYTES + event.type().length() + event.metadata().length + event.data().length;
+        }
+        WireWriter out = new WireWriter((int) Math.min(size, Limits.MAX_APPEND_BYTES));
         for (Event event : events) {
             byte[] type = event.type().getBytes(StandardCharsets.UTF_8);
             requireAtMost("type", type.length, Limits.MAX_TYPE_BYTES);
@@ -56,7 +60,7 @@ public final class EventBlock {
             out.raw(event.metadata(), 0, event.metadata().length);
             out.raw(event.data(), 0, event.data().length);
         }
-        return new EventBlock(out.toByteArray(), events.size());
+        return new EventBlock(out.size() == out.array().length ? out.array() : out.toByteArray(), events.size());
     }
 
     /** Checks that the bytes are whole events, and keeps the array. */

@@ -132,6 +132,7 @@ public final class Recorder implements AutoCloseable {
                 fileExposure(awaitingExposure.remove());
             }
         }
+        exposures.forEach(Exposure::finish);
     }
 
     private synchronized void file(long[] batch) {
@@ -162,9 +163,13 @@ public final class Recorder implements AutoCloseable {
             if (sample == Sample.LAG) {
                 continue;
             }
+            int stream = (int) (batch[i] >>> Integer.SIZE);
             boolean faulted = false;
             for (Exposure fault : faults) {
-                faulted |= fault.touches((int) (batch[i] >>> Integer.SIZE), batch[i + 1], batch[i + 2]);
+                faulted |= fault.touches(stream, batch[i + 1], batch[i + 2]);
+                if (sample == Sample.APPEND) {
+                    fault.appended(stream, batch[i + 1], batch[i + 2], batch[i + 3] != Latencies.FAILED);
+                }
             }
             for (Window window : open) {
                 window.recordExposure(sample, batch[i + 1], batch[i + 3], faulted);

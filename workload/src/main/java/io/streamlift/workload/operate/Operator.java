@@ -10,6 +10,7 @@ import io.streamlift.workload.format.Action;
 import io.streamlift.workload.format.Fault;
 import io.streamlift.workload.format.Phase;
 import io.streamlift.workload.format.SplitMix;
+import io.streamlift.workload.measure.Failover;
 import io.streamlift.workload.report.Recording;
 import io.streamlift.workload.report.Words;
 import io.streamlift.workload.traffic.RunClock;
@@ -198,7 +199,13 @@ public final class Operator {
 
     private void note(long at, String what, List<String> names, String note) {
         happenings.add(new Recording.Happening(
-                RunClock.seconds(at), RunClock.seconds(stage.clock().now()), what, false, names, note));
+                RunClock.seconds(at),
+                RunClock.seconds(stage.clock().now()),
+                what,
+                false,
+                names,
+                note,
+                Failover.none()));
     }
 
     private Task start(String label, double second, long at, Runnable work) {

@@ -65,6 +65,7 @@ final class Saboteur {
         Thread.startVirtualThread(() -> trace(exposure, nodes));
         try {
             begin(fault, cluster, victims);
+            exposure.tookHoldAt(stage.clock().now());
             desk.display().say(describe(fault, String.join(" and ", choice.names())));
             stage.clock()
                     .await(() -> relenting, fault.forGood() ? Long.MAX_VALUE : start + RunClock.nanos(fault.seconds()));
@@ -85,7 +86,8 @@ final class Saboteur {
                     fault.kind().label(),
                     true,
                     choice.names(),
-                    choice.note() + (killed ? "unflushed writes were not dropped" : "")));
+                    choice.note() + (killed ? "unflushed writes were not dropped" : ""),
+                    exposure.failover()));
         }
     }
 
@@ -149,7 +151,11 @@ final class Saboteur {
         try {
             do {
                 BitSet streams = new BitSet();
-                nodes.forEach(node -> list(node.id(), streams));
+                BitSet led = new BitSet();
+                nodes.forEach(node -> list(node.id(), streams, led));
+                if (!exposure.isKnown()) {
+                    exposure.setLed(led);
+                }
                 exposure.include(streams);
             } while (!stage.clock().await(exposure::hasEnded, stage.clock().now() + RELISTING_NANOS));
         } catch (RuntimeException e) {
@@ -160,7 +166,7 @@ final class Saboteur {
         }
     }
 
-    private void list(int node, BitSet streams) {
+    private void list(int node, BitSet streams, BitSet led) {
         StreamName after = null;
         do {
             AdminRequest request = new AdminRequest.ListStreamsOn(node, after, LISTING_PAGE);
@@ -169,6 +175,10 @@ final class Saboteur {
                 int stream = stage.population().indexOf(entry.stream());
                 if (stream >= 0) {
                     streams.set(stream);
+                    led.set(
+                            stream,
+                            entry.record().factor() >= 3
+                                    && entry.record().quorum().get(0) == node);
                 }
             }
             after = page.resumeAfter();

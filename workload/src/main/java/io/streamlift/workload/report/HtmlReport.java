@@ -59,6 +59,7 @@ public final class HtmlReport {
                         setup.paced() ? "paced" : "not paced",
                         escape(setup.startedAt())));
         List<String> sentences = new ArrayList<>(Summary.waves(recording));
+        sentences.addAll(Summary.failovers(recording));
         sentences.addAll(Summary.verdict(recording.verdict()));
         page.append("<pre>").append(escape(String.join("\n", sentences))).append("</pre>");
         table(Summary.spans(recording));

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -87,16 +86,25 @@ public final class JsonReport {
         }
         ArrayNode waves = root.putArray("waves");
         recording.waves().forEach(wave -> wave(waves.addObject(), wave));
-        root.putPOJO("actions", happenings(false));
-        root.putPOJO("faults", happenings(true));
+        ArrayNode actions = root.putArray("actions");
+        ArrayNode faults = root.putArray("faults");
+        recording.happenings().forEach(each -> happening((each.fault() ? faults : actions).addObject(), each));
         root.putPOJO("recording", recording);
         return root;
     }
 
-    private List<Recording.Happening> happenings(boolean faults) {
-        return recording.happenings().stream()
-                .filter(each -> each.fault() == faults)
-                .toList();
+    private static void happening(ObjectNode out, Recording.Happening happening) {
+        out.put("at", happening.at())
+                .put("until", happening.until())
+                .put("what", happening.what())
+                .put("fault", happening.fault())
+                .putPOJO("targets", happening.targets())
+                .put("note", happening.note());
+        if (happening.fault()) {
+            ObjectNode failover = out.putObject("first_append_ms");
+            latencies(failover.putObject("first_second"), happening.failover().firstSecond());
+            latencies(failover.putObject("whole_fault"), happening.failover().wholeFault());
+        }
     }
 
     private void wave(ObjectNode out, Recording.Wave wave) {

@@ -1,6 +1,7 @@
 package io.streamlift.workload.report;
 
 import io.streamlift.workload.format.Scaling;
+import io.streamlift.workload.measure.Failover;
 import io.streamlift.workload.measure.Latencies;
 import io.streamlift.workload.measure.Operations;
 import io.streamlift.workload.measure.Tally;
@@ -79,7 +80,14 @@ public record Recording(
     public record Step(double at, long upgraded) {}
 
     /** An action or a fault, as it was carried out. */
-    public record Happening(double at, double until, String what, boolean fault, List<String> targets, String note) {}
+    public record Happening(
+            double at,
+            double until,
+            String what,
+            boolean fault,
+            List<String> targets,
+            String note,
+            Failover failover) {}
 
     public Span phase(String name) {
         return phases.stream()

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The tables that the terminal and the page share. The first row of each holds its headings. */
 public final class Summary {
@@ -19,8 +20,14 @@ public final class Summary {
 
     /** The whole summary, for a terminal. */
     public static String text(Recording recording) {
-        return align(spans(recording)) + "\n\n" + String.join("\n", waves(recording))
-                + (recording.waves().isEmpty() ? "" : "\n\n") + String.join("\n", verdict(recording.verdict()));
+        return Stream.of(
+                        List.of(align(spans(recording))),
+                        waves(recording),
+                        failovers(recording),
+                        verdict(recording.verdict()))
+                .filter(lines -> !lines.isEmpty())
+                .map(lines -> String.join("\n", lines))
+                .collect(Collectors.joining("\n\n"));
     }
 
     /** The outcome of the checks in sentences, with the verdict last. */
@@ -51,6 +58,19 @@ public final class Summary {
                         + wave.factor() + (wave.finished() ? " in " : ", UNFINISHED after ")
                         + Words.seconds(wave.span().seconds()) + ", " + Words.count(wave.streamsPerSecond())
                         + " a second, " + Words.bytes(wave.span().bytesCopied()) + " copied.")
+                .toList();
+    }
+
+    static List<String> failovers(Recording recording) {
+        return recording.happenings().stream()
+                .filter(fault -> fault.failover().firstSecond().count() > 0)
+                .map(fault -> {
+                    Latencies waits = fault.failover().firstSecond();
+                    return fault.what() + " of " + String.join(" and ", fault.targets()) + " at "
+                            + Words.seconds(fault.at()) + ": the " + Words.count(waits.count())
+                            + " streams led there and written in the next second took an append after p50 "
+                            + at(waits, 0.5) + ", p99 " + at(waits, 0.99) + ".";
+                })
                 .toList();
     }
 

@@ -56,11 +56,11 @@ final class Performance {
             stage.clock().sleepUntil(start);
             dashboard.showPhase(stage, phase, window, operator::waves);
             subscribers.cut(phase.reconnectShare());
-            schedule.play(phase, start, window.end());
+            offer(phase, start, window.end());
             while (holdPhases && operator.isBusy() && window.end() - start < Operator.PATIENCE_NANOS) {
                 long from = window.end();
                 window.endAt(from + RunClock.SECOND);
-                schedule.play(phase, from, window.end());
+                offer(phase, from, window.end());
             }
             nominalStart += phase.seconds();
             start = window.end();
@@ -102,6 +102,10 @@ final class Performance {
                 .map(wave -> wave.toRecording(span(wave.name(), true, wave.window(), monitor)))
                 .toList();
         return new Recording(setup, phases, waves, stage.recorder().timeline(), operator.happenings(), verdict);
+    }
+
+    private void offer(Phase phase, long from, long until) {
+        traffic.offer(phase, () -> schedule.play(phase, from, until));
     }
 
     private Recording.Span span(String name, boolean timed, Window window, Monitor monitor) {

@@ -24,8 +24,9 @@ public final class Connections implements AutoCloseable {
     /** Returns once every client has found the cluster. */
     public Connections(List<String> seeds, Credentials credentials, Workload workload) {
         int writerCount = workload.phases().stream().mapToInt(Phase::mostRacers).reduce(LEAST_CLIENTS, Math::max);
-        // An open loop must be able to run far ahead of a store that has stalled.
-        int bytesInFlight = (int) Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 4 / writerCount);
+        // An open loop must be able to run far ahead of a store that has stalled: here, by two million small appends.
+        // Beyond that they fail at once. Waiting for room would make every later one too late to count.
+        int bytesInFlight = (int) Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4 / writerCount);
         ClientOptions options = ClientOptions.of(seeds)
                 .withCredentials(credentials)
                 .withDeadline(Stage.PATIENCE)
@@ -65,7 +66,7 @@ public final class Connections implements AutoCloseable {
     }
 
     private static List<StreamliftClient> connect(int count, ClientOptions options) {
-        return Stream.generate(() -> StreamliftClient.connect(options).waitingForRoom())
+        return Stream.generate(() -> StreamliftClient.connect(options))
                 .limit(count)
                 .toList();
     }

@@ -2,7 +2,9 @@ package io.streamlift.workload.traffic;
 
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.BlockingClient;
+import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.workload.check.Streams;
@@ -10,17 +12,18 @@ import io.streamlift.workload.format.Payloads;
 import io.streamlift.workload.format.Population;
 import io.streamlift.workload.format.Share;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /** Writes the history of this runner's streams as ordinary conditional appends, large and many at once. */
 public final class Preloader {
-    private static final int WORKERS = 16_384;
+    private static final int STREAMS_IN_FLIGHT = 32_768;
     private static final int BATCH_BYTES = 512 << 10;
-    private static final int BYTES_IN_FLIGHT = 64 << 20;
 
     /**
      * Of all runners together. Without it everything in flight ends up at the slowest node, which then spends itself
@@ -29,7 +32,7 @@ public final class Preloader {
     private static final int BYTES_IN_FLIGHT_FOR_A_NODE = 2 << 20;
 
     /** What an append counts as, however small. */
-    private static final int LEAST_BYTES = 4 << 10;
+    private static final int LEAST_BYTES = 1 << 10;
 
     private static final Duration PATIENCE = Duration.ofSeconds(90);
 
@@ -38,9 +41,7 @@ public final class Preloader {
     private final Share share;
     private final Streams streams;
     private final Connections connections;
-    private final Semaphore room = new Semaphore(BYTES_IN_FLIGHT);
-    private final Map<Integer, Semaphore> roomByHome = new ConcurrentHashMap<>();
-    private final int bytesForANode;
+    private final Map<Integer, Allowance> byHome = new ConcurrentHashMap<>();
     private final ClusterView view;
     private final LongAdder events = new LongAdder();
     private final LongAdder bytes = new LongAdder();
@@ -52,7 +53,6 @@ public final class Preloader {
         this.share = share;
         this.streams = streams;
         this.connections = connections;
-        this.bytesForANode = BYTES_IN_FLIGHT_FOR_A_NODE / share.of();
         this.view = BlockingClient.await(connections.operator().view());
         this.totalEvents = own().mapToLong(streams::history).sum();
     }
@@ -61,7 +61,7 @@ public final class Preloader {
     public void run() {
         IntStream order = IntStream.concat(
                 own().filter(population::isGiant), own().filter(stream -> !population.isGiant(stream)));
-        Workers.forEach(order, WORKERS, this::load);
+        Pipeline.forEach(connections, order, STREAMS_IN_FLIGHT, this::firstBatchBytes, this::load);
     }
 
     public long totalEvents() {
@@ -80,43 +80,44 @@ public final class Preloader {
         return share.streamsBelow(population.size());
     }
 
-    private void load(int stream) {
+    private long firstBatchBytes(int stream) {
         int history = streams.history(stream);
-        Semaphore home = roomByHome.computeIfAbsent(
-                view.slotOf(population.name(stream)).get(0), _ -> new Semaphore(bytesForANode, true));
-        for (int first = 0, end = 0; first < history; first = end) {
-            long size = 0;
-            while (end < history && size < BATCH_BYTES) {
-                size += EventBlock.HEADER_BYTES + payloads.sizeOf(stream, end++);
-            }
-            int permits = (int) Math.min(size, BYTES_IN_FLIGHT);
-            int homePermits = Math.min(Math.max(permits, LEAST_BYTES), bytesForANode);
-            home.acquireUninterruptibly(homePermits);
-            room.acquireUninterruptibly(permits);
-            try {
-                append(stream, first, end);
-            } finally {
-                room.release(permits);
-                home.release(homePermits);
-            }
-            events.add(end - first);
-            bytes.add(size - (long) (end - first) * EventBlock.HEADER_BYTES);
+        long size = 0;
+        for (int position = 0; position < history && size < BATCH_BYTES; position++) {
+            size += EventBlock.HEADER_BYTES + payloads.sizeOf(stream, position);
         }
+        return size;
     }
 
-    private void append(int stream, int first, int end) {
-        EventBlock block = EventBlock.of(IntStream.range(first, end)
-                .mapToObj(position -> payloads.event(stream, position))
-                .toList());
-        StreamName name = population.name(stream);
-        AppendResult result = connections
-                .writer(share.rowOf(stream) >> 8)
-                .withDeadline(PATIENCE)
-                .append(name, first, block)
-                .join();
-        if (!(result instanceof AppendResult.Appended)) {
-            throw new IllegalStateException("cannot preload " + name + " at position " + first + ": " + result
-                    + (result instanceof AppendResult.WrongPosition ? ". Has this cluster been loaded before?" : ""));
+    private CompletableFuture<?> load(StreamliftClient client, int stream) {
+        StreamliftClient patient = client.withDeadline(PATIENCE);
+        return Pipeline.repeat(0, first -> appendFrom(patient, stream, first));
+    }
+
+    /** Completes with where the next append starts. */
+    private CompletableFuture<Long> appendFrom(StreamliftClient client, int stream, long first) {
+        int history = streams.history(stream);
+        List<Event> batch = new ArrayList<>();
+        for (long size = 0; first + batch.size() < history && size < BATCH_BYTES; ) {
+            batch.add(payloads.event(stream, first + batch.size()));
+            size += EventBlock.HEADER_BYTES + batch.getLast().data().length;
         }
+        EventBlock block = EventBlock.of(batch);
+        StreamName name = population.name(stream);
+        Allowance home = byHome.computeIfAbsent(
+                view.slotOf(name).get(0), _ -> new Allowance(BYTES_IN_FLIGHT_FOR_A_NODE / share.of()));
+        return home.run(Math.max(block.sizeBytes(), LEAST_BYTES), () -> client.append(name, first, block))
+                .thenApply(result -> {
+                    if (!(result instanceof AppendResult.Appended)) {
+                        throw new IllegalStateException(
+                                "cannot preload " + name + " at position " + first + ": " + result
+                                        + (result instanceof AppendResult.WrongPosition
+                                                ? ". Has this cluster been loaded before?"
+                                                : ""));
+                    }
+                    events.add(block.count());
+                    bytes.add(block.sizeBytes() - (long) block.count() * EventBlock.HEADER_BYTES);
+                    return first + block.count() < history ? first + block.count() : Pipeline.DONE;
+                });
     }
 }

@@ -7,6 +7,7 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.workload.check.Check;
 import io.streamlift.workload.check.Checker;
+import io.streamlift.workload.format.Phase;
 import io.streamlift.workload.measure.Sample;
 import io.streamlift.workload.schedule.Arrivals;
 import java.util.List;
@@ -16,20 +17,16 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Turns arrivals into requests when they are due. One thread calls it, and never waits for an answer. */
+/** Turns arrivals into requests when they are due. One thread calls it, and never waits for an answer.
+ * Requests are made, and their answers checked, on the clients' threads. */
 public final class Traffic implements Arrivals {
     private static final int PAGE_EVENTS = 50;
-
-    /**
-     * Clients take turns by time, not by request. Waking a client's thread costs this one several appends' worth of
-     * CPU, and at a high rate every request would otherwise find its client asleep.
-     */
-    private static final long TURN_NANOS = 200_000;
 
     private final Stage stage;
     private final Checker checker;
     private final Connections connections;
     private final Subscribers subscribers;
+    private final Turns turns;
     private final LongAdder begun = new LongAdder();
     private final LongAdder ended = new LongAdder();
 
@@ -38,43 +35,57 @@ public final class Traffic implements Arrivals {
         this.checker = stage.checker();
         this.connections = connections;
         this.subscribers = subscribers;
+        this.turns = new Turns(stage, connections);
+    }
+
+    /** Runs a stretch of the schedule, and returns when its last arrival has been handed on. */
+    public void offer(Phase phase, Runnable schedule) {
+        turns.expect((phase.appendRate() + phase.readRate()) / stage.share().of());
+        schedule.run();
+        turns.flush();
     }
 
     /** Whether every request has had its answer. Meaningful once there are no more arrivals. */
     public boolean isIdle() {
-        return ended.sum() == begun.sum();
+        return turns.isIdle() && ended.sum() == begun.sum();
     }
 
     @Override
     public void append(long at, int stream) {
         if (stage.share().owns(stream)) {
-            send(at, stream, Checker.ANY_POSITION, turnAt(at), awaitDue(at, stream));
+            int writer = turns.advanceTo(at);
+            turns.add(() -> send(at, stream, Checker.ANY_POSITION, writer, begin(at, stream)));
         }
     }
 
     @Override
     public void race(long at, int stream, int racers) {
         if (stage.share().owns(stream)) {
-            boolean inTime = awaitDue(at, stream);
-            int expected = checker.streams().end(stream);
-            for (int i = 0; i < racers; i++) {
-                send(at, stream, expected, turnAt(at) + i, inTime);
-            }
+            int writer = turns.advanceTo(at);
+            turns.add(() -> {
+                boolean inTime = begin(at, stream);
+                int expected = checker.streams().end(stream);
+                for (int i = 0; i < racers; i++) {
+                    send(at, stream, expected, writer + i, inTime);
+                }
+            });
         }
     }
 
     @Override
     public void read(long at, int stream, int pages, double start) {
-        if (!stage.share().owns(stream)) {
-            return;
-        }
-        if (awaitDue(at, stream)) {
-            long from = start == TAIL
-                    ? StreamliftClient.END
-                    : (long) (start * checker.streams().end(stream));
-            page(Sample.FIRST_PAGE, at, stream, from, pages, turnAt(at));
-        } else {
-            stage.failed(Sample.FIRST_PAGE, stream, at, "the runner was too far behind to send it");
+        if (stage.share().owns(stream)) {
+            int reader = turns.advanceTo(at);
+            turns.add(() -> {
+                if (begin(at, stream)) {
+                    long from = start == TAIL
+                            ? StreamliftClient.END
+                            : (long) (start * checker.streams().end(stream));
+                    page(Sample.FIRST_PAGE, at, stream, from, pages, reader);
+                } else {
+                    stage.failed(Sample.FIRST_PAGE, stream, at, "the runner was too far behind to send it");
+                }
+            });
         }
     }
 
@@ -94,13 +105,16 @@ public final class Traffic implements Arrivals {
         }
     }
 
-    private static int turnAt(long time) {
-        return (int) (time / TURN_NANOS);
+    /** For what this thread does itself. */
+    private void awaitDue(long at, int stream) {
+        turns.advanceTo(at);
+        stage.clock().sleepUntil(at);
+        begin(at, stream);
     }
 
-    /** Waits until the arrival is due. Returns false if it has failed already, by the runner being that far behind. */
-    private boolean awaitDue(long at, int stream) {
-        long now = stage.clock().sleepUntil(at);
+    /** Notes how late the arrival is. Returns false if it has failed already, by the runner being that far behind. */
+    private boolean begin(long at, int stream) {
+        long now = stage.clock().now();
         stage.recorder().answered(Sample.LAG, stream, at, now);
         return !stage.isOverdue(at, now);
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.streamlift.workload.check.Violations;
 import io.streamlift.workload.format.Scaling;
 import io.streamlift.workload.measure.Exposure;
+import io.streamlift.workload.measure.Latencies;
 import io.streamlift.workload.measure.Recorder;
 import io.streamlift.workload.measure.Sample;
 import io.streamlift.workload.measure.Window;
@@ -82,6 +83,31 @@ class ReportTest {
         assertThat(phase.at("/hot/seven/append_ms/count").asLong()).isEqualTo(40);
         assertThat(phase.at("/faulted/append_ms/count").asLong()).isEqualTo(100);
         assertThat(phase.at("/unfaulted/append_ms/count").asLong()).isEqualTo(340);
+    }
+
+    @Test
+    void aFailoverLastsFromAStreamsFirstAppendUntilAnyIsAcknowledged() {
+        Exposure fault = new Exposure(10 * SECOND);
+        record(0, 1, recorder -> {
+            recorder.watch(fault);
+            fault.tookHoldAt(10_020 * MILLI);
+            // The victim itself answered the first. The third overtook the second.
+            recorder.answered(Sample.APPEND, 1, 10_001 * MILLI, 10_002 * MILLI);
+            recorder.answered(Sample.APPEND, 1, 10_100 * MILLI, 12_000 * MILLI);
+            recorder.answered(Sample.APPEND, 1, 10_800 * MILLI, 10_900 * MILLI);
+            recorder.failed(Sample.APPEND, 2, 10_500 * MILLI, 40_500 * MILLI);
+            recorder.answered(Sample.APPEND, 3, 15_000 * MILLI, 15_005 * MILLI);
+            recorder.answered(Sample.APPEND, 4, 10_100 * MILLI, 10_101 * MILLI);
+            fault.endAt(20 * SECOND);
+            fault.setLed(BitSet.valueOf(new long[] {0b01110}));
+            fault.include(BitSet.valueOf(new long[] {0b11110}));
+        });
+
+        Latencies firstSecond = fault.failover().firstSecond();
+        assertThat(firstSecond.count()).isEqualTo(2);
+        assertThat(firstSecond.millisAt(0.5)).isCloseTo(800, withinPercentage(1));
+        assertThat(firstSecond.millisAt(1)).isInfinite();
+        assertThat(fault.failover().wholeFault().count()).isEqualTo(3);
     }
 
     @Test

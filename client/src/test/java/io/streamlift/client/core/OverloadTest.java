@@ -1,0 +1,114 @@
+package io.streamlift.client.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+
+/** A client that is offered more than its node can take. */
+class OverloadTest {
+    private static final int SERVED_PER_MILLI = 5;
+    private static final long TIMEOUT_MILLIS = 6_000;
+    private static final EventBlock EVENT = ScriptedCluster.events(1);
+
+    private record Arrival(long atMillis, Request request) {}
+
+    private final ScriptedCluster cluster = new ScriptedCluster(3);
+    private final Queue<Arrival> atNode = new ArrayDeque<>();
+    private final List<Response> answers = new ArrayList<>();
+    private int streams;
+
+    OverloadTest() {
+        cluster.node(1).script = request -> {
+            atNode.add(new Arrival(cluster.nowMillis(), request));
+            return List.of();
+        };
+        cluster.node(2).redirects(1, 1, 1, 2, 3);
+        cluster.node(3).redirects(1, 1, 1, 2, 3);
+        cluster.run(100);
+    }
+
+    @Test
+    void theNodeKeepsItsPaceAndTheExcessIsRefused() {
+        offer(3 * SERVED_PER_MILLI, 10_000);
+        answers.clear();
+        cluster.seen.clear();
+        offer(3 * SERVED_PER_MILLI, 5_000);
+
+        assertThat(appended()).isGreaterThan(5_000 * SERVED_PER_MILLI * 95 / 100);
+        assertThat(cluster.takePath()).as("no other member is troubled").containsOnly("1");
+        assertThat(answers)
+                .filteredOn(Response.Failure.class::isInstance)
+                .extracting(answer -> ((Response.Failure) answer).code())
+                .containsOnly(ErrorCode.REFUSED);
+
+        offer(1, 5_000);
+        answers.clear();
+        offer(1, 1_000);
+        assertThat(appended()).as("once the load is light again").isEqualTo(1_000);
+        assertThat(atNode).isEmpty();
+    }
+
+    @Test
+    void aNodeThatRefusesEverythingIsAskedLessAndLess() {
+        cluster.node(1).fails(ErrorCode.REFUSED);
+        offer(5, 3_000);
+        cluster.seen.clear();
+        offer(5, 1_000);
+
+        assertThat(cluster.seen).filteredOn(seen -> seen.node() == 1).hasSizeBetween(1, 5 * SendWindow.LEAST);
+    }
+
+    @Test
+    void oneStuckStreamHoldsUpNoOther() {
+        cluster.node(1).script = request -> ((Request.Append) request).stream().equals(ScriptedCluster.STREAM)
+                ? List.of()
+                : List.of(new Response.Appended(request.id(), 0, 1));
+        for (int millis = 0; millis < 2_500; millis++) {
+            for (int i = 0; i < 5; i++) {
+                cluster.startAppend(ScriptedCluster.STREAM, Request.ANY_POSITION);
+            }
+            offer(1, 1);
+        }
+        cluster.run(3);
+
+        assertThat(appended()).isEqualTo(2_500);
+    }
+
+    private long appended() {
+        return answers.stream().filter(Response.Appended.class::isInstance).count();
+    }
+
+    private void offer(int perMilli, int millis) {
+        for (int passed = 0; passed < millis; passed++) {
+            for (int i = 0; i < perMilli; i++) {
+                StreamName stream = StreamName.of("s/" + streams++);
+                cluster.client.append(stream, Request.ANY_POSITION, EVENT, TIMEOUT_MILLIS, answers::add);
+            }
+            cluster.run(1);
+            serve();
+        }
+    }
+
+    /** As a real node does, it does the work for a request that has waited too long, and sends the client elsewhere. */
+    private void serve() {
+        for (int i = 0; i < SERVED_PER_MILLI && !atNode.isEmpty(); i++) {
+            Arrival next = atNode.remove();
+            long id = next.request().id();
+            cluster.node(1)
+                    .push(
+                            cluster.nowMillis() - next.atMillis() < 1_500
+                                    ? new Response.Appended(id, 0, 1)
+                                    : ScriptedCluster.redirect(id, 1, NodeList.NOBODY, 1, 2, 3));
+        }
+    }
+}
