@@ -129,6 +129,13 @@
   </build>
 
   <profiles>
+    <!-- Only bin/compare-kafka builds this module, so that nobody else has to download Kafka. -->
+    <profile>
+      <id>kafka</id>
+      <modules>
+        <module>kafka-comparison</module>
+      </modules>
+    </profile>
     <!-- Static checks run in every build but the one bin/streamlift makes (-Dquick) to get a user going. -->
     <profile>
       <id>checks</id>

@@ -1,4 +1,4 @@
-# What bin/streamlift and bin/test share. Expects $root to be the top of the source tree.
+# What the scripts here share. Expects $root to be the top of the source tree.
 
 fail() {
   printf '%s\n' "$@" >&2
@@ -44,4 +44,28 @@ with_build_lock() {
     fi
     "$@"
   ) 9>"$root/target/build.lock"
+}
+
+# build_app MODULE JAR [MAVEN OPTION...] builds the module if the sources have changed, and sets $app to the directory of its jars.
+# A build is named by the contents of its sources, since copying a tree changes its times. It is never changed
+# afterwards, so a new build cannot pull jars from under running processes.
+build_app() {
+  local fingerprint
+  fingerprint=$(cd "$root" && find pom.xml ./*/pom.xml ./*/src/main -type f -exec cksum {} + | LC_ALL=C sort | cksum)
+  app=$root/$1/target/builds/${fingerprint%% *}
+  [ -d "$app" ] || with_build_lock gather_jars "$@"
+}
+
+gather_jars() {
+  [ ! -d "$app" ] || return 0
+  local target=$root/$1/target builds=${app%/*} jars
+  echo "Building Streamlift (only after a change; the first time takes a minute or two)..." >&2
+  maven -q -T 1C -Dquick -Dmaven.test.skip "${@:3}" -pl "$1" -am package >&2
+  rm -rf "$builds/.partial"
+  mkdir -p "$builds/.partial"
+  IFS=: read -r -a jars <<<"$(cat "$target/classpath")"
+  cp "${jars[@]}" "$target/$2" "$builds/.partial"
+  # The previous build stays, for a run that is still starting processes from it.
+  (cd "$builds" && ls -t | tail -n +2 | xargs rm -rf)
+  mv "$builds/.partial" "$app"
 }
