@@ -118,10 +118,11 @@ final class Dispatcher {
         }
     }
 
+    /** The node answers pings, so it is probably behind, and may still have this call in its queue. */
     void unanswered(Call call, int node) {
         counters.count(Counters.Of.UNANSWERED_ATTEMPTS);
         passOver(call, node);
-        retry(call, links.nameOf(node) + " did not answer");
+        pause(call, links.nameOf(node) + " did not answer", true);
     }
 
     /** Tries again: at once the first times, since the next node is usually the right one. */
