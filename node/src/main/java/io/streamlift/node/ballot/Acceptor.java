@@ -85,7 +85,7 @@ public final class Acceptor {
             shard.send(from, replica, new StreamMessage.Notice());
             return false;
         }
-        if (!shard.mayTakePart(replica, ballot)) {
+        if (!JointRule.admit(shard, replica, ballot)) {
             return false;
         }
         shard.replicas.promise(replica, ballot);

@@ -162,7 +162,7 @@ public final class Election {
     private void count() {
         voters.setNeeds(shard.self(), shard.membership.needs(replica.state()));
         votes |= voters.bit(shard.self());
-        if (!voters.carries(votes) || !shard.mayTakePart(replica, ballot)) {
+        if (!voters.carries(votes) || !JointRule.admit(shard, replica, ballot)) {
             return;
         }
         if (bestVoter == shard.self()) {

@@ -222,7 +222,7 @@ final class Shipper {
     }
 
     /** Whether it is being sent entries as they come, and keeping up. */
-    boolean isLive() {
+    boolean isSynced() {
         return member.held >= sentBacklogEnd && backlogEnd < 0 && unackedBytes < WINDOW_BYTES / 2;
     }
 

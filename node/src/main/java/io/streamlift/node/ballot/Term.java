@@ -167,7 +167,7 @@ public final class Term {
         member.round = Math.max(member.round, answeredRound);
         member.journalPosition = Math.max(member.journalPosition, sender.journalPosition());
         noteNeeds(member, needs);
-        if (!shipper.isLive()) {
+        if (!shipper.isSynced()) {
             shard.pacer.observePeer(sender.strainPermille());
         }
         return shipper;
@@ -190,7 +190,7 @@ public final class Term {
             return;
         }
         noteNeeds(own, shard.membership.needs(replica.state()));
-        if (shard.mayTakePart(replica, ballot)) {
+        if (JointRule.admit(shard, replica, ballot)) {
             advanceCommit();
             for (Progress member : members) {
                 long candidate = Math.min(member.round, wantedRound);
@@ -289,16 +289,16 @@ public final class Term {
         pumpSoon();
     }
 
-    /** Whether the member is this node, or is keeping up with entries as they come. */
-    public boolean isLive(int node) {
+    /** Whether another member could take over at once: it is alive, synced and proven. */
+    public boolean canSucceed(int node) {
         Shipper shipper = shipperTo(node);
-        return node == shard.self() || (shipper != null && shipper.isLive() && shipper.member.proofRound == 0);
+        return shipper != null && shipper.isSynced() && shipper.member.proofRound == 0 && shard.peers.isAlive(node);
     }
 
-    /** Whether the member, proven or not, is being sent entries as they come. */
+    /** Whether the member is this node, or is keeping up with entries as they come. */
     public boolean isSynced(int node) {
         Shipper shipper = shipperTo(node);
-        return node == shard.self() || (shipper != null && shipper.isLive());
+        return node == shard.self() || (shipper != null && shipper.isSynced());
     }
 
     public long stalledMillis(int node) {

@@ -134,6 +134,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
             case StreamMessage.Mismatch mismatch when term != null -> term.mismatched(sender, mismatch);
             case StreamMessage.Vote vote when election != null -> election.voted(sender.node(), vote);
             case StreamMessage.Fetched fetched when election != null -> election.fetched(sender.node(), fetched);
+            case StreamMessage.Verified verified when move != null -> move.verified(sender.node(), verified.intact());
             case StreamMessage.Opinion opinion when canvass != null -> canvass.heard(sender.node(), opinion);
             default -> {} // An answer to a phase that has passed.
         }
@@ -217,11 +218,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         } else if (term != null && term.ballot().fits(record)) {
             term.planned();
             attend();
-        } else if (wasJoint
-                && preferred != shard.self()
-                && term != null
-                && term.isLive(preferred)
-                && shard.peers.isAlive(preferred)) {
+        } else if (wasJoint && term != null && term.canSucceed(preferred)) {
             handOver(preferred);
         } else {
             takeOver(Ballot.NONE);
@@ -282,11 +279,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
     /** Returns the stream to its preferred leader, where clients look first. Says whether that is done or imminent. */
     private boolean handBack() {
         int preferred = replica.record().quorum().get(0);
-        if (preferred == shard.self()
-                || term == null
-                || move != null
-                || !term.isLive(preferred)
-                || !shard.peers.isAlive(preferred)) {
+        if (term == null || move != null || !term.canSucceed(preferred)) {
             return false;
         }
         if (shard.peers.isSteady(preferred, STEADY_MILLIS)) {
@@ -300,9 +293,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         Term current = term;
         int heir = current == null || !(isTicking() || hasTails())
                 ? NodeList.NOBODY
-                : replica.record()
-                        .quorum()
-                        .first(node -> node != shard.self() && shard.peers.isAlive(node) && current.isLive(node));
+                : replica.record().quorum().first(current::canSucceed);
         if (heir == NodeList.NOBODY) {
             resign(NodeList.NOBODY);
         } else {

@@ -1,6 +1,7 @@
 package io.streamlift.node.leader;
 
 import io.streamlift.node.ballot.Term;
+import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  *   WITNESSING  the registry learns that this disk has the plan, so that no rollback can forget it unnoticed
- *   SYNCING     the sync nodes are sent history, then the live tail
+ *   SYNCING     the sync nodes are sent history, then the live tail; with none, a copy that is to stay is verified
  *   JOINT       a joint ballot is won, its mark committed, and every member of next catches up with it
  *   PROMOTING   the registry is asked to install next
  *   ABORTING    from any phase: it is asked to keep the old quorum instead
@@ -37,6 +38,7 @@ final class Move {
     private static final long HOLD_AFTER_MILLIS = 100;
     private static final long HOLD_UNTIL_MILLIS = 300;
     private static final long RETRY_MILLIS = 100;
+    private static final long VERIFY_AGAIN_MILLIS = 1_000;
 
     /** A short stall can be anyone's fault. Only after this many in a row are the sync nodes taken to be the cause. */
     private static final int SETBACKS_BEFORE_BLAME = 2;
@@ -65,6 +67,11 @@ final class Move {
     private final Map<Integer, Chase> chases = new HashMap<>();
 
     private Phase phase = Phase.WITNESSING;
+
+    /** Copying checks every byte. A move that only drops copies must not keep one with damage that nobody has met. */
+    private boolean needsVerifying;
+
+    private long verifyAgainMillis = Long.MIN_VALUE;
     private boolean asking;
     private long askAgainMillis = Long.MIN_VALUE;
     private long jointSinceMillis;
@@ -78,6 +85,7 @@ final class Move {
         this.plan = replica.record();
         this.changed = changed;
         inherited = plan.factor() == 1 && !replica.isRecordFresh();
+        needsVerifying = plan.next().size() < plan.factor() && plan.next().all(plan.quorum()::contains);
     }
 
     /**
@@ -111,8 +119,9 @@ final class Move {
                         .forEach(node ->
                                 chases.put(node, new Chase(replica.log().last().position())));
             }
+            askToVerify();
             // The lag only decides when to try. Safety comes from the joint ballot.
-            return plan.next().all(node -> term.isSynced(node) && shard.peers.isAlive(node));
+            return !needsVerifying && plan.next().all(node -> term.isSynced(node) && shard.peers.isAlive(node));
         }
         if (phase == Phase.JOINT && term.isMarkHeld() && plan.next().all(term::isCaughtUp) && canStandAlone(term)) {
             term.holdCommits(false);
@@ -130,6 +139,7 @@ final class Move {
     void tick(@Nullable Term term, long clientWaitMillis) {
         long jointMillis = phase == Phase.JOINT ? shard.nowMillis() - jointSinceMillis : 0;
         if (phase == Phase.SYNCING && term != null) {
+            askToVerify();
             dismiss(node -> term.stalledMillis(node) >= SYNC_STALL_MILLIS, " took nothing for a long time");
             dismiss(node -> isFallingBehind(node, term), " could not keep up with its appends");
         }
@@ -153,6 +163,29 @@ final class Move {
             term.holdCommits(hold);
         }
         ask();
+    }
+
+    void verified(int node, boolean intact) {
+        if (phase == Phase.SYNCING && node == plan.next().get(0)) {
+            if (intact) {
+                needsVerifying = false;
+            } else {
+                abort("the history on " + shard.membership.names(NodeList.of(node)) + " is damaged");
+            }
+            changed.run();
+        }
+    }
+
+    private void askToVerify() {
+        if (needsVerifying && shard.nowMillis() >= verifyAgainMillis) {
+            verifyAgainMillis = shard.nowMillis() + VERIFY_AGAIN_MILLIS;
+            int keeper = plan.next().get(0);
+            if (keeper == shard.self()) {
+                shard.history.verify(replica, intact -> verified(keeper, intact));
+            } else {
+                shard.send(keeper, replica, new StreamMessage.Verify());
+            }
+        }
     }
 
     void acked(int node, long position) {

@@ -57,9 +57,20 @@ public final class Pages {
             long toExclusive,
             boolean backward,
             Consumer<EventBlock> found) {
+        if (shard.history.isSwamped(replica, from)) {
+            shard.stats.count(Stat.REQUESTS_OVERLOADED);
+            call.fail(ErrorCode.REFUSED, "too many reads are waiting for this node's disk");
+            return;
+        }
         StreamLog log = replica.log();
         shard.history.events(
-                replica, from, toExclusive, backward, Limits.PAGE_BYTES, () -> isTakingAnswers(call), events -> {
+                replica,
+                from,
+                toExclusive,
+                backward,
+                Limits.PAGE_BYTES,
+                () -> !call.timeOutIfOverdue(shard.nowMillis(), replica.record()) && isTakingAnswers(call),
+                events -> {
                     if (!log.equals(replica.log())) {
                         call.redirect(replica.record(), NodeList.NOBODY);
                     } else if (events.count() == 0) {

@@ -18,6 +18,8 @@ import io.streamlift.node.peer.StreamMessage.Opinion;
 import io.streamlift.node.peer.StreamMessage.Prepare;
 import io.streamlift.node.peer.StreamMessage.Refusal;
 import io.streamlift.node.peer.StreamMessage.Replicate;
+import io.streamlift.node.peer.StreamMessage.Verified;
+import io.streamlift.node.peer.StreamMessage.Verify;
 import io.streamlift.node.peer.StreamMessage.Vote;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -124,6 +126,8 @@ public record PeerFrame(List<PeerMessage> messages, Sender sender) {
             case 12 -> new Nudge();
             case 13 -> new Mend(in.varlong(), Point.read(in, ballot));
             case 14 -> new Mended(Piece.read(in, ballot));
+            case 15 -> new Verify();
+            case 16 -> new Verified(in.bool());
             default -> throw new MalformedException("unknown stream message " + tag);
         };
     }
@@ -177,6 +181,11 @@ public record PeerFrame(List<PeerMessage> messages, Sender sender) {
                 begin(13, Ballot.NONE, out);
                 out.varint(position);
                 committed.write(out, Ballot.NONE);
+            }
+            case Verify() -> begin(15, Ballot.NONE, out);
+            case Verified(var intact) -> {
+                begin(16, Ballot.NONE, out);
+                out.bool(intact);
             }
             case Mended(var piece) -> {
                 begin(14, Ballot.NONE, out);

@@ -66,4 +66,9 @@ public record StreamMessage(StreamName stream, StreamRecord record, Body body) i
     public record Mend(long position, Point committed) implements Body {}
 
     public record Mended(Piece piece) implements Body {}
+
+    /** Asks a member to read its whole history, since other copies are about to be dropped in its favour. */
+    public record Verify() implements Body {}
+
+    public record Verified(boolean intact) implements Answer {}
 }

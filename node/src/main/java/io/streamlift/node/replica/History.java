@@ -90,6 +90,11 @@ public final class History {
         });
     }
 
+    /** Whether so many reads wait for the disk that one from this position should be refused. */
+    public boolean isSwamped(Replica replica, long from) {
+        return from < replica.log().memoryStart() && fromDisk.isSwamped();
+    }
+
     /** Follows the sending of a turn's answers. */
     void flush() {
         fromMemory.flush();
@@ -129,6 +134,30 @@ public final class History {
                 PIECE_BYTES,
                 background,
                 runs -> done.accept(runs.isEmpty() ? null : new Piece(after, runs, log.committed())));
+    }
+
+    /**
+     * Reads all the sealed history, asks for what is damaged, and says whether nothing was. If that is being done
+     * already, or the copy is dropped meanwhile, {@code done} is never called.
+     */
+    public void verify(Replica replica, Consumer<Boolean> done) {
+        if (replica.verifying) {
+            return;
+        }
+        StreamLog log = replica.log();
+        long end = log.memoryStart();
+        replica.verifying = true;
+        replica.pins++;
+        storage.verifyHistory(replica.stream(), 0, end, intactEnd -> {
+            replica.verifying = false;
+            replica.pins--;
+            if (log == replica.log()) {
+                if (intactEnd < end) {
+                    askToMend(replica, intactEnd);
+                }
+                done.accept(intactEnd >= end);
+            }
+        });
     }
 
     /** Answers a peer whose history is damaged at a position. */

@@ -10,6 +10,8 @@ import java.util.ArrayDeque;
  * room wait in order; each stands for a call or a subscription, and those are bounded.
  */
 final class ReadBudget {
+    private static final int MAX_USEFUL_WAITING = 1024;
+
     private final Host host;
     private final Turn turn;
     private final long limitBytes;
@@ -25,6 +27,11 @@ final class ReadBudget {
 
     boolean hasRoom() {
         return waiting.isEmpty() && isBelowLimit();
+    }
+
+    /** Whether a read that joined the queue now would wait too long to be of use. */
+    boolean isSwamped() {
+        return waiting.size() > MAX_USEFUL_WAITING;
     }
 
     void await(Runnable read) {

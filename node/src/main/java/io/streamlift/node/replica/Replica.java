@@ -20,6 +20,8 @@ public final class Replica {
     int pins;
 
     boolean recordIsFresh;
+    boolean confirmingRecord;
+    boolean verifying;
     long usedAtMillis;
     long accountedBytes;
 

@@ -9,12 +9,10 @@ import io.streamlift.node.batch.Replies;
 import io.streamlift.node.batch.Strain;
 import io.streamlift.node.batch.Turn;
 import io.streamlift.node.host.Host;
-import io.streamlift.node.log.Ballot;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.stats.SlotMeter;
 import io.streamlift.node.stats.Stats;
-import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Witness;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.ShardStorage;
@@ -112,23 +110,16 @@ public final class ShardContext {
         peers.send(node, new StreamMessage(replica.stream(), replica.record(), body));
     }
 
-    /**
-     * Whether this node may vote or acknowledge under the ballot. A joint ballot's leader may leave the record, and then
-     * nobody asks it what this disk forgot. So another member of the next quorum must be able to tell, and none may be
-     * shunned. If there is no other, this node must know that it had not been promoted already when it booted.
-     */
-    public boolean mayTakePart(Replica replica, Ballot ballot) {
-        NodeList next = replica.record().next();
-        if (ballot.joint() && !replica.recordIsFresh && next.equals(NodeList.of(self()))) {
-            if (!registrar.isOverloaded()) {
-                registrar.lookUpFresh(replica.stream(), record -> {
-                    replica.recordIsFresh |= replica.record().equals(record);
-                    replicas.learn(replica.stream(), record);
-                });
-            }
-            return false;
+    /** Asks the registry, unless it is being asked already, whether the replica's record is the present one. */
+    public void confirmRecord(Replica replica) {
+        if (!replica.confirmingRecord && !registrar.isOverloaded()) {
+            replica.confirmingRecord = true;
+            registrar.lookUpFresh(replica.stream(), record -> {
+                replica.confirmingRecord = false;
+                replica.recordIsFresh |= replica.record().equals(record);
+                replicas.learn(replica.stream(), record);
+            });
         }
-        return !ballot.joint() || next.count(peers::isShunned) == 0;
     }
 
     /** Asks the registry for the stream's record, and takes it if it is newer. */

@@ -150,6 +150,9 @@ public final class Shard {
                 context.history.offerMend(replica, from, position);
             }
             case StreamMessage.Mended(var piece) -> context.history.mend(replica, piece);
+            case StreamMessage.Verify() ->
+                context.history.verify(
+                        replica, intact -> context.send(from, replica, new StreamMessage.Verified(intact)));
             case StreamMessage.Notice() -> {}
         }
     }

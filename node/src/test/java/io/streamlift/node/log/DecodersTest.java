@@ -57,7 +57,7 @@ class DecodersTest {
                         new StreamMessage.Ack(JOINT, 7, POINT, NEEDS),
                         new StreamMessage.Mismatch(JOINT, 7, POINT, Point.START, NEEDS),
                         new StreamMessage.Mend(1, POINT),
-                        new StreamMessage.Mended(PIECE))
+                        new StreamMessage.Mended(PIECE), new StreamMessage.Verify(), new StreamMessage.Verified(true))
                 .forEach(body -> messages.add(new StreamMessage(STREAM, RECORD, body)));
         PeerMessage.Compare compare = new PeerMessage.Compare(2, STREAM);
         messages.addAll(List.of(

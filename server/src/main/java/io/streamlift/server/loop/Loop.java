@@ -110,13 +110,14 @@ public final class Loop implements Executor {
 
         @Override
         protected boolean runAllTasks(long timeoutNanos) {
+            long beganNanos = System.nanoTime();
             boolean ran = super.runAllTasks(timeoutNanos);
             try {
                 finishTurn();
             } catch (RuntimeException | Error broken) {
                 Halt.now("a task failed on " + Thread.currentThread().getName(), broken);
             }
-            linger.afterTurn();
+            linger.afterWork(beganNanos);
             return ran;
         }
     }

@@ -165,7 +165,7 @@ final class Greeting extends ChannelInboundHandlerAdapter {
         channel.pipeline().replace(this, "connection", connection);
         channel.config().setAutoRead(true);
         // Not from the head of the pipeline, where TLS would take them for records.
- early.forEach(bytes -> connection.channelRead(channel.pipeline().context(connection), bytes));
+        early.forEach(bytes -> connection.channelRead(channel.pipeline().context(connection), bytes));
     }
 
     private void refuse(String reason) {

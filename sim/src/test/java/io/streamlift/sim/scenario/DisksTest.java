@@ -168,7 +168,7 @@ class DisksTest {
     }
 
     @Test
-    void shrinkingOntoACopyWithUnseenDamageSaysLostRatherThanSkipping() {
+    void aCopyWithUnseenDamageIsMendedBeforeTheOthersAreDropped() {
         growToAll();
         Traffic.fill(stream, 500);
         cluster.runFor(ofSeconds(60));
@@ -177,6 +177,15 @@ class DisksTest {
         }
 
         stream.moveAndAwaitSettled("a");
+
+        assertThat(stream.readAll()).hasSize(501); cluster.healAndVerify(); }
+
+    @Test
+    void damageToTheOnlyCopySaysLostRatherThanSkipping() {
+        Traffic.fill(stream, 500);
+        cluster.runFor(ofSeconds(60));
+
+        for (int flips = 0; flips < 5; flips++) { a.rotHistory(); }
 
         assertThat(stream.tryReadAll()).isEmpty();
         cluster.healAndVerify();
