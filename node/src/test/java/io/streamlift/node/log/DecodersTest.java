@@ -36,7 +36,6 @@ class DecodersTest {
             new Change.Promise(JOINT, true),
             new Change.Write(PIECE),
             new Change.Prove(1),
-            new Change.Skip(new Point(JOINT, 900), 5),
             new Change.Doubt(NEEDS));
 
     @Test
@@ -57,7 +56,9 @@ class DecodersTest {
                         new StreamMessage.Ack(JOINT, 7, POINT, NEEDS),
                         new StreamMessage.Mismatch(JOINT, 7, POINT, Point.START, NEEDS),
                         new StreamMessage.Mend(1, POINT),
-                        new StreamMessage.Mended(PIECE), new StreamMessage.Verify(), new StreamMessage.Verified(true))
+                        new StreamMessage.Mended(PIECE),
+                        new StreamMessage.Verify(),
+                        new StreamMessage.Verified(true))
                 .forEach(body -> messages.add(new StreamMessage(STREAM, RECORD, body)));
         PeerMessage.Compare compare = new PeerMessage.Compare(2, STREAM);
         messages.addAll(List.of(
@@ -77,7 +78,10 @@ class DecodersTest {
 
     @Test
     void journalChanges() {
-        for (Change change : CHANGES) {
+        List<Change> changes = new ArrayList<>(CHANGES);
+        changes.add(new Change.Skip(POINT, 5));
+        changes.add(new Change.Drop(3, RECORD));
+        for (Change change : changes) {
             WireWriter out = new WireWriter();
             change.write(out);
             assertThat(Change.read(new WireReader(out.toByteArray())))

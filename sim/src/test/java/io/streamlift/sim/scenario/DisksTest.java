@@ -171,21 +171,22 @@ class DisksTest {
     void aCopyWithUnseenDamageIsMendedBeforeTheOthersAreDropped() {
         growToAll();
         Traffic.fill(stream, 500);
-        cluster.runFor(ofSeconds(60));
-        for (int flips = 0; flips < 5; flips++) {
-            a.rotHistory();
-        }
+        cluster.runFor(ofSeconds(60)); var whole = stream.readAll(); for (int flips = 0; flips < 5; flips++) { a.rotHistory(); }
 
-        stream.moveAndAwaitSettled("a");
+ stream.moveAndAwaitSettled("a");
 
-        assertThat(stream.readAll()).hasSize(501); cluster.healAndVerify(); }
+ assertThat(stream.readAll()).isEqualTo(whole);
+        cluster.healAndVerify();
+    }
 
     @Test
     void damageToTheOnlyCopySaysLostRatherThanSkipping() {
         Traffic.fill(stream, 500);
         cluster.runFor(ofSeconds(60));
 
-        for (int flips = 0; flips < 5; flips++) { a.rotHistory(); }
+        for (int flips = 0; flips < 5; flips++) {
+            a.rotHistory();
+        }
 
         assertThat(stream.tryReadAll()).isEmpty();
         cluster.healAndVerify();
