@@ -171,11 +171,15 @@ class DisksTest {
     void aCopyWithUnseenDamageIsMendedBeforeTheOthersAreDropped() {
         growToAll();
         Traffic.fill(stream, 500);
-        cluster.runFor(ofSeconds(60)); var whole = stream.readAll(); for (int flips = 0; flips < 5; flips++) { a.rotHistory(); }
+        cluster.runFor(ofSeconds(60));
+        var whole = stream.readAll();
+        for (int flips = 0; flips < 5; flips++) {
+            a.rotHistory();
+        }
 
- stream.moveAndAwaitSettled("a");
+        stream.moveAndAwaitSettled("a");
 
- assertThat(stream.readAll()).isEqualTo(whole);
+        assertThat(stream.readAll()).isEqualTo(whole);
         cluster.healAndVerify();
     }
 
