@@ -4,7 +4,7 @@
 its old id formatted itself, voted, and 100 acknowledged writes vanished. An old copy of a directory is worse, because
 nothing in it shows that it is old.
 
-**Options.** All were reasoned; only the last was built.
+**First design.** These were reasoned, and the last was built.
 
 1. *Detect the old disk from the leader's match index.* A leader elected while the member was down knows nothing of what it
    had acknowledged.
@@ -19,10 +19,26 @@ Ratis's source. It does not check which id a call was meant for, so the member m
 removed; that is why Raft's connections pass through the member's own port, which also leaves operators one address. And
 under an id that its log does not name, Ratis holds no election, which lets a waiting member read its log through the public API.
 
-**Costs.** With one of three members dead, a restart of another stops the registry until the first answers or the operator
-vouches for the survivors. Those two situations cannot be told from the one that loses data. A rejoining member is sent the
-whole latest snapshot; how long that takes at 38 million records has not been measured. The rules for a start without a
-leader are argued and tested by scenario, not modelled.
+**What it cost.** With one of three members dead, a restart of another stopped the registry. Every restart was two changes of membership and a
+whole snapshot, so it ran through the least-used paths of Ratis, and [got stuck there](bugs/registry-member-deaf-after-cold-start.md).
+
+**Second design: a floor.** Option 2 had been dropped for want of hooks. Carrying Raft's messages ourselves (`Transport`, 200 lines) gives them, and
+a leader's thread of our own (`Feeder`) forgets what a follower acknowledged when it turns out not to have it. A restarted member now keeps its id,
+and asks every voter what it may have forgotten. Whatever it voted for, a candidate knows; whatever it acknowledged, a leader holds.
+
+- *Every* voter must answer, even of five. Hearing a majority of the others is enough for logs, but not for votes: the one unheard member may be a
+  candidate that still holds this member's vote. That was reasoned; the model has three members, and shows only that one of two others is too few.
+- So a dead member must stop being a voter. A promise by the survivors to shun it, as nodes make, would have been a second protocol to prove. Removing it
+  from Raft's configuration is the same promise, already proven. The price is the same for both: if the suspended member returns just as another dies,
+  the two cannot elect. Nothing can avoid that, since the survivor could not tell that history from one in which they did.
+- A suspension excuses a member only once it is known to be committed. A new Ratis leader drops a half-done change's old voters, so an uncommitted one
+  can be undone. The model loses an entry without this rule.
+- With two voters, a wiped one must vote, or the registry would be lost with one disk. The first tests of that failed: an old disk's log named ids that
+  had since changed, and Ratis refuses a candidate that its log does not name. Such a log is now set aside.
+
+Reading Ratis's source for this turned up two more things, neither seen in a run. Its linearizable read skips the round with the followers if the commit
+index has been confirmed before, so a leader that has just been cut off answers from the past; `Rounds` replaces it. And it flushes nothing of a received
+snapshot before it drops the log; `Snapshots.flushReceived` does.
 
 **Nodes' late `Boot` requests.** The first idea was to retire an id as soon as a `Boot` showed a disk behind. But a request
 from an earlier start, arriving late, looks exactly the same, and a nonce does not help if that start was never applied. So

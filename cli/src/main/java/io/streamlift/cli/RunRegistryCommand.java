@@ -11,8 +11,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.logging.Level;
-import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -72,8 +70,6 @@ final class RunRegistryCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        // The gRPC inside Ratis logs trivia past SLF4J.
-        Logger.getLogger("").setLevel(Level.WARNING);
         Tls tls = security.load(Role.REGISTRY, listen, http);
         RegistrySettings settings = RegistrySettings.of(
                         name, dataDir, listen, Listening.advertised(listen, advertise), members, create)

@@ -3,15 +3,14 @@ package io.streamlift.registry.raft;
 import static io.streamlift.protocol.Invariants.check;
 
 import io.streamlift.protocol.registry.RegistryReply;
-import io.streamlift.protocol.tls.Tls;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.state.Command;
+import io.streamlift.registry.wire.Call;
+import io.streamlift.registry.wire.LogEnd;
 import io.streamlift.registry.wire.Peer;
 import io.streamlift.registry.wire.Standing;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.nio.file.Path;
+import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -21,6 +20,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -34,10 +34,10 @@ import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageImpl;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
-import org.jspecify.annotations.Nullable;
 
 /** One Ratis server under one id, in our terms. Its futures fail if it cannot serve, most often as it does not lead. */
 public final class RaftDivision implements AutoCloseable {
@@ -54,31 +54,27 @@ public final class RaftDivision implements AutoCloseable {
     private final RaftServer server;
     private final RaftServer.Division division;
     private final RatisStateMachine machine;
+    private final Transport transport;
+    private final Rounds rounds = new Rounds();
     private final RaftGroupId group;
     private final List<Peer> founders;
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
+    private volatile boolean caughtUp;
 
-    RaftDivision(
-            Path directory,
-            UUID groupId,
-            String id,
-            List<Peer> founders,
-            long snapshotEntries,
-            int slowness,
-            @Nullable Tls tls,
-            RatisStateMachine machine)
-            throws IOException {
+    RaftDivision(RaftSetup setup, Carrier carrier, RatisStateMachine machine) throws IOException {
         this.machine = machine;
-        this.founders = founders;
-        group = RaftGroupId.valueOf(groupId);
-        boolean founder = founders.stream().anyMatch(peer -> peer.id().equals(id));
+        founders = setup.founders();
+        group = RaftGroupId.valueOf(setup.group());
+        transport = new Transport(carrier, setup.floor());
+        boolean founder = founders.stream().anyMatch(peer -> peer.id().equals(setup.id()));
         server = RaftServer.newBuilder()
-                .setServerId(RaftPeerId.valueOf(id))
+                .setServerId(RaftPeerId.valueOf(setup.id()))
                 .setGroup(RaftGroup.valueOf(group, founder ? toRatis(founders) : List.of()))
                 .setOption(RaftStorage.StartupOption.RECOVER)
-                .setProperties(RaftTuning.properties(directory, snapshotEntries, slowness))
-                .setParameters(RaftTuning.parameters(tls))
+                .setProperties(RaftTuning.properties(
+                        RaftSetup.logDirectory(setup.directory()), setup.snapshotEntries(), setup.slowness()))
+                .setParameters(TransportType.parameters(transport, rounds, machine))
                 .setStateMachine(machine)
                 .build();
         try {
@@ -90,11 +86,30 @@ public final class RaftDivision implements AutoCloseable {
         }
     }
 
-    /** Where Ratis listens, on loopback. */
-    public InetSocketAddress address() {
-        return new InetSocketAddress(
-                InetAddress.getLoopbackAddress(),
-                server.getServerRpc().getInetSocketAddress().getPort());
+    /** Takes a message from another member. Fails if it is refused. */
+    public CompletableFuture<byte[]> receive(Call.Raft message) {
+        if (message.kind() == Call.Raft.Kind.READ) {
+            return rounds.readIndex(division)
+                    .thenApply(index ->
+                            ByteBuffer.allocate(Long.BYTES).putLong(index).array());
+        }
+        return transport.receive(division, message);
+    }
+
+    public Floor floor() {
+        return transport.floor();
+    }
+
+    public void lowerFloor(Floor other) {
+        transport.lowerFloor(other);
+    }
+
+    /** Whether it is a voter by its own log, and that log has all that the member may have forgotten. */
+    public boolean hasCaughtUp() {
+        caughtUp = caughtUp
+                || (division.getRaftConf().getPeer(server.getId()) != null
+                        && logEnd(division).reaches(floor().log()));
+        return caughtUp;
     }
 
     public UUID group() {
@@ -109,8 +124,10 @@ public final class RaftDivision implements AutoCloseable {
         return isAlive() && division.getInfo().isLeaderReady();
     }
 
+    /** Until it runs, Ratis has no timer by which to forget a leader. */
     public boolean knowsLeader() {
-        return isAlive() && division.getInfo().getLeaderId() != null;
+        return division.getInfo().getLifeCycleState() == LifeCycle.State.RUNNING
+                && division.getInfo().getLeaderId() != null;
     }
 
     /** Rises several times a second while there is a leader with a majority, since it commits ticks. */
@@ -124,29 +141,44 @@ public final class RaftDivision implements AutoCloseable {
 
     /** The log of this member, as that peer's. */
     public Standing standing(Peer peer, Standing.Phase phase) {
-        TermIndex last = division.getRaftLog().getLastEntryTermIndex();
-        SnapshotInfo snapshot = machine.getLatestSnapshot();
-        if (snapshot != null && (last == null || last.getIndex() < snapshot.getIndex())) {
-            last = snapshot.getTermIndex();
-        }
         RaftConfiguration configuration = division.getRaftConf();
+        RaftConfiguration settled = ((RaftStorageImpl) division.getRaftStorage()).readRaftConfiguration();
         return new Standing(
                 peer,
                 phase,
                 group(),
-                last == null ? 0 : last.getTerm(),
-                last == null ? 0 : last.getIndex() + 1,
+                division.getInfo().getCurrentTerm(),
+                logEnd(division),
                 configuration.getCurrentPeers().isEmpty() ? founders : fromRatis(configuration.getCurrentPeers()),
-                fromRatis(configuration.getPreviousPeers()));
+                fromRatis(configuration.getPreviousPeers()),
+                settled == null ? List.of() : fromRatis(settled.getCurrentPeers()));
+    }
+
+    static LogEnd logEnd(RaftServer.Division division) {
+        TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+        SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+        if (snapshot != null && (last == null || last.getIndex() < snapshot.getIndex())) {
+            last = snapshot.getTermIndex();
+        }
+        return last == null ? LogEnd.EMPTY : new LogEnd(last.getTerm(), last.getIndex() + 1);
     }
 
     /** Whether the peer is this leader, or has answered it lately. */
     public boolean hears(Peer peer) {
+        return silentMillis(peer) < SILENT_MILLIS;
+    }
+
+    /** How long this leader has not heard from a voter. */
+    public long silentMillis(Peer peer) {
         RaftPeerId id = RaftPeerId.valueOf(peer.id());
-        return id.equals(server.getId())
-                || division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
-                        .anyMatch(follower -> follower.getId().getId().equals(id.toByteString())
-                                && follower.getLastRpcElapsedTimeMs() < SILENT_MILLIS);
+        if (id.equals(server.getId())) {
+            return 0;
+        }
+        return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+                .filter(follower -> follower.getId().getId().equals(id.toByteString()))
+                .mapToLong(ServerRpcProto::getLastRpcElapsedTimeMs)
+                .findAny()
+                .orElse(SILENT_MILLIS);
     }
 
     /** Changes the membership if it still is as expected. A new voter is first brought up to date. */
@@ -156,26 +188,30 @@ public final class RaftDivision implements AutoCloseable {
                 .setServersInCurrentConf(toRatis(expected))
                 .setServersInNewConf(toRatis(voters))
                 .build();
-        machine.holdSnapshots(true);
         return call(() -> server.setConfigurationAsync(
-                        new SetConfigurationRequest(client, server.getId(), group, calls.incrementAndGet(), change)))
-                .whenComplete((_, _) -> machine.holdSnapshots(false));
+                new SetConfigurationRequest(client, server.getId(), group, calls.incrementAndGet(), change)));
     }
 
     CompletableFuture<List<RegistryReply>> commit(Command command) {
         WireWriter out = new WireWriter();
         command.write(out);
         Message message = Message.valueOf(UnsafeByteOperations.unsafeWrap(out.array(), 0, out.size()));
-        return request(RaftClientRequest.writeRequestType(), message).thenApply(reply -> {
+        return write(message).thenApply(reply -> {
             List<RegistryReply> replies = ((RatisStateMachine.Replies) reply.getMessage()).replies();
             check(replies.size() == command.requests().size(), "the command was applied here, and not skipped");
             return replies;
         });
     }
 
+    /** Completes once this member has applied everything that was committed before the call. */
     CompletableFuture<?> catchUp() {
-        return request(RaftClientRequest.readRequestType(), Message.EMPTY)
-                .orTimeout(READ_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        RaftPeerId leader = division.getInfo().getLeaderId();
+        CompletableFuture<Long> index = leader == null || leader.equals(server.getId())
+                ? rounds.readIndex(division)
+                : transport
+                        .send(leader, Call.Raft.Kind.READ, new byte[0])
+                        .thenApply(reply -> ByteBuffer.wrap(reply).getLong());
+        return index.thenCompose(machine::whenApplied).orTimeout(READ_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override
@@ -196,13 +232,13 @@ public final class RaftDivision implements AutoCloseable {
         }
     }
 
-    private CompletableFuture<RaftClientReply> request(RaftClientRequest.Type type, Message message) {
+    private CompletableFuture<RaftClientReply> write(Message message) {
         return call(() -> server.submitClientRequestAsync(RaftClientRequest.newBuilder()
                 .setClientId(client)
                 .setServerId(server.getId())
                 .setGroupId(group)
                 .setCallId(calls.incrementAndGet())
-                .setType(type)
+                .setType(RaftClientRequest.writeRequestType())
                 .setMessage(message)
                 .build()));
     }

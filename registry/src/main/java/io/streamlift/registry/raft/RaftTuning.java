@@ -1,21 +1,15 @@
 package io.streamlift.registry.raft;
 
-import io.streamlift.protocol.tls.Role;
-import io.streamlift.protocol.tls.Tls;
-import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
-import org.apache.ratis.grpc.GrpcConfigKeys;
-import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
-import org.jspecify.annotations.Nullable;
 
 /** Where Ratis's defaults are changed, and why. */
 final class RaftTuning {
@@ -26,10 +20,7 @@ final class RaftTuning {
         RaftProperties properties = new RaftProperties();
         RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
 
-        // Other members reach Raft only through the member's own port, which stays shut until it may take part.
-        GrpcConfigKeys.Server.setHost(
-                properties, InetAddress.getLoopbackAddress().getHostAddress());
-        GrpcConfigKeys.Server.setPort(properties, 0);
+        RaftConfigKeys.Rpc.setType(properties, new TransportType());
 
         // With the default 150 to 300 ms and a saturated disk, a start could go 20 s without a leader.
         Rpc.setTimeoutMin(properties, millis(500L * slowness));
@@ -37,21 +28,17 @@ final class RaftTuning {
         Rpc.setFirstElectionTimeoutMin(properties, millis(200L * slowness));
         Rpc.setFirstElectionTimeoutMax(properties, millis(800L * slowness));
 
-        Rpc.setRequestTimeout(properties, millis(3000L * slowness));
         // A follower that oversleeps by more than this starts no election, and a starved one always does.
         properties.setTimeDuration(RaftServerConfigKeys.SLEEP_DEVIATION_THRESHOLD_KEY, millis(300L * slowness));
         // By default a server closes itself after a pause of a minute, and a deposed leader stands aside for 10 s.
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(1500L * slowness));
 
-        // By default the leader tries a member that was away only every 5 s.
-        Log.Appender.setRetryPolicy(properties, "10ms,10, 250ms,1000000000");
-        Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
+        // The transport already hands over one message at a time.
+        Log.setAppendEntriesComposeEnabled(properties, false);
         Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("2MB"));
         RaftServerConfigKeys.setStagingCatchupGap(properties, 256);
-
-        RaftServerConfigKeys.Read.setOption(properties, RaftServerConfigKeys.Read.Option.LINEARIZABLE);
-        RaftServerConfigKeys.Read.setTimeout(properties, millis(1000));
+        RaftServerConfigKeys.setStagingTimeout(properties, millis(3000L * slowness));
 
         // Requests are idempotent and Ratis never sees a retry, so its cache would only hold on to replies.
         RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(1000));
@@ -73,16 +60,6 @@ final class RaftTuning {
         Log.setPurgePreservationLogNum(properties, snapshotEntries / 4);
         Log.setPurgeGap(properties, 1);
         return properties;
-    }
-
-    /** With TLS, both ends of each of Raft's connections must show the certificate of a registry member. */
-    static Parameters parameters(@Nullable Tls tls) {
-        Parameters parameters = new Parameters();
-        if (tls != null) {
-            GrpcConfigKeys.TLS.setConf(
-                    parameters, new GrpcTlsConfig(tls.keys().getKeyManagers()[0], tls.trusting(Role.REGISTRY), true));
-        }
-        return parameters;
     }
 
     private static TimeDuration millis(long millis) {

@@ -4,10 +4,15 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.registry.state.Command;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -39,13 +44,19 @@ final class RatisStateMachine extends BaseStateMachine {
         }
     }
 
+    private record Reader(long index, CompletableFuture<Void> applied) {}
+
     private final LiveState state;
     private final Path liveDirectory;
     private final Snapshots snapshots;
     private final long snapshotEntries;
     private final BiConsumer<String, Throwable> onFailure;
     private final AtomicBoolean checkpointing = new AtomicBoolean();
-    private volatile boolean snapshotsHeld;
+    private final AtomicInteger snapshotHolds = new AtomicInteger();
+
+    /** Who waits for which index. Reads begin one at a time, and give up after a while. */
+    private final Queue<Reader> readers = new ConcurrentLinkedQueue<>();
+
     private long entriesSinceSnapshot;
     private long bytesSinceSnapshot;
     private long reportedIndex = RaftLog.INVALID_LOG_INDEX;
@@ -58,9 +69,36 @@ final class RatisStateMachine extends BaseStateMachine {
         snapshots = new Snapshots(directory.resolve("checkpoint"));
     }
 
-    /** While a joining member is sent a snapshot, neither it nor the log after it may go. */
-    void holdSnapshots(boolean held) {
-        snapshotsHeld = held;
+    /** While a member is sent a snapshot, neither it nor the log after it may go. */
+    void holdSnapshots() {
+        snapshotHolds.incrementAndGet();
+    }
+
+    void releaseSnapshots() {
+        snapshotHolds.decrementAndGet();
+    }
+
+    CompletableFuture<Void> whenApplied(long index) {
+        Reader reader = new Reader(index, new CompletableFuture<>());
+        readers.add(reader);
+        releaseReaders();
+        return reader.applied().orTimeout(1, TimeUnit.SECONDS).whenComplete((_, _) -> readers.remove(reader));
+    }
+
+    private void releaseReaders() {
+        long applied = getLastAppliedTermIndex().getIndex();
+        for (Reader reader : readers) {
+            if (reader.index() <= applied) {
+                reader.applied().complete(null);
+            }
+        }
+    }
+
+    @Override
+    protected boolean updateLastAppliedTermIndex(TermIndex applied) {
+        boolean changed = super.updateLastAppliedTermIndex(applied);
+        releaseReaders();
+        return changed;
     }
 
     @Override
@@ -92,12 +130,6 @@ final class RatisStateMachine extends BaseStateMachine {
         return CompletableFuture.completedFuture(new Replies(replies));
     }
 
-    /** Only marks the moment at which a linearizable read may begin. */
-    @Override
-    public CompletableFuture<Message> query(Message request) {
-        return CompletableFuture.completedFuture(Message.EMPTY);
-    }
-
     @Override
     public long takeSnapshot() {
         SnapshotInfo latest = snapshots.getLatestSnapshot();
@@ -113,6 +145,11 @@ final class RatisStateMachine extends BaseStateMachine {
     /** Comes just before Ratis swaps in a snapshot from the leader. Closing waits for any checkpoint under way. */
     @Override
     public void pause() {
+        try {
+            snapshots.flushReceived();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         state.close();
         if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
             getLifeCycle().transition(LifeCycle.State.PAUSED);
@@ -155,7 +192,7 @@ final class RatisStateMachine extends BaseStateMachine {
         entriesSinceSnapshot++;
         bytesSinceSnapshot += entryBytes;
         boolean due = entriesSinceSnapshot >= snapshotEntries || bytesSinceSnapshot >= SNAPSHOT_BYTES;
-        if (due && !snapshotsHeld && checkpointing.compareAndSet(false, true)) {
+        if (due && snapshotHolds.get() == 0 && checkpointing.compareAndSet(false, true)) {
             entriesSinceSnapshot = 0;
             bytesSinceSnapshot = 0;
             TermIndex applied = getLastAppliedTermIndex();

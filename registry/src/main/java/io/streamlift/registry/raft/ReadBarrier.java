@@ -12,10 +12,7 @@ final class ReadBarrier {
     private boolean underWay;
     private @Nullable CompletableFuture<Void> next;
 
-    /**
-     * Rounds begin and end on the given thread. Ratis ends one while it holds a lock that beginning the next waits for,
-     * by way of another thread, so doing that from its callback would stop it applying commands for ever.
-     */
+    /** Rounds begin and end on the given thread, never on one of Ratis's, which may hold its locks. */
     ReadBarrier(Supplier<CompletableFuture<?>> round, Executor thread) {
         this.thread = thread;
         this.round = round;

@@ -3,15 +3,12 @@ package io.streamlift.registry.raft;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
-import io.streamlift.protocol.tls.Tls;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.registry.state.Command;
 import io.streamlift.registry.state.Registry;
-import io.streamlift.registry.wire.Peer;
 import io.streamlift.storage.DamagedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -49,28 +46,12 @@ public final class ReplicatedRegistry implements AutoCloseable {
             new ArrayBlockingQueue<>(QUEUED_QUERIES),
             Thread.ofPlatform().name("registry-query-", 0).daemon().factory());
 
-    /**
-     * Starts Ratis on the directory. Under an id that its log does not name, it holds no election and only listens.
-     *
-     * @param founders the members to assume if the log names none
-     * @param slowness what to multiply the election timeouts by
-     * @param tls the member's certificate, or null to speak in the clear
-     * @param onFailure told when this member must stop
-     */
-    public ReplicatedRegistry(
-            Path directory,
-            UUID group,
-            String id,
-            List<Peer> founders,
-            long snapshotEntries,
-            int slowness,
-            @Nullable Tls tls,
-            BiConsumer<String, Throwable> onFailure)
+    /** Starts Ratis on the directory. {@code onFailure} is told when this member must stop. */
+    public ReplicatedRegistry(RaftSetup setup, Carrier carrier, BiConsumer<String, Throwable> onFailure)
             throws IOException {
         this.onFailure = onFailure;
-        RatisStateMachine machine = new RatisStateMachine(state, directory, snapshotEntries, onFailure);
         raft = new RaftDivision(
-                directory.resolve("raft"), group, id, founders, snapshotEntries, slowness, tls, machine);
+                setup, carrier, new RatisStateMachine(state, setup.directory(), setup.snapshotEntries(), onFailure));
         proposer = new Proposer(
                 requests -> raft.commit(new Command(clusterIfFirst, System.currentTimeMillis(), requests)),
                 leaderThread);

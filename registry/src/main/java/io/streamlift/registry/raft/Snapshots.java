@@ -35,6 +35,7 @@ final class Snapshots implements StateMachineStorage {
 
     private final Path scratch;
     private @Nullable Path directory;
+    private @Nullable Path incoming;
     private volatile @Nullable SnapshotInfo latest;
 
     Snapshots(Path scratch) {
@@ -45,7 +46,8 @@ final class Snapshots implements StateMachineStorage {
     public void init(RaftStorage storage) throws IOException {
         directory = storage.getStorageDir().getStateMachineDir().toPath().toAbsolutePath();
         Files.createDirectories(directory);
-        FileUtils.deleteFully(storage.getStorageDir().getTmpDir());
+        incoming = storage.getStorageDir().getTmpDir().toPath();
+        FileUtils.deleteFully(incoming);
         rescan();
     }
 
@@ -76,13 +78,18 @@ final class Snapshots implements StateMachineStorage {
         }
     }
 
-    /** Takes up a snapshot that Ratis has just received, and which it does not flush. */
-    void adoptInstalled() throws IOException {
-        Path installed = pathOf(rescan().getLast());
-        for (Path file : filesOf(installed)) {
-            force(file);
+    /** Ratis does not flush a snapshot that it has received, before it drops the older ones and the log for it. */
+    void flushReceived() throws IOException {
+        try (Stream<Path> files = Files.walk(requireNonNull(incoming))) {
+            for (Path file : files.toList()) {
+                force(file);
+            }
         }
-        force(installed);
+    }
+
+    /** Takes up a snapshot that Ratis has just moved into place. */
+    void adoptInstalled() throws IOException {
+        rescan();
         force(requireNonNull(directory));
         force(requireNonNull(directory.getParent()));
     }

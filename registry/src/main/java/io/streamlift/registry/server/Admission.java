@@ -3,6 +3,7 @@ package io.streamlift.registry.server;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.registry.raft.Floor;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.Peer;
 import io.streamlift.registry.wire.Standing;
@@ -26,22 +27,22 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * blank, told to create, and so are all the others   found the registry
- * a leader exists                                    have it end the old membership; catch up and join under a new id
- * no leader                                          wait for every member, then see ColdStart
+ * a leader counts it as no voter, or it is blank     have the leader end any old membership; catch up, join under a new id
+ * otherwise                                          wait for every voter, then take part above a floor; see Survey
+ * it leads, and a voter has long been silent         suspend that voter, so that no restart has to wait for it
  * a majority runs, and commits nothing               start Ratis again with longer timeouts; see Patience
- * left out or behind, or closed by Ratis             begin again
+ * left out, or closed by Ratis                       begin again
  * </pre>
  */
 final class Admission implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
+    private static final String CATCHING_UP = "it is catching up";
     private static final long RETRY_MILLIS = 100;
     private static final long WATCH_MILLIS = 500;
     private static final long COMPLAINT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** Members that are too slow to elect a leader are too slow for the usual probe as well. */
     private static final long SLOW_PROBE_MILLIS = 8_000;
-
-    private static final long SILENCE_MILLIS = 8_000;
 
     private final RegistrySettings settings;
     private final MemberDirectory directory;
@@ -52,8 +53,6 @@ final class Admission implements Runnable {
     private final CountDownLatch stopped = new CountDownLatch(1);
     private volatile String obstacle = "it is starting";
     private long complainedNanos = System.nanoTime();
-    private long lastApplied = -1;
-    private long servedMillis = nowMillis();
 
     /** Whether the leader has yet to confirm this member's new id as a voter. */
     private boolean joining;
@@ -85,7 +84,7 @@ final class Admission implements Runnable {
         try {
             if (directory.membership() != null && settings.vouched()) {
                 LOG.warn("voting on the operator's word that {} is not an old copy", directory.path());
-                member.resume();
+                member.resume(Floor.NONE);
                 voting();
             }
             do {
@@ -105,35 +104,17 @@ final class Admission implements Runnable {
             stepWithoutData(own);
         } else if (!run.admitted()) {
             stepWaiting(own, run);
-        } else if (isLeftBehind(own, run)) {
-            LOG.warn("member '{}' gets nothing from a leader that is running, and joins again", settings.name());
-            standBy();
         } else if (!joining && adjustTimeouts(own, run)) {
             LOG.warn(
                     "member '{}' sets its election timeouts to {} times the usual",
                     settings.name(),
                     patience.slowness());
             member.resumeWithSlowness(patience.slowness());
-        } else if (joining || !run.raft().knowsLeader()) {
+        } else if (run.raft().isLeader() && obstacle.isEmpty()) {
+            run.changes().suspendSilent(settings.suspendMillis() * patience.slowness());
+        } else if (!obstacle.isEmpty() || !run.raft().knowsLeader()) {
             stepRunning(own, run);
         }
-    }
-
-    /** A leader commits ticks all the time. Ratis has been seen to stop sending them to a voter that had just joined. */
-    private boolean isLeftBehind(Standing own, Member.Run run) {
-        long applied = run.raft().appliedIndex();
-        if (joining || applied != lastApplied || run.raft().isLeader()) {
-            lastApplied = applied;
-            servedMillis = nowMillis();
-        } else if (nowMillis() - servedMillis > SILENCE_MILLIS) {
-            if (leaderAmong(ofSameRegistry(own, neighbours.probe(own))).isEmpty()) {
-                // The silence is everyone's. A leader that is elected later gets time of its own.
-                servedMillis = nowMillis() - SILENCE_MILLIS;
-                return false;
-            }
-            return nowMillis() - servedMillis > 2 * SILENCE_MILLIS;
-        }
-        return false;
     }
 
     private boolean adjustTimeouts(Standing own, Member.Run run) {
@@ -167,6 +148,11 @@ final class Admission implements Runnable {
             List<Peer> founders = answers.stream().map(Standing::peer).toList();
             String ids = founders.stream().map(Peer::id).sorted().collect(Collectors.joining(","));
             found(UUID.nameUUIDFromBytes(ids.getBytes(StandardCharsets.UTF_8)), founders);
+        } else if (answers.stream().anyMatch(Standing::hasData)) {
+            Survey survey = new Survey(ofOneRegistry(answers));
+            if (!standsIn(own, survey)) {
+                waitFor(obstacleIn(survey));
+            }
         } else {
             waitFor(
                     settings.create()
@@ -180,8 +166,8 @@ final class Admission implements Runnable {
         Collection<Standing> everyone = neighbours.probe(own);
         List<Standing> answers = ofSameRegistry(own, everyone);
         Optional<Standing> leader = leaderAmong(answers);
-        if (leader.isPresent()) {
-            // Ratis answers calls meant for any id, so it must stay out of reach until the old one counts no more.
+        if (leader.isPresent() && !leader.get().voters().contains(own.peer())) {
+            // The old id is given up only once it counts no more.
             if (join(leader.get(), run, false)) {
                 member.admit();
                 joining = true;
@@ -193,32 +179,59 @@ final class Admission implements Runnable {
             throw new IOException("the data directory " + directory.path()
                     + " belongs to another registry than the one at " + settings.members());
         }
-        ColdStart start = ColdStart.decide(answers);
-        if (start.chosen().contains(own.peer().id())) {
-            member.resume();
-            voting();
-        } else if (!start.missing().isEmpty()) {
-            waitFor("there is no leader, and its disk may be old, so it waits to compare logs with " + start.missing()
-                    + ". Start them, even on empty directories; if that cannot be done, vouch for this directory");
-        } else {
-            waitFor(
-                    start.chosen().isEmpty()
-                            ? "no majority of the members has its data"
-                            : "it waits for the others to elect a leader");
+        Survey survey = new Survey(answers);
+        Optional<Floor> floor = survey.floor();
+        if (floor.isPresent() && survey.isVoter(own)) {
+            obstacle = CATCHING_UP;
+            member.resume(floor.get());
+        } else if (!standsIn(own, survey)) {
+            waitFor(obstacleIn(survey));
         }
     }
 
+    /** A member that lacks a voter's data joins through a leader, unless no leader can be elected without it. */
+    private boolean standsIn(Standing own, Survey survey) throws IOException {
+        Optional<Floor> floor = survey.floor();
+        Optional<Peer> vacancy = survey.vacancyFor(own);
+        if (floor.isEmpty() || vacancy.isEmpty()) {
+            return false;
+        }
+        LOG.warn("member '{}' lacks its data, and helps to elect the only one that has it", settings.name());
+        joining = false;
+        obstacle = CATCHING_UP;
+        member.standIn(vacancy.get(), survey.best(), floor.get());
+        return true;
+    }
+
+    private static String obstacleIn(Survey survey) {
+        if (!survey.missing().isEmpty()) {
+            return "its disk may be old, so it waits to compare logs with " + survey.missing()
+                    + ". Start them, even on empty directories; if that cannot be done, vouch for this directory";
+        }
+        return survey.floor().isEmpty()
+                ? "no majority of the members has its data"
+                : "it waits for a leader to be elected";
+    }
+
     private void stepRunning(Standing own, Member.Run run) throws IOException {
-        Optional<Standing> leader = leaderAmong(ofSameRegistry(own, neighbours.probe(own)));
-        if (leader.isEmpty()) {
+        if (!joining && run.raft().hasCaughtUp() && run.raft().knowsLeader()) {
+            voting();
             return;
         }
-        if (joining && join(leader.get(), run, true)) {
-            voting();
-        } else if (!joining
-                && leader.get()
-                        .allVoters()
-                        .noneMatch(peer -> peer.id().equals(run.peer().id()))) {
+        List<Standing> answers = ofSameRegistry(own, neighbours.probe(own));
+        Survey survey = new Survey(answers);
+        // The log that set the floor may have lost its unflushed end since, or its disk.
+        survey.floor().ifPresent(run.raft()::lowerFloor);
+        Optional<Standing> leader = leaderAmong(answers);
+        if (leader.isEmpty()) {
+            if (!standsIn(own, survey) && !obstacle.isEmpty()) {
+                waitFor(obstacleIn(survey));
+            }
+        } else if (joining) {
+            if (join(leader.get(), run, true)) {
+                voting();
+            }
+        } else if (leader.get().allVoters().noneMatch(run.peer()::equals)) {
             standBy();
         }
     }
@@ -240,15 +253,17 @@ final class Admission implements Runnable {
     }
 
     private void standBy() throws IOException {
+        joining = false;
         obstacle = "it is loading its data";
         member.standBy();
     }
 
     private void voting() {
         joining = false;
-        servedMillis = nowMillis();
-        obstacle = "";
-        LOG.info("member '{}' votes", settings.name());
+        if (!obstacle.isEmpty()) {
+            obstacle = "";
+            LOG.info("member '{}' votes", settings.name());
+        }
     }
 
     private void waitFor(String reason) {
@@ -257,6 +272,11 @@ final class Admission implements Runnable {
             complainedNanos = System.nanoTime();
             LOG.warn("member '{}' does not vote yet: {}", settings.name(), reason);
         }
+    }
+
+    /** A blank member has only its settings to tell it which registry is meant. */
+    private static List<Standing> ofOneRegistry(Collection<Standing> answers) {
+        return ofSameRegistry(new Survey(answers).best(), answers);
     }
 
     private static List<Standing> ofSameRegistry(Standing own, Collection<Standing> answers) {
@@ -268,6 +288,6 @@ final class Admission implements Runnable {
     private static Optional<Standing> leaderAmong(Collection<Standing> answers) {
         return answers.stream()
                 .filter(other -> other.phase() == Standing.Phase.LEADING)
-                .max(Comparator.comparingLong(Standing::lastTerm));
+                .max(Comparator.comparingLong(Standing::term));
     }
 }

@@ -14,10 +14,12 @@ import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.FrameHandler;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /** The serving end of one connection. It stops reading while the caller does not read, or has too many calls open. */
 final class CallHandler extends FrameHandler {
     private static final int MAX_OPEN = 4096;
+    private static final long GREETING_SECONDS = 10;
 
     private final Service service;
     private final boolean secured;
@@ -27,6 +29,19 @@ final class CallHandler extends FrameHandler {
     CallHandler(Service service, boolean secured) {
         this.secured = secured;
         this.service = service;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        var _ = context.executor()
+                .schedule(
+                        () -> {
+                            if (!isGreeted()) {
+                                var _ = context.close();
+                            }
+                        },
+                        GREETING_SECONDS,
+                        TimeUnit.SECONDS);
     }
 
     /** The cluster is checked call by call, since a node learns it only from its first boot. */

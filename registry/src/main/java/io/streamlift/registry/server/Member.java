@@ -2,7 +2,10 @@ package io.streamlift.registry.server;
 
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.registry.raft.Carrier;
+import io.streamlift.registry.raft.Floor;
 import io.streamlift.registry.raft.RaftDivision;
+import io.streamlift.registry.raft.RaftSetup;
 import io.streamlift.registry.raft.ReplicatedRegistry;
 import io.streamlift.registry.server.MemberDirectory.Membership;
 import io.streamlift.registry.wire.Peer;
@@ -29,6 +32,7 @@ final class Member implements AutoCloseable {
 
     private final RegistrySettings settings;
     private final MemberDirectory directory;
+    private final Carrier carrier;
     private final BiConsumer<String, Throwable> onFailure;
 
     /** Never stored before it is used, so it has certainly never voted. */
@@ -37,7 +41,12 @@ final class Member implements AutoCloseable {
     private volatile @Nullable Run run;
     private int slowness = 1;
 
-    Member(RegistrySettings settings, MemberDirectory directory, BiConsumer<String, Throwable> onFailure) {
+    Member(
+            RegistrySettings settings,
+            MemberDirectory directory,
+            Carrier carrier,
+            BiConsumer<String, Throwable> onFailure) {
+        this.carrier = carrier;
         this.settings = settings;
         this.directory = directory;
         this.onFailure = onFailure;
@@ -54,6 +63,13 @@ final class Member implements AutoCloseable {
     Run admitted() {
         Run current = run;
         return current != null && current.admitted() && current.raft().isAlive() ? current : null;
+    }
+
+    /** Null unless it takes part in Raft and has caught up (P5). */
+    @Nullable
+    Run serving() {
+        Run current = admitted();
+        return current != null && current.raft().hasCaughtUp() ? current : null;
     }
 
     /** Null while Ratis is being started on its data, when its log cannot be told. */
@@ -76,7 +92,15 @@ final class Member implements AutoCloseable {
     /** Starts a blank directory as one of the first members. */
     void found(UUID group, List<Peer> founders) throws IOException {
         directory.save(new Membership(group, founder.id(), founders));
-        resume();
+        resume(Floor.NONE);
+    }
+
+    /** Takes over the id of a voter whose data is gone. Whatever log it has is behind the floor, and of no use. */
+    void standIn(Peer voter, Standing best, Floor floor) throws IOException {
+        close();
+        directory.setLogAside();
+        directory.save(new Membership(best.group(), voter.id(), best.voters()));
+        resume(floor);
     }
 
     /** Gives a blank directory to a registry, under an id that is no member of it. */
@@ -87,18 +111,18 @@ final class Member implements AutoCloseable {
 
     /** Opens the data under a new id, out of reach. With an id that its log does not name, Ratis asks for no votes. */
     void standBy() throws IOException {
-        start(Peer.fresh(settings.name(), settings.advertised()), false);
+        start(Peer.fresh(settings.name(), settings.advertised()), Floor.NONE, false);
     }
 
-    /** Opens the data under the id it was written with, and takes part at once. */
-    void resume() throws IOException {
-        start(new Peer(requireNonNull(directory.membership()).id(), settings.advertised()), true);
+    /** Opens the data under the id it was written with, and takes part as far as the floor allows. */
+    void resume(Floor floor) throws IOException {
+        start(new Peer(requireNonNull(directory.membership()).id(), settings.advertised()), floor, true);
     }
 
-    /** Ratis fixes its timeouts at its start. The id can be kept: the directory has never left this process's hands. */
+    /** Ratis fixes its timeouts at its start. The floor stands: the directory has not left this process's hands. */
     void resumeWithSlowness(int factor) throws IOException {
         slowness = factor;
-        resume();
+        resume(requireNonNull(run).raft().floor());
     }
 
     /** Takes on the new id of a member that stands by, and lets the leader reach it. */
@@ -118,18 +142,20 @@ final class Member implements AutoCloseable {
         }
     }
 
-    private void start(Peer peer, boolean admitted) throws IOException {
+    private void start(Peer peer, Floor floor, boolean admitted) throws IOException {
         close();
         Membership membership = requireNonNull(directory.membership());
         try {
             ReplicatedRegistry registry = new ReplicatedRegistry(
-                    directory.path(),
-                    membership.group(),
-                    peer.id(),
-                    membership.founders(),
-                    settings.snapshotEntries(),
-                    slowness,
-                    settings.tls(),
+                    new RaftSetup(
+                            directory.path(),
+                            membership.group(),
+                            peer.id(),
+                            membership.founders(),
+                            floor,
+                            settings.snapshotEntries(),
+                            slowness),
+                    carrier,
                     onFailure);
             run = new Run(registry, new MembershipChanges(registry, peer), peer, admitted);
         } catch (IOException | RuntimeException e) {

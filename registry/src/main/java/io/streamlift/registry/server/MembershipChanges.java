@@ -12,6 +12,7 @@ import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.Peer;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -98,13 +99,42 @@ final class MembershipChanges {
             List<Peer> staying = voters.stream()
                     .filter(peer -> !peer.name().equals(request.name()))
                     .toList();
-            if (2 * staying.stream().filter(raft::hears).count() <= staying.size()) {
+            if (!isMajorityUp(staying)) {
                 return reply(new Rejected(
                         "without '" + request.name() + "', too few members would be up to form a majority"));
             }
             return registry.serve(request)
                     .thenComposeAsync(done -> done instanceof Done ? change(voters, staying, done) : reply(done));
         });
+    }
+
+    /**
+     * Takes the vote from a member that has long been silent, so that the others can restart without hearing from it.
+     * It stays invited, and joins again by itself. Two voters always remain, since one could not tell an old disk.
+     */
+    void suspendSilent(long silentMillis) {
+        List<Peer> voters = raft.voters();
+        Optional<Peer> silent = voters.stream()
+                .filter(peer -> raft.silentMillis(peer) > silentMillis)
+                .findFirst();
+        List<Peer> staying = voters.stream()
+                .filter(peer -> !silent.equals(Optional.of(peer)))
+                .toList();
+        if (silent.isEmpty() || staying.size() < 2 || !isMajorityUp(staying)) {
+            return;
+        }
+        String name = silent.get().name();
+        var _ = alone(() -> registry.serve(new AdminRequest.AddMember(name)).thenComposeAsync(invited -> {
+            if (!(invited instanceof Done)) {
+                return reply(invited);
+            }
+            LOG.warn("member '{}' is silent, and loses its vote until it is back", name);
+            return change(voters, staying, invited);
+        }));
+    }
+
+    private boolean isMajorityUp(List<Peer> voters) {
+        return 2 * voters.stream().filter(raft::hears).count() > voters.size();
     }
 
     private CompletableFuture<RegistryReply> change(List<Peer> voters, List<Peer> next, RegistryReply done) {

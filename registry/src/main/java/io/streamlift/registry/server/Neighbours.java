@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking calls to other members, each over a connection of its own. Only admission makes them, and rarely. */
@@ -34,32 +35,22 @@ final class Neighbours {
         addresses = new LinkedHashSet<>(seeds);
     }
 
-    /** The standing of every member that answers in time, this one's among them. Returns early if one leads. */
+    /** The standing of every member that answers in time, this one's among them. */
     Collection<Standing> probe(Standing own) {
         return probe(own, PROBE_MILLIS);
     }
 
     Collection<Standing> probe(Standing own, long timeoutMillis) {
-        own.allVoters().forEach(peer -> addresses.add(peer.address()));
+        Stream.concat(own.allVoters(), own.settledVoters().stream()).forEach(peer -> addresses.add(peer.address()));
         List<CompletableFuture<Optional<Answer>>> calls = addresses.stream()
                 .map(address -> call(address, new Call.Probe(), timeoutMillis))
                 .toList();
-        CompletableFuture<Void> enough = CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new));
-        for (CompletableFuture<Optional<Answer>> call : calls) {
-            var _ = call.thenAccept(answer -> {
-                if (answer.orElse(null) instanceof Standing other
-                        && other.phase() == Standing.Phase.LEADING
-                        && other.group().equals(own.group())) {
-                    enough.complete(null);
-                }
-            });
-        }
-        enough.join();
         Map<String, Standing> byName = new TreeMap<>();
         for (CompletableFuture<Optional<Answer>> call : calls) {
-            if (call.getNow(Optional.empty()).orElse(null) instanceof Standing other) {
+            if (call.join().orElse(null) instanceof Standing other) {
                 byName.put(other.peer().name(), other);
-                other.allVoters().forEach(peer -> addresses.add(peer.address()));
+                Stream.concat(other.allVoters(), other.settledVoters().stream())
+                        .forEach(peer -> addresses.add(peer.address()));
             }
         }
         byName.put(own.peer().name(), own);

@@ -3,6 +3,7 @@ package io.streamlift.registry.server;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.streamlift.registry.wire.RegistryTls;
 import java.io.IOException;
@@ -31,7 +32,8 @@ public final class RegistryServer implements AutoCloseable {
             throws IOException {
         this.directory = directory;
         this.onFailure = onFailure;
-        member = new Member(settings, directory, this::fail);
+        SslContext calling = RegistryTls.calling(settings.tls());
+        member = new Member(settings, directory, new Wires(loops.next(), calling), this::fail);
         try {
             port = new Port(settings.listen(), settings.tls(), loops, new Service(member));
         } catch (IOException e) {
@@ -39,11 +41,7 @@ public final class RegistryServer implements AutoCloseable {
             throw e;
         }
         admission = new Admission(
-                settings,
-                directory,
-                member,
-                new Neighbours(loops, RegistryTls.calling(settings.tls()), settings.members()),
-                this::fail);
+                settings, directory, member, new Neighbours(loops, calling, settings.members()), this::fail);
         admissionThread =
                 Thread.ofPlatform().name("registry-admission").daemon().start(admission);
     }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param vouched the operator's word that the directory is not an old copy, so that the member votes without waiting
  *     for others that are gone. A wrong word can lose records
  * @param snapshotEntries how many commands to apply between snapshots, at most
+ * @param suspendMillis how long a member may be silent before the leader takes its vote
  * @param tls its certificate, or null to speak in the clear and believe anyone
  */
 public record RegistrySettings(
@@ -29,8 +30,12 @@ public record RegistrySettings(
         boolean create,
         boolean vouched,
         long snapshotEntries,
+        long suspendMillis,
         @Nullable Tls tls) {
     private static final long SNAPSHOT_ENTRIES = 16_384;
+
+    /** Longer than a restart takes, so that the voters seldom change. */
+    private static final long SUSPEND_MILLIS = 10_000;
 
     public RegistrySettings {
         if (!MemberNames.isValid(name)) {
@@ -56,20 +61,35 @@ public record RegistrySettings(
     public static RegistrySettings of(
             String name, Path dataDirectory, String listen, String advertised, List<String> members, boolean create) {
         return new RegistrySettings(
-                name, dataDirectory, listen, advertised, members, create, false, SNAPSHOT_ENTRIES, null);
+                name,
+                dataDirectory,
+                listen,
+                advertised,
+                members,
+                create,
+                false,
+                SNAPSHOT_ENTRIES,
+                SUSPEND_MILLIS,
+                null);
     }
 
     public RegistrySettings withVouched(boolean word) {
         return new RegistrySettings(
-                name, dataDirectory, listen, advertised, members, create, word, snapshotEntries, tls);
+                name, dataDirectory, listen, advertised, members, create, word, snapshotEntries, suspendMillis, tls);
     }
 
     public RegistrySettings withTls(@Nullable Tls own) {
         return new RegistrySettings(
-                name, dataDirectory, listen, advertised, members, create, vouched, snapshotEntries, own);
+                name, dataDirectory, listen, advertised, members, create, vouched, snapshotEntries, suspendMillis, own);
     }
 
     RegistrySettings withSnapshotEntries(long entries) {
-        return new RegistrySettings(name, dataDirectory, listen, advertised, members, create, vouched, entries, tls);
+        return new RegistrySettings(
+                name, dataDirectory, listen, advertised, members, create, vouched, entries, suspendMillis, tls);
+    }
+
+    RegistrySettings withSuspendMillis(long millis) {
+        return new RegistrySettings(
+                name, dataDirectory, listen, advertised, members, create, vouched, snapshotEntries, millis, tls);
     }
 }

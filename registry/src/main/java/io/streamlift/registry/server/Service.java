@@ -10,12 +10,10 @@ import io.streamlift.registry.state.Registry;
 import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.Peer;
-import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Answers the calls that come to this member's port. Never blocks. */
 final class Service {
@@ -29,8 +27,9 @@ final class Service {
 
     /** Never completes exceptionally: whatever this member cannot serve, the caller should take elsewhere. */
     CompletableFuture<Answer> answer(Call call) {
-        Member.Run run = member.admitted();
+        Member.Run run = member.serving();
         return switch (call) {
+            case Call.Raft message -> deliver(message);
             case Call.Probe _ ->
                 CompletableFuture.completedFuture(Objects.requireNonNullElse(member.standing(), NOT_HERE));
             case Call.Locate(UUID cluster)
@@ -45,11 +44,14 @@ final class Service {
         };
     }
 
-    /** Where to pass on Raft's connections, or null while they must be refused. */
-    @Nullable
-    InetSocketAddress raftAddress() {
+    private CompletableFuture<Answer> deliver(Call.Raft message) {
         Member.Run run = member.admitted();
-        return run == null ? null : run.raft().address();
+        if (run == null || !run.peer().id().equals(message.to())) {
+            return CompletableFuture.completedFuture(NOT_HERE);
+        }
+        return run.raft()
+                .receive(message)
+                .handle((reply, failure) -> failure == null ? new Answer.Raft(reply) : NOT_HERE);
     }
 
     /** Addresses get reused, and another cluster's heartbeats would be taken for those of our own nodes. */

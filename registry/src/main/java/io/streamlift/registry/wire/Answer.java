@@ -8,7 +8,7 @@ import io.streamlift.protocol.wire.WireWriter;
 import java.util.List;
 
 /** What a member says to a {@link Call}. */
-public sealed interface Answer permits Answer.Reply, Answer.Directions, Standing {
+public sealed interface Answer permits Answer.Reply, Answer.Directions, Answer.Raft, Standing {
     /** {@code members} is the hash of the list that {@link Directions} would give, or 0, so that a change is noticed at once. */
     record Reply(RegistryReply reply, int members) implements Answer {
         public Reply(RegistryReply reply) {
@@ -19,12 +19,26 @@ public sealed interface Answer permits Answer.Reply, Answer.Directions, Standing
     /** Whether this member leads, and the addresses of the members it knows. */
     record Directions(boolean leads, List<String> members) implements Answer {}
 
+    /** The reply to one of Raft's messages. */
+    final class Raft implements Answer {
+        private final byte[] payload;
+
+        public Raft(byte[] payload) {
+            this.payload = payload;
+        }
+
+        public byte[] payload() {
+            return payload;
+        }
+    }
+
     static Answer read(WireReader in) {
         int code = in.u8();
         return switch (code) {
             case 1 -> new Reply(RegistryCodec.readReply(in), in.fixed32());
             case 2 -> new Directions(in.bool(), in.list(WireReader::string));
             case 3 -> Standing.readFields(in);
+            case 4 -> new Raft(in.bytes());
             default -> throw new MalformedException("unknown answer " + code);
         };
     }
@@ -44,6 +58,10 @@ public sealed interface Answer permits Answer.Reply, Answer.Directions, Standing
             case Standing standing -> {
                 out.u8(3);
                 standing.writeFields(out);
+            }
+            case Raft raft -> {
+                out.u8(4);
+                out.bytes(raft.payload());
             }
         }
     }

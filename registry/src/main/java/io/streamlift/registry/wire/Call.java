@@ -24,6 +24,39 @@ public sealed interface Call {
      */
     record Join(UUID group, Peer peer, boolean listening) implements Call {}
 
+    /** From another member, for the one with that id. Answered {@code Raft}, or {@code Directions} if it is refused. */
+    final class Raft implements Call {
+        /** The first three carry Ratis's own encoding. A read is empty, and is answered with an index. */
+        public enum Kind {
+            VOTE,
+            APPEND,
+            SNAPSHOT,
+            READ
+        }
+
+        private final String to;
+        private final Kind kind;
+        private final byte[] payload;
+
+        public Raft(String to, Kind kind, byte[] payload) {
+            this.to = to;
+            this.kind = kind;
+            this.payload = payload;
+        }
+
+        public String to() {
+            return to;
+        }
+
+        public Kind kind() {
+            return kind;
+        }
+
+        public byte[] payload() {
+            return payload;
+        }
+    }
+
     static Call read(WireReader in) {
         int code = in.u8();
         return switch (code) {
@@ -31,6 +64,7 @@ public sealed interface Call {
             case 2 -> new Locate(in.uuid());
             case 3 -> new Probe();
             case 4 -> new Join(in.uuid(), Peer.read(in), in.bool());
+            case 5 -> new Raft(in.string(), in.oneOf(Raft.Kind.values()), in.bytes());
             default -> throw new MalformedException("unknown call " + code);
         };
     }
@@ -52,6 +86,12 @@ public sealed interface Call {
                 out.uuid(group);
                 peer.write(out);
                 out.bool(listening);
+            }
+            case Raft raft -> {
+                out.u8(5);
+                out.string(raft.to());
+                out.u8(raft.kind().ordinal());
+                out.bytes(raft.payload());
             }
         }
     }

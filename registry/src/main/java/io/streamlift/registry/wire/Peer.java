@@ -5,7 +5,7 @@ import io.streamlift.protocol.wire.WireWriter;
 import java.util.UUID;
 
 /**
- * One membership of the registry. A member keeps its name, but gets a new id each time it joins.
+ * One membership of the registry. A member keeps its id across restarts, and gets a new one when it joins again.
  *
  * @param id its Raft id: the name, then {@code @} and a random number
  */

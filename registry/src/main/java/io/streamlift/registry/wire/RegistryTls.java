@@ -6,15 +6,11 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
 import java.io.UncheckedIOException;
-import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** The TLS of the registry's own calls. Both ends show a certificate, and no client's or operator's will do. */
 public final class RegistryTls {
-    /** The server name that callers ask for, by which a member tells them from Raft without ending Raft's TLS. */
-    public static final String CALLS = "calls.registry.invalid";
-
     private RegistryTls() {}
 
     /** For {@link Connection#open}. Both are null in a cluster that is not secured. */
@@ -24,8 +20,7 @@ public final class RegistryTls {
                 : build(SslContextBuilder.forClient()
                         .keyManager(tls.keys())
                         .trustManager(tls.trusting(Role.REGISTRY))
-                        .endpointIdentificationAlgorithm(null)
-                        .serverName(new SNIHostName(CALLS)));
+                        .endpointIdentificationAlgorithm(null));
     }
 
     public static SslContext serving(Tls tls) {

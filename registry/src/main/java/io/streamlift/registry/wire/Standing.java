@@ -10,13 +10,20 @@ import java.util.stream.Stream;
  * What one member tells another that is deciding how it may start.
  *
  * @param group the Raft group, which names the registry; meaningless while it is {@code FOUNDING} or {@code BLANK}
- * @param lastTerm the term of the last entry in its log, or 0
- * @param length how many entries its log has ever had
+ * @param term the latest term that it has seen
  * @param voters the members by the latest configuration in its log
  * @param formerVoters the members before that, if the log ends in the middle of a change
+ * @param settledVoters the members by the latest configuration that it knows to be committed
  */
 public record Standing(
-        Peer peer, Phase phase, UUID group, long lastTerm, long length, List<Peer> voters, List<Peer> formerVoters)
+        Peer peer,
+        Phase phase,
+        UUID group,
+        long term,
+        LogEnd log,
+        List<Peer> voters,
+        List<Peer> formerVoters,
+        List<Peer> settledVoters)
         implements Answer {
     /** How far a member has come. */
     public enum Phase {
@@ -32,7 +39,7 @@ public record Standing(
     }
 
     public static Standing withoutData(Peer peer, Phase phase) {
-        return new Standing(peer, phase, new UUID(0, 0), 0, 0, List.of(), List.of());
+        return new Standing(peer, phase, new UUID(0, 0), 0, LogEnd.EMPTY, List.of(), List.of(), List.of());
     }
 
     public boolean hasData() {
@@ -53,7 +60,8 @@ public record Standing(
                 in.oneOf(Phase.values()),
                 in.uuid(),
                 in.varlong(),
-                in.varlong(),
+                new LogEnd(in.varlong(), in.varlong()),
+                in.list(Peer::read),
                 in.list(Peer::read),
                 in.list(Peer::read));
     }
@@ -62,9 +70,11 @@ public record Standing(
         peer.write(out);
         out.u8(phase.ordinal());
         out.uuid(group);
-        out.varint(lastTerm);
-        out.varint(length);
+        out.varint(term);
+        out.varint(log.term());
+        out.varint(log.length());
         out.list(voters, Peer::write);
         out.list(formerVoters, Peer::write);
+        out.list(settledVoters, Peer::write);
     }
 }

@@ -3,6 +3,9 @@ package io.streamlift.registry.server;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
@@ -17,6 +20,9 @@ import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.registry.Witness;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.link.RegistryLink;
+import io.streamlift.registry.wire.Call;
+import io.streamlift.registry.wire.Peer;
+import io.streamlift.registry.wire.Standing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -30,6 +36,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
@@ -127,6 +134,26 @@ final class Members implements AutoCloseable {
                 "every member to vote",
                 () -> running.values().stream()
                         .allMatch(server -> server.obstacle().isEmpty()));
+    }
+
+    /** Asks the leader to add a member, as its process would, and then never answers. */
+    void beginToJoinAndDie(String name) {
+        EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+        try {
+            Peer peer = Peer.fresh(name, address(name));
+            Neighbours neighbours = new Neighbours(loops, null, founders);
+            Standing leader = neighbours.probe(Standing.withoutData(peer, Standing.Phase.BLANK)).stream()
+                    .filter(other -> other.phase() == Standing.Phase.LEADING)
+                    .findAny()
+                    .orElseThrow();
+            String address = leader.peer().address();
+            assertThat(neighbours.join(address, new Call.Join(leader.group(), peer, false)))
+                    .isInstanceOf(RegistryReply.Done.class);
+            assertThat(neighbours.join(address, new Call.Join(leader.group(), peer, true)))
+                    .isInstanceOf(Unavailable.class);
+        } finally {
+            var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        }
     }
 
     void wipe(String name) throws IOException {

@@ -48,6 +48,7 @@ import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
+import io.streamlift.registry.wire.LogEnd;
 import io.streamlift.registry.wire.Peer;
 import io.streamlift.registry.wire.Standing;
 import java.util.Arrays;
@@ -127,7 +128,15 @@ class DecoderFuzzTest {
         Stream<Answer> others = Stream.of(
                 new Answer.Reply(new Unavailable("no")),
                 new Answer.Directions(true, List.of("a:1")),
-                new Standing(peer, Standing.Phase.WAITING, Scene.CLUSTER, 2, 3, List.of(peer), List.of()));
+                new Standing(
+                        peer,
+                        Standing.Phase.WAITING,
+                        Scene.CLUSTER,
+                        2,
+                        new LogEnd(2, 3),
+                        List.of(peer),
+                        List.of(),
+                        List.of(peer)));
         return Stream.concat(requests().stream().map(request -> new Answer.Reply(scene.ask(request))), others)
                 .toList();
     }

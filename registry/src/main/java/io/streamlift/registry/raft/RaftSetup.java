@@ -1,0 +1,21 @@
+package io.streamlift.registry.raft;
+
+import io.streamlift.registry.wire.Peer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * What one run of Ratis starts from.
+ *
+ * @param id under an id that its log does not name, it holds no election and only listens
+ * @param founders the members to assume if the log names none
+ * @param slowness what to multiply the election timeouts by
+ */
+public record RaftSetup(
+        Path directory, UUID group, String id, List<Peer> founders, Floor floor, long snapshotEntries, int slowness) {
+    /** Where Ratis keeps its log and snapshots. */
+    public static Path logDirectory(Path directory) {
+        return directory.resolve("raft");
+    }
+}

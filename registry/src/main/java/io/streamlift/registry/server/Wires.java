@@ -1,0 +1,80 @@
+package io.streamlift.registry.server;
+
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
+import io.streamlift.registry.raft.Carrier;
+import io.streamlift.registry.wire.Answer;
+import io.streamlift.registry.wire.Call;
+import io.streamlift.registry.wire.Connection;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The standing connections that carry Raft's messages, one to each member, all on one event loop. */
+final class Wires implements Carrier {
+    /** Long, since a member that answers late is better than none. Raft's own timeouts decide who leads. */
+    private static final long SILENT_MILLIS = 10_000;
+
+    /** Short, since an attempt that began during a partition would go on waiting after it. */
+    private static final long GREETING_MILLIS = 3_000;
+
+    private static final long WATCH_MILLIS = 250;
+
+    private record Wire(Connection connection, CompletableFuture<Void> settled) {}
+
+    private final EventLoop loop;
+    private final @Nullable SslContext tls;
+    private final Map<String, Wire> wires = new HashMap<>();
+
+    Wires(EventLoop loop, @Nullable SslContext tls) {
+        this.tls = tls;
+        this.loop = loop;
+        var _ = loop.scheduleWithFixedDelay(this::watch, WATCH_MILLIS, WATCH_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> carry(String address, Call.Raft message) {
+        CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        try {
+            loop.execute(() -> send(address, message, reply));
+        } catch (RejectedExecutionException e) {
+            reply.completeExceptionally(new IOException("this member is stopping", e));
+        }
+        return reply;
+    }
+
+    private void send(String address, Call.Raft message, CompletableFuture<byte[]> reply) {
+        Wire wire = wires.compute(
+                address, (_, old) -> old == null || old.connection().isClosed() ? open(address) : old);
+        var _ = wire.settled()
+                .thenRun(() -> wire.connection().call(message, answer -> {
+                    if (answer instanceof Answer.Raft raft) {
+                        reply.complete(raft.payload());
+                    } else {
+                        reply.completeExceptionally(new IOException(address + " did not take the message"));
+                    }
+                }));
+    }
+
+    private Wire open(String address) {
+        CompletableFuture<Void> settled = new CompletableFuture<>();
+        Connection connection = Connection.open(loop, tls, address, () -> settled.complete(null));
+        connection.whenClosed(() -> settled.complete(null));
+        return new Wire(connection, settled);
+    }
+
+    private void watch() {
+        for (Wire wire : List.copyOf(wires.values())) {
+            Connection connection = wire.connection();
+            if (connection.silentMillis() > (connection.isReady() ? SILENT_MILLIS : GREETING_MILLIS)) {
+                connection.close();
+            }
+        }
+        wires.values().removeIf(wire -> wire.connection().isClosed());
+    }
+}

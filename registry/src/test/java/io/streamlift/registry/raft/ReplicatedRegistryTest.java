@@ -1,0 +1,106 @@
+package io.streamlift.registry.raft;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.streamlift.registry.wire.Call;
+import io.streamlift.registry.wire.LogEnd;
+import io.streamlift.registry.wire.Peer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three members whose messages go by way of a method call, so that they can be cut off from one moment to the next. */
+@Timeout(120)
+class ReplicatedRegistryTest {
+    private static final UUID GROUP = new UUID(1, 1);
+    private static final List<Peer> PEERS = Stream.of("a", "b", "c")
+            .map(name -> new Peer(name + "@1", name + ":1"))
+            .toList();
+
+    private final Map<String, ReplicatedRegistry> byAddress = new ConcurrentHashMap<>();
+    private final AtomicInteger refusedVotes = new AtomicInteger();
+    private volatile boolean cut;
+
+    @TempDir
+    Path root;
+
+    private ReplicatedRegistry start(int index, Floor floor) throws IOException {
+        Peer peer = PEERS.get(index);
+        RaftSetup setup = new RaftSetup(root.resolve(peer.name()), GROUP, peer.id(), PEERS, floor, 1000, 1);
+        ReplicatedRegistry member = new ReplicatedRegistry(setup, this::carry, (_, _) -> {});
+        byAddress.put(peer.address(), member);
+        return member;
+    }
+
+    private CompletableFuture<byte[]> carry(String address, Call.Raft message) {
+        ReplicatedRegistry member = byAddress.get(address);
+        if (cut || member == null) {
+            return CompletableFuture.failedFuture(new IOException("cut off"));
+        }
+        return member.raft().receive(message).whenComplete((_, failure) -> {
+            if (failure != null && message.kind() == Call.Raft.Kind.VOTE) {
+                refusedVotes.incrementAndGet();
+            }
+        });
+    }
+
+    private Optional<ReplicatedRegistry> leader() {
+        return byAddress.values().stream()
+                .filter(member -> member.raft().isLeader())
+                .findAny();
+    }
+
+    private static void await(BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) {
+            Thread.sleep(10);
+        }
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        for (ReplicatedRegistry member : byAddress.values()) {
+            member.close();
+        }
+    }
+
+    @Test
+    void aLeaderThatHasJustBeenCutOffConfirmsNoRead() throws Exception {
+        start(0, Floor.NONE);
+        start(1, Floor.NONE);
+        await(() -> leader().map(leader -> leader.raft()
+                        .catchUp()
+                        .handle((_, failure) -> failure == null)
+                        .join())
+                .orElse(false));
+        ReplicatedRegistry leader = leader().orElseGet(() -> requireNonNull(byAddress.get("a:1")));
+
+        cut = true;
+        assertThatThrownBy(() -> leader.raft().catchUp().join()).isInstanceOf(CompletionException.class);
+    }
+
+    @Test
+    void aMemberBelowItsFloorNeitherVotesNorStandsUntilTheFloorIsLowered() throws Exception {
+        start(0, Floor.NONE);
+        ReplicatedRegistry forgetful = start(1, new Floor(0, new LogEnd(1, 5), true));
+        await(() -> refusedVotes.get() >= 3 || leader().isPresent());
+        assertThat(leader()).isEmpty();
+
+        forgetful.raft().lowerFloor(Floor.NONE);
+        await(() -> leader().isPresent());
+    }
+}

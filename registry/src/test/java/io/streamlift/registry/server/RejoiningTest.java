@@ -1,0 +1,145 @@
+package io.streamlift.registry.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Members that come back, in the ways that once left them out or stopped the registry. */
+@Timeout(180)
+class RejoiningTest {
+    @TempDir
+    Path root;
+
+    private Members quickToSuspend() throws IOException {
+        return new Members(root, settings -> settings.withSnapshotEntries(40).withSuspendMillis(1_000), "a", "b", "c");
+    }
+
+    private static void awaitSuspension(Members members, String name) {
+        members.await(
+                name + " to lose its vote",
+                () -> members.status().members().stream()
+                        .anyMatch(member ->
+                                member.name().equals(name) && member.address().isEmpty()));
+        // The leader has applied the change once it has applied something later.
+        members.create("after-" + name, 3);
+    }
+
+    @Test
+    void aMemberThatDiesWhileItJoinsDoesNotBlockItsNextStart() throws IOException {
+        try (Members members = new Members(root, "a", "b", "c")) {
+            String name = members.followers().getFirst();
+            members.stop(name);
+            members.wipe(name);
+            members.beginToJoinAndDie(name);
+
+            members.start(name);
+            members.awaitAllVoting();
+            members.stop(members.leader());
+            members.create("s", 1);
+        }
+    }
+
+    @Test
+    void membersThatRestartAgainAndAgainAmongSnapshotsAreAlwaysFed() throws IOException {
+        try (Members members = new Members(root, "a", "b", "c")) {
+            for (int round = 0; round < 12; round++) {
+                String name = members.followers().get(round % 2);
+                members.stop(name);
+                members.create(round + "-", 5 * round);
+                if (round % 3 == 0) {
+                    members.wipe(name);
+                }
+                members.start(name);
+                members.awaitAllVoting();
+            }
+            // From here on nothing is committed without the member that started last.
+            members.stop(members.followers().getFirst());
+            members.create("last", 3);
+            members.assertExist("11-", 55);
+            assertThat(members.failures).isEmpty();
+        }
+    }
+
+    @Test
+    void anOldDiskCatchesUpUnderTheLeaderThatHeardItAcknowledgeMore() throws IOException {
+        try (Members members = new Members(root, UnaryOperator.identity(), "a", "b", "c")) {
+            List<String> followers = members.followers();
+            String name = followers.getFirst();
+            members.stop(name);
+            members.backUp(name);
+            members.start(name);
+            members.awaitAllVoting();
+            members.create("s", 20);
+            members.stop(name);
+            members.rollBack(name);
+
+            members.start(name);
+            members.awaitAllVoting();
+            members.stop(followers.getLast());
+            members.create("t", 3);
+            members.assertExist("s", 20);
+        }
+    }
+
+    @Test
+    void withOneMemberLongDeadTheOthersRestartOnGoodOldAndEmptyDisks() throws IOException {
+        try (Members members = quickToSuspend()) {
+            members.stop("b");
+            members.backUp("b");
+            members.start("b");
+            members.awaitAllVoting();
+            members.stop("c");
+            awaitSuspension(members, "c");
+
+            members.stop("a", "b");
+            members.start("a", "b");
+            members.create("good", 5);
+
+            members.stop("b");
+            members.rollBack("b");
+            members.start("b");
+            members.create("old", 5);
+
+            members.stop("a");
+            members.wipe("a");
+            members.start("a");
+            members.create("empty", 5);
+
+            members.start("c");
+            members.awaitAllVoting();
+            members.stop("b");
+            List.of("good", "old", "empty").forEach(prefix -> members.assertExist(prefix, 5));
+            assertThat(members.failures).isEmpty();
+        }
+    }
+
+    @Test
+    void aSuspendedMemberAndAnOldDiskDoNotOutvoteTheOneWithTheData() throws IOException {
+        try (Members members = quickToSuspend()) {
+            members.stop("b");
+            members.backUp("b");
+            members.start("b");
+            members.awaitAllVoting();
+            members.stop("c");
+            awaitSuspension(members, "c");
+            members.create("precious", 5);
+            members.stop("a", "b");
+            members.rollBack("b");
+
+            members.start("b", "c");
+            members.await("b to miss a", () -> members.server("b").obstacle().contains("compare logs with [a]"));
+            // Even the operator's word for c, which is true, gives it no vote from b.
+            members.stop("c");
+            members.start(members.settings("c", false).withVouched(true));
+            members.start("a");
+            members.assertExist("precious", 5);
+            members.awaitAllVoting();
+        }
+    }
+}

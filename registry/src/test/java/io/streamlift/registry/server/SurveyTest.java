@@ -1,0 +1,88 @@
+package io.streamlift.registry.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.registry.raft.Floor;
+import io.streamlift.registry.wire.LogEnd;
+import io.streamlift.registry.wire.Peer;
+import io.streamlift.registry.wire.Standing;
+import io.streamlift.registry.wire.Standing.Phase;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class SurveyTest {
+    private static final List<Peer> TWO = List.of(peer("a"), peer("b"));
+    private static final List<Peer> THREE = List.of(peer("a"), peer("b"), peer("c"));
+
+    private static Peer peer(String name) {
+        return new Peer(name + "@1", name + ":1");
+    }
+
+    private static Standing member(
+            String name, long term, LogEnd log, List<Peer> voters, List<Peer> former, List<Peer> settled) {
+        return new Standing(peer(name), Phase.WAITING, new UUID(1, 1), term, log, voters, former, settled);
+    }
+
+    private static Standing member(String name, long term, LogEnd log) {
+        return member(name, term, log, THREE, List.of(), THREE);
+    }
+
+    private static Standing blank(String name) {
+        return Standing.withoutData(Peer.fresh(name, name + ":1"), Phase.BLANK);
+    }
+
+    @Test
+    void aMajorityIsNotEnoughWhileAVoterIsUnheard() {
+        Survey survey = new Survey(List.of(member("a", 2, new LogEnd(2, 50)), member("b", 2, new LogEnd(2, 50))));
+        assertThat(survey.missing()).containsExactly("c");
+        assertThat(survey.floor()).isEmpty();
+    }
+
+    @Test
+    void theFloorIsTheLatestTermAndTheBestLogByTermBeforeLength() {
+        Survey survey = new Survey(List.of(
+                member("a", 7, new LogEnd(1, 90)),
+                member("b", 1, new LogEnd(1, 80)),
+                member("c", 2, new LogEnd(2, 10))));
+        assertThat(survey.floor()).contains(new Floor(7, new LogEnd(2, 10), true));
+    }
+
+    @Test
+    void aSuspendedMemberIsExcusedOnlyOnceThatIsCommitted() {
+        Standing old = member("b", 1, new LogEnd(1, 5));
+        LogEnd log = new LogEnd(1, 50);
+        assertThat(new Survey(List.of(member("a", 1, log, TWO, List.of(), THREE), old)).missing())
+                .containsExactly("c");
+        assertThat(new Survey(List.of(member("a", 1, log, TWO, List.of(), TWO), old)).floor())
+                .contains(new Floor(1, log, true));
+    }
+
+    @Test
+    void whatOnlyAJoiningMemberHoldsSetsNoBar() {
+        LogEnd log = new LogEnd(1, 50);
+        Survey survey = new Survey(List.of(
+                member("a", 1, log, TWO, List.of(), TWO),
+                member("b", 1, log, TWO, List.of(), TWO),
+                member("c", 1, new LogEnd(1, 51), THREE, TWO, TWO)));
+        assertThat(survey.floor()).contains(new Floor(1, log, true));
+    }
+
+    @Test
+    void oneDiskOfThreeMayLackCommittedEntriesButOneOfTwoCannot() {
+        LogEnd log = new LogEnd(1, 90);
+        assertThat(new Survey(List.of(member("a", 1, log), blank("b"), blank("c"))).floor())
+                .isEmpty();
+        Standing wiped = blank("b");
+        Survey pair = new Survey(List.of(member("a", 1, log, TWO, List.of(), TWO), wiped));
+        assertThat(pair.floor()).isPresent();
+        assertThat(pair.vacancyFor(wiped)).contains(peer("b"));
+    }
+
+    @Test
+    void aBlankMemberStaysOutOfAnElectionThatCanDoWithoutIt() {
+        Standing wiped = blank("c");
+        Survey survey = new Survey(List.of(member("a", 1, new LogEnd(1, 9)), member("b", 1, new LogEnd(1, 5)), wiped));
+        assertThat(survey.vacancyFor(wiped)).isEmpty();
+    }
+}
