@@ -42,10 +42,14 @@ final class TestCluster implements AutoCloseable {
     private final String label;
 
     TestCluster(String label, int nodes) throws IOException {
+        this(label, nodes, false);
+    }
+
+    TestCluster(String label, int nodes, boolean secured) throws IOException {
         this.label = label;
         ClusterOptions options =
                 ClusterOptions.of(nodes).withLoops(2).withHeapMib(512).withFaults();
-        local = LocalCluster.start(Files.createTempDirectory("streamlift-" + label), options);
+        local = LocalCluster.start(Files.createTempDirectory("streamlift-" + label), options, secured);
         client = connect();
         blocking = client.blocking();
     }
@@ -67,7 +71,8 @@ final class TestCluster implements AutoCloseable {
     }
 
     StreamliftClient connect() {
-        return StreamliftClient.connect(ClientOptions.of(local.addresses()).withDeadline(PATIENCE));
+        return StreamliftClient.connect(
+                ClientOptions.of(local.addresses()).withDeadline(PATIENCE).withCredentials(local.operator()));
     }
 
     /** Appends one event to each stream, all at once. */

@@ -1,0 +1,91 @@
+package io.streamlift.server.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.access.Grant;
+import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.access.Secret;
+import io.streamlift.protocol.access.Token;
+import io.streamlift.protocol.access.TokenInfo;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(30)
+class KnownTokensTest {
+    private static final RegistryReply SILENCE = new RegistryReply.Unavailable("down");
+
+    private final BlockingQueue<CompletableFuture<RegistryReply>> asked = new LinkedBlockingQueue<>();
+    private final KnownTokens tokens = new KnownTokens(_ -> {
+        CompletableFuture<RegistryReply> answer = new CompletableFuture<>();
+        asked.add(answer);
+        return answer;
+    });
+    private final Token token = new Token(1, Secret.random());
+    private final TokenInfo info = new TokenInfo(
+            1, "app", List.of(new Grant(Right.APPEND, "чат/")), token.secret().digest(), 0, false);
+
+    @Test
+    void aGrantCoversItsPrefixAndItsRightAndNoMore() throws Exception {
+        Caller caller = learn();
+        assertThat(caller.may(Right.APPEND, StreamName.of("чат/"))).isTrue();
+        assertThat(caller.may(Right.APPEND, StreamName.of("чат/1"))).isTrue();
+        assertThat(caller.may(Right.APPEND, StreamName.of("чат"))).isFalse();
+        assertThat(caller.may(Right.APPEND, StreamName.of("x/чат/"))).isFalse();
+        assertThat(caller.may(Right.READ, "чат/1")).isFalse();
+        assertThat(caller.may(Right.ADMIN, "чат/1")).isFalse();
+    }
+
+    @Test
+    void aLateAnswerDoesNotUndoARevocation() throws Exception {
+        Caller caller = learn();
+        AtomicInteger told = new AtomicInteger();
+        caller.onRevoked(told::incrementAndGet);
+        caller.onRevoked(() -> told.addAndGet(100)).run();
+        CompletableFuture<Caller> early = tokens.identify(new Token(9, Secret.random()));
+        CompletableFuture<RegistryReply> slow = asked.take();
+        CompletableFuture<Caller> later = tokens.identify(new Token(9, Secret.random()));
+        asked.take().complete(new RegistryReply.Tokens(2, List.of(info.asRevoked())));
+        assertThat(kindOf(later)).isEqualTo(Denial.Kind.UNIDENTIFIED);
+        slow.complete(new RegistryReply.Tokens(1, List.of(info)));
+        assertThat(kindOf(early)).isEqualTo(Denial.Kind.UNIDENTIFIED);
+
+        assertThat(kindOf(tokens.identify(token))).isEqualTo(Denial.Kind.UNIDENTIFIED);
+        assertThat(caller.may(Right.APPEND, "чат/1")).isFalse();
+        caller.onRevoked(told::incrementAndGet);
+        assertThat(told).as("the watch from before, and one that came too late").hasValue(2);
+    }
+
+    @Test
+    void aFloodOfTokensFromTheFutureCostsTheRegistryLittleAndIsNotCalledWrongWhileItIsSilent() throws Exception {
+        List<CompletableFuture<Caller>> flood = IntStream.range(0, 1_000)
+                .mapToObj(i -> tokens.identify(new Token(5 + i, token.secret())))
+                .toList();
+        int fetches = 0;
+        for (; !flood.stream().allMatch(CompletableFuture::isDone); Thread.sleep(10)) {
+            for (var fetch = asked.poll(); fetch != null; fetch = asked.poll()) {
+                fetch.complete(SILENCE);
+                fetches++;
+            }
+        }
+        assertThat(fetches).isLessThan(100);
+        assertThat(flood).allMatch(caller -> kindOf(caller) == Denial.Kind.UNSURE);
+    }
+
+    private Caller learn() throws InterruptedException {
+        CompletableFuture<Caller> caller = tokens.identify(token);
+        asked.take().complete(new RegistryReply.Tokens(1, List.of(info)));
+        return caller.join();
+    }
+
+    private static Denial.Kind kindOf(CompletableFuture<Caller> refused) {
+        return refused.handle((_, failure) -> Denial.in(failure).kind()).join();
+    }
+}
