@@ -5,6 +5,7 @@ import static io.streamlift.protocol.access.Right.APPEND;
 import static io.streamlift.protocol.access.Right.READ;
 import static io.streamlift.system.TestCluster.eventually;
 import static io.streamlift.system.TestCluster.oneEvent;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,9 +29,12 @@ import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.tls.Tls;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -183,6 +187,31 @@ class TokenTest {
                 .isEqualTo(401);
         assertThat(secured.send(secured.request("GET /metrics")).statusCode()).isEqualTo(401);
         assertThat(secured.send(secured.request("GET /healthz")).statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void strangersWhoNeverFinishTheirBodiesLeaveRoomForOthers() throws Exception {
+        URI url = URI.create(secured.node().http());
+        String head = "POST /v1/streams/s/events HTTP/1.1\r\nHost: localhost\r\nContent-Length: 8000001\r\n\r\n";
+        List<Socket> strangers = new ArrayList<>();
+        try {
+            for (int i = 0; i < 24; i++) {
+                Socket stranger = requireNonNull(secured.local.admin().tls())
+                        .getSocketFactory()
+                        .createSocket(url.getHost(), url.getPort());
+                strangers.add(stranger);
+                stranger.getOutputStream().write(head.getBytes(StandardCharsets.US_ASCII));
+                stranger.getOutputStream().write(new byte[8_000_000]);
+            }
+            // More than the room that eight such bodies would leave.
+            String padded = " ".repeat(6_000_000) + EVENT;
+            assertThat(secured.status("POST /v1/streams/room/events" + padded, secured.token(Grant.EVERYTHING)))
+                    .isEqualTo(200);
+        } finally {
+            for (Socket stranger : strangers) {
+                stranger.close();
+            }
+        }
     }
 
     @Test

@@ -143,6 +143,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void take(Arrival arrival, HttpObject part) {
         if (part instanceof HttpContent content) {
+            if (arrival.receivedBytes == 0 && !(part instanceof LastHttpContent)) {
+                refuseIfStranger(arrival);
+            }
             arrival.add(content.content());
         }
         boolean unreadable = part.decoderResult().isFailure();
@@ -161,6 +164,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 channel.config().setAutoRead(false);
             }
         }
+    }
+
+    /** Bodies on their way share one bound, which a caller with no token must not be able to fill. */
+    private void refuseIfStranger(Arrival arrival) {
+        var _ = routes.identify(new ApiRequest(arrival.head, new byte[0], channel.eventLoop()))
+                .whenCompleteAsync(
+                        (_, failure) -> {
+                            if (failure != null && arrival.equals(arriving)) {
+                                arrival.refuse(ApiException.of(Denial.in(failure)));
+                            }
+                        },
+                        channel.eventLoop());
     }
 
     private void answer(Arrival arrival) {

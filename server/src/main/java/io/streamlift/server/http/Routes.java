@@ -81,6 +81,10 @@ final class Routes {
                 : ApiException.methodNotAllowed(String.join(", ", allowed));
     }
 
+    CompletableFuture<Caller> identify(ApiRequest request) {
+        return gate.identify(request.token());
+    }
+
     private static Route.Handler open(Function<String, Reply> page) {
         return (_, subject) -> completedFuture(page.apply(subject));
     }
@@ -109,7 +113,7 @@ final class Routes {
     }
 
     private CompletableFuture<Reply> asCaller(ApiRequest request, Function<Caller, CompletableFuture<Reply>> answer) {
-        CompletableFuture<Caller> caller = gate.identify(request.token());
+        CompletableFuture<Caller> caller = identify(request);
         return caller.isDone() ? caller.thenCompose(answer) : caller.thenComposeAsync(answer, request.thread());
     }
 
