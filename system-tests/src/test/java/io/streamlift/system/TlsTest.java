@@ -28,7 +28,6 @@ import io.streamlift.protocol.wire.Frames;
 import io.streamlift.protocol.wire.Hello;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.wire.Call;
-import io.streamlift.registry.wire.RegistryTls;
 import io.streamlift.server.net.Addresses;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -43,10 +42,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
-import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLParameters;
-import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
@@ -276,11 +272,7 @@ class TlsTest {
     private Socket secure(Socket wire, Tls as) throws Exception {
         SSLContext context = SSLContext.getInstance(Tls.VERSION);
         context.init(as.keys().getKeyManagers(), new TrustManager[] {anonymous.trusting(Role.values())}, null);
-        SSLSocket socket = (SSLSocket) context.getSocketFactory().createSocket(wire, "127.0.0.1", wire.getPort(), true);
-        SSLParameters parameters = socket.getSSLParameters();
-        parameters.setServerNames(List.of(new SNIHostName(RegistryTls.CALLS)));
-        socket.setSSLParameters(parameters);
-        return socket;
+        return context.getSocketFactory().createSocket(wire, "127.0.0.1", wire.getPort(), true);
     }
 
     private static Socket connect(LocalProcess target) throws IOException {
