@@ -85,6 +85,7 @@ final class AppendCommand implements Callable<Integer> {
                             null);
                 case AppendResult.Refused(String reason) -> fail(1, "refused", "Not stored: " + reason, null);
                 case AppendResult.Denied(String reason) -> fail(1, "denied", "Not stored: " + reason, null);
+                case AppendResult.Deleted(String reason) -> fail(1, "deleted", "Not stored: " + reason, null);
                 case AppendResult.Lost(String reason) -> fail(1, "lost", "Not stored: " + reason, null);
                 case AppendResult.Invalid(String reason, boolean tooLarge) ->
                     fail(1, tooLarge ? "too_large" : "malformed", "Not stored: " + reason, null);

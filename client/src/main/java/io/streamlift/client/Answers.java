@@ -23,6 +23,7 @@ final class Answers {
             case INVALID, NO_SUCH_STREAM -> new AppendResult.Invalid(failure.message(), false);
             case TOO_LARGE -> new AppendResult.Invalid(failure.message(), true);
             case DENIED -> new AppendResult.Denied(failure.message());
+            case DELETED -> new AppendResult.Deleted(failure.message());
             case LOST -> new AppendResult.Lost(failure.message());
             case REFUSED -> new AppendResult.Refused(failure.message());
             case UNKNOWN -> new AppendResult.Unknown(failure.message());
@@ -36,6 +37,17 @@ final class Answers {
             Collections.reverse(events);
         }
         return events;
+    }
+
+    static Kept toKept(Response answer) {
+        if (answer instanceof Response.WrongPosition wrong) {
+            throw new StreamliftException.WrongPosition(wrong.nextPosition());
+        }
+        Response.Retained retained = expect(Response.Retained.class, answer);
+        return new Kept(
+                retained.firstPosition(),
+                retained.nextPosition(),
+                retained.record().retention());
     }
 
     static RegistryReply toRegistryReply(Response answer) {

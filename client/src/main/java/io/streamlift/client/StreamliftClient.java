@@ -1,6 +1,7 @@
 package io.streamlift.client;
 
 import io.streamlift.client.core.ClientCore;
+import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
@@ -112,8 +113,8 @@ public final class StreamliftClient implements AutoCloseable {
     }
 
     /**
-     * Reads from a position on, oldest first. It returns fewer than {@code limit} events only if the stream has no
-     * more, or they come to {@link ClientOptions#maxReadBytes}.
+     * Reads from a position on, or from the first event that is kept, oldest first. It returns fewer than {@code limit}
+     * events only if the stream has no more, they come to {@link ClientOptions#maxReadBytes}, or the next went meanwhile.
      */
     public CompletableFuture<List<StoredEvent>> read(String stream, long from, int limit) {
         return read(stream, from, limit, false);
@@ -137,6 +138,11 @@ public final class StreamliftClient implements AutoCloseable {
         Subscription subscription = new Subscription(laneOf(name).loop, listener);
         subscription.start(name, from, options.subscriptionWindowBytes(), timeoutMillis);
         return subscription;
+    }
+
+    /** Deleting the stream or its older events, and limits on their age and number. */
+    public Keeper retention(String stream) {
+        return new Keeper(this, stream, ANY_POSITION);
     }
 
     /** Asks the registry where the stream lives. */
@@ -246,6 +252,18 @@ public final class StreamliftClient implements AutoCloseable {
 
     <T> CompletableFuture<T> call(Lane.Operation operation, Function<Response, T> meaning) {
         return lanes.get(0).call(0, timeoutMillis, waitsForRoom, operation, meaning);
+    }
+
+    CompletableFuture<Kept> retain(String stream, long expected, RetentionChange change) {
+        return withName(
+                stream,
+                name -> laneOf(name)
+                        .call(
+                                0,
+                                timeoutMillis,
+                                waitsForRoom,
+                                (core, timeout, to) -> core.retain(name, expected, change, timeout, to),
+                                Answers::toKept));
     }
 
     private CompletableFuture<List<StoredEvent>> read(String stream, long from, int limit, boolean backward) {

@@ -12,6 +12,20 @@ public sealed class StreamliftException extends RuntimeException {
         }
     }
 
+    /** A change of retention expected the stream to end elsewhere. Its code is {@link ErrorCode#INVALID}. */
+    public static final class WrongPosition extends StreamliftException {
+        private final long nextPosition;
+
+        WrongPosition(long nextPosition) {
+            super(ErrorCode.INVALID, "the stream's next position is " + nextPosition + ", which was not expected");
+            this.nextPosition = nextPosition;
+        }
+
+        public long nextPosition() {
+            return nextPosition;
+        }
+    }
+
     private final ErrorCode code;
 
     StreamliftException(ErrorCode code, String message) {

@@ -19,6 +19,8 @@ public final class Subscription implements AutoCloseable {
     /** Touched only on the loop. */
     private @Nullable Tail tail;
 
+    private boolean opened;
+
     Subscription(IoLoop loop, SubscriptionListener listener) {
         this.loop = loop;
         this.listener = listener;
@@ -59,7 +61,12 @@ public final class Subscription implements AutoCloseable {
                     requireNonNull(tail).consumed(delivery.events().sizeBytes());
                 }
             } else if (response instanceof Response.Subscribed subscribed) {
-                listener.onOpen(subscribed.from());
+                if (opened) {
+                    listener.onSkip(subscribed.from());
+                } else {
+                    opened = true;
+                    listener.onOpen(subscribed.from());
+                }
             } else {
                 end(StreamliftException.of((Response.Failure) response));
             }

@@ -8,7 +8,10 @@ public interface SubscriptionListener {
     /** The subscription is open, and every event from this position on will come. Called once, before any events. */
     default void onOpen(long from) {}
 
-    /** The next events: each batch starts where the last one ended. */
+    /** The next events were deleted, or expired, before they could be delivered. The next batch starts here. */
+    default void onSkip(long to) {}
+
+    /** The next events: each batch starts where the last one ended, or where {@link #onSkip} said. */
     void onEvents(EventBatch batch);
 
     /** The subscription has ended, other than by {@link Subscription#close}. Nothing follows. */

@@ -89,6 +89,15 @@ final class Problem extends CallException {
                 Status.DEADLINE_EXCEEDED, "the outcome is unknown; repeat the very same request: " + reason, "Timeout");
     }
 
+    static Problem deleted(String stream) {
+        return new Problem(
+                Status.FAILED_PRECONDITION,
+                "the stream has been deleted for good",
+                Map.of("exception", "stream-deleted", "stream-name", stream),
+                "StreamDeleted",
+                Wire.NOTHING);
+    }
+
     static Problem lost(String reason) {
         return new Problem(Status.FAILED_PRECONDITION, reason, OWN);
     }
@@ -137,6 +146,7 @@ final class Problem extends CallException {
             case INVALID, NO_SUCH_STREAM -> malformed(message);
             case TOO_LARGE -> tooLarge(message);
             case DENIED -> forbidden(message);
+            case DELETED -> deleted(message);
             case LOST -> lost(message);
             case REFUSED -> refused(message);
             case UNKNOWN -> unknown(message);

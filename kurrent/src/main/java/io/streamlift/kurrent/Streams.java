@@ -79,6 +79,7 @@ record Streams(StreamliftClient client, Pass pass) {
             case AppendResult.Refused(String reason) -> throw Problem.refused(reason);
             case AppendResult.Unknown(String reason) -> throw Problem.unknown(reason);
             case AppendResult.Denied(String reason) -> throw Problem.forbidden(reason);
+            case AppendResult.Deleted _ -> throw Problem.deleted(stream);
             case AppendResult.Lost(String reason) -> throw Problem.lost(reason);
             case AppendResult.Invalid(String reason, boolean tooLarge) ->
                 throw tooLarge ? Problem.tooLarge(reason) : Problem.malformed(reason);

@@ -23,7 +23,7 @@ abstract class Call {
     /** Attempts in a row that came to nothing. */
     int setbacks;
 
-    /** Whether some attempt may have taken effect, or may yet. Never unset. */
+    /** Whether some attempt may have taken effect, or may yet. */
     boolean inDoubt;
 
     String lastProblem = "no node was reached";
@@ -41,6 +41,11 @@ abstract class Call {
 
     /** Takes the answer to the current attempt, which is neither a redirect nor a failure. */
     abstract void answered(Response response, Link link, Dispatcher dispatcher);
+
+    /** Takes a failure that no retry would mend. */
+    void rejected(Response.Failure failure, Dispatcher dispatcher) {
+        fail(failure.code(), failure.message());
+    }
 
     /** The current attempt has left its link, unanswered or turned down. */
     void detached(boolean nodeStillHasIt) {}

@@ -50,7 +50,8 @@ public final class ClientCore {
 
     /**
      * Answers {@code Failure}, or one {@code Page} in rising order that is short of the limit only if the stream has
-     * no more in that direction, or if it holds {@code maxBytes} already.
+     * no more in that direction, or if it holds {@code maxBytes} already, or if the next events went while it was
+     * being read.
      */
     public void read(
             StreamName stream,
@@ -63,8 +64,15 @@ public final class ClientCore {
         dispatcher.dispatch(new ReadCall(stream, from, limit, backward, maxBytes, deadline(timeoutMillis), to));
     }
 
+    /** Answers {@code Retained} once the change is in force, {@code WrongPosition}, or {@code Failure}. */
+    public void retain(
+            StreamName stream, long expected, RetentionChange change, long timeoutMillis, Consumer<Response> to) {
+        dispatcher.dispatch(new RetainCall(stream, expected, change, deadline(timeoutMillis), to));
+    }
+
     /**
      * Answers {@code Subscribed} once, then deliveries with no gap or overlap, and {@code Failure} if the tail ends.
+     * Where events have gone before they could be delivered, another {@code Subscribed} says where it goes on.
      * Deliveries stop while {@code windowBytes} of them have not been passed to {@link Tail#consumed}.
      *
      * @param timeoutMillis how long the tail may be without a node that serves it, each time

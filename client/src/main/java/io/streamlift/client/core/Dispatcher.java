@@ -290,7 +290,7 @@ final class Dispatcher {
     private void failed(Call call, Response.Failure failure, int node) {
         boolean unknown = failure.code() == ErrorCode.UNKNOWN;
         if (!unknown && failure.code() != ErrorCode.REFUSED) {
-            call.fail(failure.code(), failure.message());
+            call.rejected(failure, this);
             return;
         }
         counters.count(unknown ? Counters.Of.UNKNOWN_ANSWERS : Counters.Of.REFUSALS);

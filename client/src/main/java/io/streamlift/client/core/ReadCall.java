@@ -43,9 +43,9 @@ final class ReadCall extends StreamCall {
 
     @Override
     void answered(Response response, Link link, Dispatcher dispatcher) {
-        if (!(response instanceof Response.Page page) || !adjoins(page)) {
+        if (!(response instanceof Response.Page page) || !(adjoins(page) || skips(page))) {
             failOn(response);
-        } else if (page.events().count() > 0 && take(page)) {
+        } else if (page.events().count() > 0 && adjoins(page) && take(page)) {
             setbacks = 0;
             dispatcher.dispatch(this);
         } else {
@@ -59,6 +59,11 @@ final class ReadCall extends StreamCall {
     private boolean adjoins(Response.Page page) {
         int count = page.events().count();
         return pages.isEmpty() || count == 0 || from == page.firstPosition() + (backward ? count - 1 : 0);
+    }
+
+    /** The events after those read so far have gone meanwhile. The read ends there, since it must show no gap. */
+    private boolean skips(Response.Page page) {
+        return !backward && page.firstPosition() > from;
     }
 
     /** Returns whether to ask for more. */

@@ -71,9 +71,7 @@ public final class Tail extends StreamCall {
     void answered(Response response, Link on, Dispatcher dispatcher) {
         if (open && response instanceof Response.Delivery delivery && delivery.firstPosition() == nextPosition) {
             deliver(delivery);
-        } else if (!open
-                && response instanceof Response.Subscribed subscribed
-                && (nextPosition == Request.END || nextPosition == subscribed.from())) {
+        } else if (response instanceof Response.Subscribed subscribed && subscribed.from() >= nextPosition) {
             opened(subscribed, on);
         } else {
             dispatcher.counters().count(Counters.Of.MISPLACED_DELIVERIES);
@@ -109,11 +107,14 @@ public final class Tail extends StreamCall {
     }
 
     private void opened(Response.Subscribed subscribed, Link on) {
-        open = true;
+        boolean skips = subscribed.from() > nextPosition;
         nextPosition = subscribed.from();
-        on.keep(id, this);
-        grantCredit();
-        if (!announced) {
+        if (!open) {
+            open = true;
+            on.keep(id, this);
+            grantCredit();
+        }
+        if (!announced || skips) {
             announced = true;
             report(subscribed);
         }

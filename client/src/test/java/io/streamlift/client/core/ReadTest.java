@@ -55,6 +55,13 @@ class ReadTest {
                 .answers(request ->
                         new Response.Page(request.id(), 2 * ((Request.Read) request).from(), HISTORY.slice(0, 1)));
 
+        assertIs(read(0, 2, false, 10_000), 0, 1);
+    }
+
+    @Test
+    void pagesThatOverlapAreAnError() {
+        cluster.node(1).answers(request -> new Response.Page(request.id(), 0, HISTORY.slice(0, 1)));
+
         assertThat(read(0, 2, false, 10_000)).isInstanceOf(Response.Failure.class);
     }
 

@@ -68,6 +68,20 @@ class TailTest {
     }
 
     @Test
+    void itSkipsEventsOnlyWhereANodeSaysThatTheyAreGone() {
+        subscribe(0);
+        deliver(1, 0, 2);
+        cluster.node(1).push(new Response.Subscribed(attempt().id(), 5));
+        deliver(1, 5, 1);
+        cluster.node(2).answers(request -> new Response.Subscribed(request.id(), 9));
+        cluster.node(1).kill();
+        cluster.run(20);
+        deliver(2, 9, 1);
+
+        assertThat(heard).containsExactly("open at 0", "0+2", "open at 5", "5+1", "open at 9", "9+1");
+    }
+
+    @Test
     void aDeliveryThatSkipsOrRepeatsIsNeverPassedOn() {
         subscribe(0);
         deliver(1, 0, 2);

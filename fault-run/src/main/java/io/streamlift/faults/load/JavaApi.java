@@ -24,6 +24,7 @@ record JavaApi(String name, StreamliftClient client, Payloads payloads) implemen
             case AppendResult.Unknown(String reason) -> AppendAnswer.failed(Outcome.UNKNOWN, reason);
             case AppendResult.Lost(String reason) -> AppendAnswer.failed(Outcome.LOST, reason);
             case AppendResult.Denied denied -> AppendAnswer.failed(Outcome.UNEXPECTED, denied.reason());
+            case AppendResult.Deleted deleted -> AppendAnswer.failed(Outcome.UNEXPECTED, deleted.reason());
             case AppendResult.Invalid invalid -> AppendAnswer.failed(Outcome.UNEXPECTED, invalid.reason());
         };
     }

@@ -58,7 +58,7 @@ public final class Intake {
                 + switch (request) {
                     case Request.Append append -> append.events().sizeBytes();
                     case Request.Read _ -> READ_BYTES;
-                    case Request.Subscribe _ -> 0;
+                    case Request.Subscribe _, Request.Retain _ -> 0;
                 };
         heldBytes += bytes;
         openCalls++;

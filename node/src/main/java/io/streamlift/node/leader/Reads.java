@@ -5,6 +5,7 @@ import io.streamlift.node.call.Call;
 import io.streamlift.node.call.Subscription;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.EventBlock;
@@ -53,6 +54,7 @@ final class Reads {
             switch (call.request()) {
                 case Request.Read read -> Pages.serve(shard, replica, call, read);
                 case Request.Append append -> answerConflict(call, append, ready.end());
+                case Request.Retain _ -> call.fail(ErrorCode.INVALID, "this node cannot change a stream's retention");
                 case Request.Subscribe _ -> subscribe.accept((Subscription) call);
             }
         }

@@ -13,5 +13,7 @@ public enum ErrorCode {
     /** This attempt may have stored the append. Retry with the same event ids. */
     UNKNOWN,
     /** The caller has no valid token, or none that grants this. */
-    DENIED
+    DENIED,
+    /** The stream has been deleted for good, with whatever any attempt stored in it. */
+    DELETED
 }

@@ -1,5 +1,6 @@
 package io.streamlift.protocol.client;
 
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
@@ -45,6 +46,24 @@ public sealed interface Request {
      */
     record Subscribe(long id, StreamName stream, int epoch, boolean insist, long from, int creditBytes)
             implements Routed {}
+
+    /**
+     * Asks what the stream keeps, or changes that. It is answered by {@code Retained}, as of a moment after it arrived
+     * and any change was in force, whether or not it made one.
+     *
+     * @param ifEpoch the change is made only to the record of this epoch, creating the stream if need be
+     * @param expected and only if the stream's committed end is this, unless it is {@link #ANY_POSITION}
+     * @param wanted its first position must not be beyond the end; the leader raises it past whatever has gone already
+     */
+    record Retain(long id, StreamName stream, int epoch, boolean insist, int ifEpoch, long expected, Retention wanted)
+            implements Routed {
+        /** As {@code ifEpoch}: change nothing, and create nothing. */
+        public static final int ONLY_ASK = 0;
+
+        public boolean onlyAsks() {
+            return ifEpoch == ONLY_ASK;
+        }
+    }
 
     /** Lets the subscription with this id be sent that many more bytes of encoded events. Not answered. */
     record Credit(long id, StreamName stream, int bytes) implements ForStream {}

@@ -1,6 +1,7 @@
 package io.streamlift.protocol.client;
 
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.RegistryCodec;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
@@ -21,6 +22,7 @@ final class RequestCodec {
     private static final int FETCH_VIEW = 8;
     private static final int ADMINISTER = 9;
     private static final int RESTORE = 10;
+    private static final int RETAIN = 11;
 
     private static final int INSIST = 1;
     private static final int HAS_POSITION = 2;
@@ -54,6 +56,10 @@ final class RequestCodec {
         } else if (request instanceof Request.Subscribe subscribe) {
             writeRouted(SUBSCRIBE, subscribe, 0, subscribe.from(), out);
             out.varint(subscribe.creditBytes());
+        } else if (request instanceof Request.Retain retain) {
+            writeRouted(RETAIN, retain, 0, retain.expected(), out);
+            out.varint(retain.ifEpoch());
+            retain.wanted().write(out);
         } else if (request instanceof Request.Restore restore) {
             writeHead(RESTORE, request, out);
             out.varint(restore.epoch());
@@ -76,7 +82,7 @@ final class RequestCodec {
         int kind = in.u8();
         long id = in.varlong();
         return switch (kind) {
-            case APPEND, READ, SUBSCRIBE -> readRouted(kind, id, in);
+            case APPEND, READ, SUBSCRIBE, RETAIN -> readRouted(kind, id, in);
             case CREDIT -> {
                 byte[] name = in.bytes();
                 int bytes = in.varint();
@@ -128,6 +134,10 @@ final class RequestCodec {
             return new Request.Append(id, name(id, name), epoch, insist, position, events(id, events));
         }
         int amount = in.varint();
+        if (kind == RETAIN) {
+            Retention wanted = Retention.read(in);
+            return new Request.Retain(id, name(id, name), epoch, insist, amount, position, wanted);
+        }
         if (kind == SUBSCRIBE) {
             return new Request.Subscribe(id, name(id, name), epoch, insist, position, amount);
         }

@@ -17,14 +17,25 @@ public sealed interface Response {
 
     /**
      * Events in rising order, whichever way they were read. Size may cut a page short; only an empty page says that
-     * there is nothing more in that direction.
+     * there is nothing more in that direction. A forward read of events that are gone starts at the first that is kept.
      */
     record Page(long id, long firstPosition, EventBlock events) implements Response {}
 
-    /** The tail is open, and its first delivery will start at this position. */
+    /**
+     * The tail is open, and its next delivery will start at this position. That is beyond the one asked for only if the
+     * events between are gone. It is sent again if the next events go before they can be delivered.
+     */
     record Subscribed(long id, long from) implements Response {}
 
     record Delivery(long id, long firstPosition, EventBlock events) implements Response {}
+
+    /**
+     * What a stream keeps.
+     *
+     * @param firstPosition that of the first event that is kept, by every rule; {@code nextPosition} if none is
+     * @param nextPosition the committed end
+     */
+    record Retained(long id, StreamRecord record, long firstPosition, long nextPosition) implements Response {}
 
     /**
      * Ask elsewhere. Ends a subscription.

@@ -22,6 +22,7 @@ final class ResponseCodec {
     private static final int PONG = 9;
     private static final int VIEW = 10;
     private static final int ADMINISTERED = 11;
+    private static final int RETAINED = 12;
 
     private static final ErrorCode[] CODES = ErrorCode.values();
 
@@ -65,6 +66,11 @@ final class ResponseCodec {
             out.bytes(inspected.rank());
             inspected.waitsFor().write(out);
             out.string(inspected.setback());
+        } else if (response instanceof Response.Retained retained) {
+            writeHead(RETAINED, response, out);
+            retained.record().write(out);
+            out.varint(retained.firstPosition());
+            out.varint(retained.nextPosition());
         } else if (response instanceof Response.Pong pong) {
             writeHead(PONG, response, out);
             out.varint(pong.viewVersion());
@@ -98,6 +104,7 @@ final class ResponseCodec {
                         in.bytes(),
                         NodeList.read(in),
                         in.string());
+            case RETAINED -> new Response.Retained(id, StreamRecord.read(in), in.varlong(), in.varlong());
             case PONG -> new Response.Pong(id, in.varlong());
             case VIEW -> new Response.View(id, ClusterView.read(in));
             case ADMINISTERED -> new Response.Administered(id, RegistryCodec.readReply(in));

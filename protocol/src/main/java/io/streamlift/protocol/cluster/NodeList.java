@@ -25,7 +25,10 @@ public final class NodeList {
     }
 
     public static NodeList read(WireReader in) {
-        int count = in.count();
+        return read(in, in.count());
+    }
+
+    static NodeList read(WireReader in, int count) {
         if (count == 0) {
             return EMPTY;
         }
@@ -38,6 +41,10 @@ public final class NodeList {
 
     public void write(WireWriter out) {
         out.varint(ids.length);
+        writeIds(out);
+    }
+
+    void writeIds(WireWriter out) {
         for (int id : ids) {
             out.varint(id);
         }

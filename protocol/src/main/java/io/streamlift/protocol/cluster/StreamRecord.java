@@ -4,24 +4,53 @@ import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 
 /**
- * The registry's truth about where one stream lives.
+ * The registry's truth about where one stream lives, and what it keeps.
  *
  * @param epoch 1 at creation, and one higher with every change
  * @param quorum the voting replicas, with the preferred leader first
  * @param next the quorum that a promotion would install, or empty while the stream is settled
+ * @param retention which of its events are kept
  */
-public record StreamRecord(int epoch, NodeList quorum, NodeList next) {
+public record StreamRecord(int epoch, NodeList quorum, NodeList next, Retention retention) {
     /** What a party holds before it has heard of the stream. */
     public static final StreamRecord NONE = new StreamRecord(0, NodeList.EMPTY, NodeList.EMPTY);
 
+    /** Shares a byte with the size of the quorum, so that a stream that keeps everything pays nothing. */
+    private static final int HAS_RETENTION = 0x40;
+
+    /** The record of a stream that keeps everything. To follow another record, use {@link #movedTo}. */
+    public StreamRecord(int epoch, NodeList quorum, NodeList next) {
+        this(epoch, quorum, next, Retention.EVERYTHING);
+    }
+
     public static StreamRecord read(WireReader in) {
-        return new StreamRecord(in.varint(), NodeList.read(in), NodeList.read(in));
+        int epoch = in.varint();
+        int head = in.u8();
+        NodeList quorum = NodeList.read(in, head & (HAS_RETENTION - 1));
+        NodeList next = NodeList.read(in);
+        return new StreamRecord(
+                epoch, quorum, next, (head & HAS_RETENTION) == 0 ? Retention.EVERYTHING : Retention.read(in));
     }
 
     public void write(WireWriter out) {
         out.varint(epoch);
-        quorum.write(out);
+        boolean everything = retention.keepsEverything();
+        out.u8(quorum.size() | (everything ? 0 : HAS_RETENTION));
+        quorum.writeIds(out);
         next.write(out);
+        if (!everything) {
+            retention.write(out);
+        }
+    }
+
+    /** The record of the next epoch, with other nodes and the same retention. */
+    public StreamRecord movedTo(NodeList newQuorum, NodeList newNext) {
+        return new StreamRecord(epoch + 1, newQuorum, newNext, retention);
+    }
+
+    /** The record of the next epoch, with another retention. Like an abort, it ends any move and keeps the quorum. */
+    public StreamRecord retaining(Retention changed) {
+        return new StreamRecord(epoch + 1, quorum, NodeList.EMPTY, changed);
     }
 
     public boolean exists() {

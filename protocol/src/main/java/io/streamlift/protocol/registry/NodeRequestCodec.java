@@ -1,6 +1,7 @@
 package io.streamlift.protocol.registry;
 
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.NodeRequest.Boot;
 import io.streamlift.protocol.registry.NodeRequest.Change;
 import io.streamlift.protocol.registry.NodeRequest.FindWork;
@@ -11,6 +12,7 @@ import io.streamlift.protocol.registry.RecordChange.Create;
 import io.streamlift.protocol.registry.RecordChange.Dropped;
 import io.streamlift.protocol.registry.RecordChange.Plan;
 import io.streamlift.protocol.registry.RecordChange.Promote;
+import io.streamlift.protocol.registry.RecordChange.Retain;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
@@ -74,6 +76,14 @@ final class NodeRequestCodec {
                 Dropped.class,
                 in -> new Dropped(StreamName.read(in), in.varint()),
                 (dropped, out) -> writeVersion(dropped.stream(), dropped.epoch(), out));
+        codec.add(
+                6,
+                Retain.class,
+                in -> new Retain(StreamName.read(in), in.varint(), Retention.read(in)),
+                (retain, out) -> {
+                    writeVersion(retain.stream(), retain.epoch(), out);
+                    retain.retention().write(out);
+                });
         return codec;
     }
 

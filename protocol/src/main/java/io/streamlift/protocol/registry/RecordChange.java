@@ -1,6 +1,7 @@
 package io.streamlift.protocol.registry;
 
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 
@@ -29,6 +30,12 @@ public sealed interface RecordChange {
 
     /** Clears {@code next} and keeps the quorum. */
     record Abort(StreamName stream, int epoch) implements RecordChange {}
+
+    /**
+     * Replaces the retention, and clears {@code next} as an abort does. Refused if that would bring events back, or if the
+     * stream has been deleted for good. Every other change keeps the retention.
+     */
+    record Retain(StreamName stream, int epoch, Retention retention) implements RecordChange {}
 
     /** Says that the sender has durably dropped its copy as of this epoch. Leaves the record as it is. */
     record Dropped(StreamName stream, int epoch) implements RecordChange {}

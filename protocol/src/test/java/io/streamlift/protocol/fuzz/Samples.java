@@ -93,7 +93,8 @@ final class Samples {
         return switch (component.getDeclaringRecord().getSimpleName() + "." + component.getName()) {
             case "ClusterView.slots" -> Collections.nCopies(StreamName.SLOTS, NodeList.EMPTY);
             case "Read.limit" -> random.nextInt(Limits.MAX_READ_EVENTS) + 1;
-            case "Append.expected", "Subscribe.from" -> random.nextBoolean() ? Request.END : of(long.class);
+            case "Append.expected", "Retain.expected", "Subscribe.from" ->
+                random.nextBoolean() ? Request.END : of(long.class);
             default -> of(component.getGenericType());
         };
     }

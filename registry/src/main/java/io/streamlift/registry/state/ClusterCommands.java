@@ -74,7 +74,8 @@ final class ClusterCommands {
         Row row = tables.records.current(request.stream());
         StreamRecord record = row.record();
         require(record.exists(), "there is no stream '" + request.stream() + "'");
-        StreamRecord recovered = new StreamRecord(request.epoch() + 1, NodeList.of(node.id()), NodeList.EMPTY);
+        StreamRecord recovered =
+                new StreamRecord(request.epoch() + 1, NodeList.of(node.id()), NodeList.EMPTY, record.retention());
         if (!record.equals(recovered)) {
             require(nodes.isLost(record.quorum()), "stream '" + request.stream() + "' is not lost");
             require(

@@ -2,6 +2,7 @@ package io.streamlift.registry.state;
 
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.NodeRequest.Change;
 import io.streamlift.protocol.registry.RecordChange;
@@ -10,6 +11,7 @@ import io.streamlift.protocol.registry.RecordChange.Create;
 import io.streamlift.protocol.registry.RecordChange.Dropped;
 import io.streamlift.protocol.registry.RecordChange.Plan;
 import io.streamlift.protocol.registry.RecordChange.Promote;
+import io.streamlift.protocol.registry.RecordChange.Retain;
 import io.streamlift.protocol.registry.RegistryReply.Records;
 import io.streamlift.protocol.registry.Witness;
 import io.streamlift.protocol.stream.StreamName;
@@ -66,13 +68,15 @@ final class RecordChanges {
                                 && !record.isMoving()
                                 && isQuorum(next)
                                 && !waves.overrules(stream, row, next)
-                        ? new StreamRecord(epoch + 1, record.quorum(), next)
+                        ? record.movedTo(record.quorum(), next)
                         : record;
             case Promote(StreamName _, int epoch, List<Witness> reliedOn) ->
                 epoch == record.epoch() && record.isMoving() ? promote(record, reliedOn) : record;
             case Abort(StreamName _, int epoch) ->
-                epoch == record.epoch() && record.isMoving()
-                        ? new StreamRecord(epoch + 1, record.quorum(), NodeList.EMPTY)
+                epoch == record.epoch() && record.isMoving() ? record.movedTo(record.quorum(), NodeList.EMPTY) : record;
+            case Retain(StreamName _, int epoch, Retention retention) ->
+                record.exists() && epoch == record.epoch() && record.retention().mayBecome(retention)
+                        ? record.retaining(retention)
                         : record;
             case Dropped(StreamName stream, int epoch) -> {
                 tables.drops.remove(sender, stream, epoch);
@@ -113,7 +117,7 @@ final class RecordChanges {
             return record;
         }
         reliedOn.forEach(boots::witness);
-        return new StreamRecord(record.epoch() + 1, record.next(), NodeList.EMPTY);
+        return record.movedTo(record.next(), NodeList.EMPTY);
     }
 
     private static boolean isAmong(int node, List<Witness> disks) {

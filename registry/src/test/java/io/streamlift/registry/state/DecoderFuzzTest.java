@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.AddMember;
 import io.streamlift.protocol.registry.AdminRequest.CancelWave;
@@ -36,6 +37,7 @@ import io.streamlift.protocol.registry.RecordChange.Create;
 import io.streamlift.protocol.registry.RecordChange.Dropped;
 import io.streamlift.protocol.registry.RecordChange.Plan;
 import io.streamlift.protocol.registry.RecordChange.Promote;
+import io.streamlift.protocol.registry.RecordChange.Retain;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Unavailable;
 import io.streamlift.protocol.registry.RegistryRequest;
@@ -78,6 +80,7 @@ class DecoderFuzzTest {
                                 new Create(STREAM),
                                 new Plan(STREAM, 1, NodeList.of(2)),
                                 new Abort(STREAM, 9),
+                                new Retain(STREAM, 1, new Retention(3, 1000, 5, false)),
                                 new Promote(STREAM, 9, List.of(node.disk())),
                                 new Dropped(STREAM, 1))),
                 new DryRun(spec, StreamName.of("a")),

@@ -3,6 +3,7 @@ package io.streamlift.registry.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest.CheckRestart;
 import io.streamlift.protocol.registry.AdminRequest.ListStreams;
@@ -14,6 +15,7 @@ import io.streamlift.protocol.registry.Job;
 import io.streamlift.protocol.registry.RecordChange.Abort;
 import io.streamlift.protocol.registry.RecordChange.Dropped;
 import io.streamlift.protocol.registry.RecordChange.Plan;
+import io.streamlift.protocol.registry.RecordChange.Retain;
 import io.streamlift.protocol.registry.RegistryReply.Records;
 import io.streamlift.protocol.registry.RegistryReply.RestartSafety;
 import io.streamlift.protocol.registry.RegistryReply.Streams;
@@ -42,6 +44,38 @@ class RecordsTest {
                         new Abort(STREAM, 2),
                         scene.promotion(STREAM, planned)))
                 .containsExactly(planned, planned, aborted, aborted);
+    }
+
+    @Test
+    void retentionOutlastsEveryOtherChange() {
+        Retention limited = new Retention(5, 60_000, 100, false);
+        scene.create(1, "s");
+        scene.change(1, new Retain(STREAM, 1, limited), new Plan(STREAM, 2, NodeList.of(2)), new Abort(STREAM, 3));
+        int epoch = scene.move(STREAM, 2).epoch();
+        scene.retire(2);
+
+        assertThat(scene.ask(new Recover(STREAM, epoch, "n3")))
+                .isEqualTo(new Records(List.of(new StreamRecord(epoch + 1, NodeList.of(3), NodeList.EMPTY, limited))));
+    }
+
+    @Test
+    void aChangeOfRetentionEndsAMoveAndNeverBringsAnythingBack() {
+        Retention five = Retention.EVERYTHING.from(5);
+        assertThat(scene.change(1, new Retain(STREAM, 0, five))).containsExactly(StreamRecord.NONE);
+        scene.create(1, "s");
+        scene.change(1, new Plan(STREAM, 1, NodeList.of(2)));
+        StreamRecord truncated = new StreamRecord(3, NodeList.of(1), NodeList.EMPTY, five);
+        StreamRecord deleted = new StreamRecord(4, NodeList.of(1), NodeList.EMPTY, new Retention(5, 0, 0, true));
+
+        assertThat(scene.change(
+                        1,
+                        new Retain(STREAM, 2, five),
+                        new Retain(STREAM, 2, five.from(6)),
+                        new Retain(STREAM, 3, Retention.EVERYTHING.from(4)),
+                        new Retain(STREAM, 3, deleted.retention()),
+                        new Retain(STREAM, 4, five)))
+                .containsExactly(truncated, truncated, truncated, deleted, deleted);
+        assertThat(scene.jobKinds(2)).containsExactly(Job.Kind.DROP);
     }
 
     @Test

@@ -61,6 +61,10 @@ final class ApiException extends RuntimeException {
         return new ApiException(410, "lost", message);
     }
 
+    static ApiException deleted(String message) {
+        return new ApiException(410, "deleted", message);
+    }
+
     static ApiException tooLarge(String message) {
         return new ApiException(413, "too_large", message);
     }
@@ -90,6 +94,7 @@ final class ApiException extends RuntimeException {
             case INVALID -> failure instanceof StreamliftException.NotFound ? notFound(message) : malformed(message);
             case TOO_LARGE -> tooLarge(message);
             case NO_SUCH_STREAM -> new ApiException(404, "no_such_stream", message);
+            case DELETED -> deleted(message);
             case LOST -> lost(message);
             case DENIED -> forbidden(message);
             case REFUSED -> refused(message);

@@ -36,6 +36,7 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
                     case AppendResult.Refused(String reason) -> throw ApiException.refused(reason);
                     case AppendResult.Unknown(String reason) -> throw ApiException.unknown(reason, body.events());
                     case AppendResult.Denied(String reason) -> throw ApiException.forbidden(reason);
+                    case AppendResult.Deleted(String reason) -> throw ApiException.deleted(reason);
                     case AppendResult.Lost(String reason) -> throw ApiException.lost(reason);
                     case AppendResult.Invalid(String reason, boolean tooLarge) ->
                         throw tooLarge ? ApiException.tooLarge(reason) : ApiException.malformed(reason);

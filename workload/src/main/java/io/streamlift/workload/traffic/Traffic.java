@@ -141,7 +141,11 @@ public final class Traffic implements Arrivals {
                     stage.answered(Sample.CONFLICT, stream, at, now);
                 }
                 case AppendResult.Unknown unknown -> stage.failed(Sample.APPEND, stream, at, unknown);
-                case AppendResult.Refused _, AppendResult.Lost _, AppendResult.Invalid _, AppendResult.Denied _ -> {
+                case AppendResult.Refused _,
+                        AppendResult.Lost _,
+                        AppendResult.Deleted _,
+                        AppendResult.Invalid _,
+                        AppendResult.Denied _ -> {
                     checker.refused(ticket);
                     stage.failed(Sample.APPEND, stream, at, result);
                 }

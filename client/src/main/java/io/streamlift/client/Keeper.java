@@ -1,0 +1,78 @@
+package io.streamlift.client;
+
+import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.cluster.Retention;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Deleting from one stream, and limiting what it keeps. What has gone never comes back, and positions never restart.
+ * A change needs the registry, and the admin right on the stream.
+ *
+ * <pre>{@code
+ * client.retention("chat/42").truncateBefore(1_000).join();
+ * client.retention("chat/42").expecting(1_500).deleteForGood().join();
+ * }</pre>
+ *
+ * <p>The futures fail with a {@link StreamliftException}. After {@link ErrorCode#UNKNOWN} the change may have been made,
+ * or may yet be; after any other it was not.
+ */
+public final class Keeper {
+    private final StreamliftClient client;
+    private final String stream;
+    private final long expected;
+
+    Keeper(StreamliftClient client, String stream, long expected) {
+        this.client = client;
+        this.stream = stream;
+        this.expected = expected;
+    }
+
+    /** The same operations, failing with {@link StreamliftException.WrongPosition} unless the stream ends there. */
+    public Keeper expecting(long nextPosition) {
+        return new Keeper(client, stream, nextPosition);
+    }
+
+    /** Changes nothing, and needs neither the registry nor more than the right to read. */
+    public CompletableFuture<Kept> get() {
+        return change(RetentionChange.NONE);
+    }
+
+    /** Deletes the events below a position, which must not be beyond the stream's end. */
+    public CompletableFuture<Kept> truncateBefore(long position) {
+        return change(new RetentionChange(position, null, false));
+    }
+
+    /** Deletes every event that the stream has now. Appends go on at the next position. */
+    public CompletableFuture<Kept> delete() {
+        return truncateBefore(StreamliftClient.END);
+    }
+
+    /** Deletes the stream, and its name with it: from then on every request for it is answered "deleted". */
+    public CompletableFuture<Kept> deleteForGood() {
+        return change(new RetentionChange(StreamliftClient.END, null, true));
+    }
+
+    /** Replaces both limits, each with {@link Retention#UNLIMITED} for none. Creates the stream if need be. */
+    public CompletableFuture<Kept> limit(long maxAgeMillis, long maxCount) {
+        return truncateAndLimit(0, maxAgeMillis, maxCount);
+    }
+
+    /** {@link #truncateBefore} and {@link #limit} as one change. */
+    public CompletableFuture<Kept> truncateAndLimit(long position, long maxAgeMillis, long maxCount) {
+        if (maxAgeMillis < 0 || maxCount < 0) {
+            return invalid("a limit cannot be negative");
+        }
+        return change(new RetentionChange(position, new RetentionChange.Limits(maxAgeMillis, maxCount), false));
+    }
+
+    private CompletableFuture<Kept> change(RetentionChange change) {
+        return change.before() < StreamliftClient.END || expected < StreamliftClient.ANY_POSITION
+                ? invalid("positions count from 0")
+                : client.retain(stream, expected, change);
+    }
+
+    private static CompletableFuture<Kept> invalid(String reason) {
+        return CompletableFuture.failedFuture(new StreamliftException(ErrorCode.INVALID, reason));
+    }
+}

@@ -1,0 +1,122 @@
+package io.streamlift.client.core;
+
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A change of retention: it asks how the stream stands, then proposes an outcome for that very epoch, until the stream
+ * stands as wanted. A change has no id by which a repeat could be known. This way a repeated "delete everything" takes
+ * no later events, and an attempt that lingers cannot undo a later change.
+ */
+final class RetainCall extends StreamCall {
+    private static final Response.Retained ABSENT = new Response.Retained(0, StreamRecord.NONE, 0, 0);
+
+    private final long expected;
+    private RetentionChange change;
+
+    /** How the stream stood for the current proposal, or null before the first. */
+    private Response.@Nullable Retained basis;
+
+    RetainCall(
+            StreamName stream, long expected, RetentionChange change, long deadlineMillis, Consumer<Response> caller) {
+        super(stream, deadlineMillis, caller);
+        this.expected = expected;
+        this.change = change;
+    }
+
+    @Override
+    Request attempt(Link link, long id) {
+        return basis == null
+                ? new Request.Retain(
+                        id, stream, route.epoch(), insist, Request.Retain.ONLY_ASK, expected, Retention.EVERYTHING)
+                : new Request.Retain(id, stream, route.epoch(), insist, epochOf(basis), expected, wanted(basis));
+    }
+
+    @Override
+    boolean hasEffect() {
+        return basis != null;
+    }
+
+    @Override
+    void answered(Response response, Link link, Dispatcher dispatcher) {
+        if (!(response instanceof Response.Retained now)) {
+            failOn(response);
+        } else if (basis == null) {
+            begin(now, dispatcher);
+        } else if (change.isMetBy(now.record().retention())) {
+            finish(now);
+        } else {
+            // Limits can be set and set back, so if epochs have gone by unseen, ours may have been among them.
+            inDoubt |= change.limits() != null && epochOf(now) > epochOf(basis) + 1;
+            if (holds(now)) {
+                basis = now;
+                dispatcher.retry(this, "the stream's record kept changing");
+            }
+        }
+    }
+
+    @Override
+    void rejected(Response.Failure failure, Dispatcher dispatcher) {
+        if (failure.code() == ErrorCode.NO_SUCH_STREAM && basis == null) {
+            begin(ABSENT, dispatcher);
+        } else if (failure.code() == ErrorCode.DELETED && basis != null && change.forGood()) {
+            // It was there when this call began, so the caller has what it asked for, whichever attempt did it.
+            long end = basis.nextPosition();
+            finish(new Response.Retained(0, basis.record().retaining(wanted(basis)), end, end));
+        } else {
+            super.rejected(failure, dispatcher);
+        }
+    }
+
+    private void begin(Response.Retained now, Dispatcher dispatcher) {
+        inDoubt = false; // So far it has only asked.
+        if (!holds(now)) {
+            return;
+        }
+        if (change.before() == Request.END) {
+            change = new RetentionChange(now.nextPosition(), change.limits(), change.forGood());
+        }
+        if (change.before() > now.nextPosition()) {
+            fail(
+                    ErrorCode.INVALID,
+                    "cannot truncate before " + change.before() + ", since the stream ends at " + now.nextPosition());
+        } else if (change.isMetBy(now.record().retention())) {
+            finish(now);
+        } else {
+            basis = now;
+            setbacks = 0;
+            dispatcher.dispatch(this);
+        }
+    }
+
+    /** Ends the call if the stream does not end where the caller expects. */
+    private boolean holds(Response.Retained now) {
+        if (expected == Request.ANY_POSITION || expected == now.nextPosition()) {
+            return true;
+        }
+        if (inDoubt) {
+            fail(
+                    ErrorCode.UNKNOWN,
+                    "the stream ends at " + now.nextPosition() + ", but an earlier attempt may have taken effect");
+        } else {
+            finish(new Response.WrongPosition(0, now.nextPosition()));
+        }
+        return false;
+    }
+
+    /** What the old limits have taken stays gone under the new. */
+    private Retention wanted(Response.Retained standing) {
+        return change.applyTo(standing.record().retention().from(standing.firstPosition()));
+    }
+
+    /** A proposal creates a stream that does not exist, at epoch 1. */
+    private static int epochOf(Response.Retained standing) {
+        return Math.max(1, standing.record().epoch());
+    }
+}

@@ -1,0 +1,31 @@
+package io.streamlift.client.core;
+
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.cluster.Retention;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What to do to a stream's retention, in one step.
+ *
+ * @param before the events below it go: 0 for none, and {@link Request#END} for all that the stream has now
+ * @param limits the new limits, or null to leave them
+ */
+public record RetentionChange(long before, @Nullable Limits limits, boolean forGood) {
+    /** Changes nothing, and so only asks. */
+    public static final RetentionChange NONE = new RetentionChange(0, null, false);
+
+    /** Either may be {@link Retention#UNLIMITED}. */
+    public record Limits(long maxAgeMillis, long maxCount) {}
+
+    boolean isMetBy(Retention retention) {
+        return applyTo(retention).equals(retention);
+    }
+
+    Retention applyTo(Retention old) {
+        return new Retention(
+                Math.max(old.firstPosition(), before),
+                limits == null ? old.maxAgeMillis() : limits.maxAgeMillis,
+                limits == null ? old.maxCount() : limits.maxCount,
+                old.deleted() || forGood);
+    }
+}
