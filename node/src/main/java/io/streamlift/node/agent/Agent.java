@@ -67,6 +67,7 @@ public final class Agent {
     public void start() {
         comparison.tick();
         sweeper.start();
+        new Reaper(shards).start();
         beat();
     }
 

@@ -147,7 +147,7 @@ final class Importer {
     }
 
     private static boolean isHistory(Piece piece) {
-        return piece.sizeBytes() > 0 && !piece.end().isAfter(piece.committed());
+        return piece.sizeBytes() > 0 && piece.gap() == 0 && !piece.end().isAfter(piece.committed());
     }
 
     /** The message's round without its events: following that acknowledges the round, and the log up to the point. */

@@ -107,7 +107,10 @@ public final class Term {
 
     /** Writes the events, or with none the mark, and sends them without waiting for the flush. */
     public void append(EventBlock events) {
-        Run run = new Run(ballot, replica.log().last().position(), events);
+        // A copy that was recovered with loss may end among events that are gone, whose positions are never used again.
+        long position = Math.max(
+                replica.log().last().position(), replica.record().retention().firstPosition());
+        Run run = new Run(ballot, position, events);
         long end = run.endPosition();
         shard.replicas.append(replica, run);
         pumpSoon();

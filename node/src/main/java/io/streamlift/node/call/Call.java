@@ -81,6 +81,10 @@ public sealed class Call permits Subscription {
         answer(new Response.Failure(id(), maybeStored ? ErrorCode.UNKNOWN : code, message));
     }
 
+    public void failAsDeleted() {
+        answer(new Response.Failure(id(), ErrorCode.DELETED, "the stream " + request.stream() + " has been deleted"));
+    }
+
     /** Says why committed events could not be read. */
     public void failToRead(StreamRecord record) {
         if (record.factor() == 1) {

@@ -31,11 +31,19 @@ public final class Subscription extends Call {
         caller.intake.countSubscriptions(1);
     }
 
-    public void open(Source by, long committedEnd) {
+    public void open(Source by, long firstKept, long committedEnd) {
         release();
         source = by;
-        next = from == Request.END ? committedEnd : from;
+        next = from == Request.END ? committedEnd : Math.max(from, firstKept);
         caller.send(new Response.Subscribed(id(), next));
+    }
+
+    /** Passes over events that are gone, and tells the client. */
+    public void skipTo(long firstKept) {
+        if (firstKept > next) {
+            next = firstKept;
+            caller.send(new Response.Subscribed(id(), next));
+        }
     }
 
     /** The position of the next event to deliver. */

@@ -53,15 +53,19 @@ final class Appends {
         waiting.add(call);
     }
 
-    /** Answers what is committed, and writes what may be written. */
-    void advance(Term term) {
+    /** Answers what is committed, and unless appends are {@code held}, writes what may be written. */
+    void advance(Term term, boolean held) {
         while (!written.isEmpty() && term.hasCommitted(written.element().commitEnd())) {
             Written done = written.remove();
             uncommittedBytes -= done.bytes();
             long next = done.firstPosition() + eventsOf(done.call()).count();
             done.call().answer(new Response.Appended(done.call().id(), done.firstPosition(), next));
         }
+        while (!waiting.isEmpty() && replica.record().retention().deleted()) {
+            reads.add(waiting.remove(), term);
+        }
         while (!waiting.isEmpty()
+                && !held
                 && uncommittedBytes < MAX_UNCOMMITTED_BYTES
                 && (stuckUntil == 0 || term.hasCommitted(stuckUntil))) {
             RecentIds known = ids != null ? ids : loadIds();
@@ -130,7 +134,7 @@ final class Appends {
         long sealedTime = log.sealedTimeMillis();
         long since = shard.host.wallMillis() - Limits.ID_MEMORY_MILLIS;
         EventBlock inMemory = log.events(sealedEnd, log.last().position(), false, Integer.MAX_VALUE);
-        if (sealedEnd == 0 || sealedTime < since) {
+        if (sealedEnd <= log.floor() || sealedTime < since) {
             return takeIds(new RecentIds(sealedTime), sealedEnd, inMemory);
         }
         Object attempt = new Object();

@@ -6,6 +6,7 @@ import io.streamlift.node.ballot.Term;
 import io.streamlift.node.call.Call;
 import io.streamlift.node.call.Subscription;
 import io.streamlift.node.log.Ballot;
+import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
@@ -45,6 +46,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
     private final Replica replica;
     private final Reads reads;
     private final Appends appends;
+    private @Nullable Keeper keeper;
     private @Nullable Tails tails;
     private @Nullable Canvass canvass;
     private @Nullable Election election;
@@ -68,7 +70,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         this.shard = shard;
         this.leaders = leaders;
         this.replica = replica;
-        reads = new Reads(shard, replica, this::openTail);
+        reads = new Reads(shard, replica, this::keeper, this::openTail);
         RecentIds ids = replica.role() instanceof Dormant dormant ? dormant.ids() : null;
         appends = new Appends(shard, replica, reads, ids, this::progressed);
         replica.setRole(this);
@@ -166,10 +168,11 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
     @Override
     public void won(Ballot ballot, boolean adopted) {
         election = null;
-        if (adopted) {
+        StreamLog before = replica.log();
+        term = Term.begin(shard, replica, ballot, this);
+        if (adopted || !before.equals(replica.log())) {
             appends.forgetIds();
         }
-        term = Term.begin(shard, replica, ballot, this);
         noteHeadway();
         reads.takeAll().forEach(this::enqueue);
         progressed();
@@ -188,10 +191,10 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         }
         Term current = term;
         if (current != null) {
-            appends.advance(current);
+            appends.advance(current, keeper != null && keeper.isHoldingAppends());
             reads.advance(current);
             if (tails != null) {
-                tails.advance();
+                tails.advance(current);
             }
             Move moving = move();
             if (moving != null && moving.advance(current)) {
@@ -320,6 +323,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
                 && appends.isEmpty()
                 && reads.isEmpty()
                 && !hasTails()
+                && (keeper == null || keeper.isIdle())
                 && term != null
                 && term.isIdle()
                 && !replica.record().isMoving()
@@ -374,11 +378,18 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
 
     private void openTail(Subscription subscription) {
         if (tails == null) {
-            tails = new Tails(shard, replica, () -> leaders.keepTicking(this));
+            tails = new Tails(shard, replica, keeper(), () -> leaders.keepTicking(this));
         }
         confirmedMillis = shard.nowMillis();
         tails.add(subscription);
         leaders.patrol(this);
+    }
+
+    private Keeper keeper() {
+        if (keeper == null) {
+            keeper = new Keeper(shard, replica, this);
+        }
+        return keeper;
     }
 
     private @Nullable Move move() {
@@ -416,7 +427,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
             appends.forgetIds();
         }
         appends.forgetOldIds(wallMillis);
-        return !isTicking() && !hasTails();
+        return !isTicking() && !hasTails() && (keeper == null || keeper.isIdle());
     }
 
     @Override

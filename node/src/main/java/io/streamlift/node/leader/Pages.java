@@ -14,16 +14,10 @@ import io.streamlift.protocol.stream.EventBlock;
 import java.util.function.Consumer;
 
 /** Answers reads from what a replica knows to be committed. */
-public final class Pages {
+final class Pages {
     private Pages() {}
 
-    /** Whether the read lies wholly within that. Such a page can never change, so it needs no leader and no round. */
-    public static boolean isSettled(Replica replica, Request.Read read) {
-        long committed = replica.log().committed().position();
-        return read.from() != Request.END && read.from() <= committed - (read.backward() ? 1 : read.limit());
-    }
-
-    public static void serve(ShardContext shard, Replica replica, Call call, Request.Read read) {
+    static void serve(ShardContext shard, Replica replica, Call call, Request.Read read, long firstKept) {
         shard.stats.count(Stat.READS);
         long committed = replica.log().committed().position();
         if (committed == 0) {
@@ -31,9 +25,9 @@ public final class Pages {
             return;
         }
         long start = read.from() == Request.END ? committed : Math.min(read.from(), committed);
-        long high = Math.min(committed, start + (read.backward() ? 1 : read.limit()));
-        long low = read.backward() ? Math.max(0, high - read.limit()) : start;
-        if (low == high) {
+        long high = Math.min(committed, read.backward() ? start + 1 : Math.max(start, firstKept) + read.limit());
+        long low = Math.max(firstKept, read.backward() ? high - read.limit() : start);
+        if (low >= high) {
             call.answer(new Response.Page(call.id(), committed, EventBlock.EMPTY));
             return;
         }
@@ -71,7 +65,7 @@ public final class Pages {
                 Limits.PAGE_BYTES,
                 () -> !call.timeOutIfOverdue(shard.nowMillis(), replica.record()) && isTakingAnswers(call),
                 events -> {
-                    if (!log.equals(replica.log())) {
+                    if (!log.equals(replica.log()) || (events.count() == 0 && from < log.floor())) {
                         call.redirect(replica.record(), NodeList.NOBODY);
                     } else if (events.count() == 0) {
                         call.failToRead(replica.record());

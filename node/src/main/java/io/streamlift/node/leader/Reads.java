@@ -5,13 +5,13 @@ import io.streamlift.node.call.Call;
 import io.streamlift.node.call.Subscription;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
-import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.EventBlock;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,10 +27,12 @@ final class Reads {
 
     private final ShardContext shard;
     private final Replica replica;
+    private final Supplier<Keeper> keeper;
     private final Consumer<Subscription> subscribe;
     private final ArrayDeque<Pending> pending = new ArrayDeque<>(0);
 
-    Reads(ShardContext shard, Replica replica, Consumer<Subscription> subscribe) {
+    Reads(ShardContext shard, Replica replica, Supplier<Keeper> keeper, Consumer<Subscription> subscribe) {
+        this.keeper = keeper;
         this.shard = shard;
         this.replica = replica;
         this.subscribe = subscribe;
@@ -48,13 +50,19 @@ final class Reads {
     void advance(Term term) {
         while (!pending.isEmpty()
                 && term.hasConfirmed(pending.element().round())
-                && term.hasCommitted(pending.element().end())) {
+                && term.hasCommitted(pending.element().end())
+                && keeper.get().isUpToDateFor(pending.element().call())) {
             Pending ready = pending.remove();
             Call call = ready.call();
+            if (replica.record().retention().deleted()) {
+                call.failAsDeleted();
+                continue;
+            }
             switch (call.request()) {
-                case Request.Read read -> Pages.serve(shard, replica, call, read);
+                case Request.Read read ->
+                    Pages.serve(shard, replica, call, read, keeper.get().firstKept());
                 case Request.Append append -> answerConflict(call, append, ready.end());
-                case Request.Retain _ -> call.fail(ErrorCode.INVALID, "this node cannot change a stream's retention");
+                case Request.Retain retain -> keeper.get().serve(call, retain);
                 case Request.Subscribe _ -> subscribe.accept((Subscription) call);
             }
         }
@@ -67,7 +75,7 @@ final class Reads {
     private void answerConflict(Call call, Request.Append append, long end) {
         EventBlock own = append.events();
         long first = append.expected();
-        if (first > end - own.count()) {
+        if (first > end - own.count() || first < replica.log().floor()) {
             call.answer(new Response.WrongPosition(call.id(), end));
             return;
         }

@@ -1,5 +1,6 @@
 package io.streamlift.node.leader;
 
+import io.streamlift.node.ballot.Term;
 import io.streamlift.node.call.Subscription;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
@@ -12,13 +13,15 @@ final class Tails implements Subscription.Source {
 
     private final ShardContext shard;
     private final Replica replica;
+    private final Keeper keeper;
     private final Runnable needsTicks;
     private final List<Subscription> subscriptions = new ArrayList<>(1);
     private int ended;
     private long announcedEnd;
     private boolean blocked;
 
-    Tails(ShardContext shard, Replica replica, Runnable needsTicks) {
+    Tails(ShardContext shard, Replica replica, Keeper keeper, Runnable needsTicks) {
+        this.keeper = keeper;
         this.shard = shard;
         this.replica = replica;
         this.needsTicks = needsTicks;
@@ -27,15 +30,18 @@ final class Tails implements Subscription.Source {
     void add(Subscription subscription) {
         if (!subscription.isEnded()) {
             subscriptions.add(subscription);
-            subscription.open(this, replica.log().committed().position());
+            subscription.open(
+                    this, keeper.firstKept(), replica.log().committed().position());
             pump(subscription);
         }
     }
 
     /** Delivers what has been committed since the last call. */
-    void advance() {
+    void advance(Term term) {
         long committed = replica.log().committed().position();
-        if (committed > announcedEnd) {
+        if (replica.record().retention().deleted() && term.hasCommitted(0)) {
+            List.copyOf(subscriptions).forEach(Subscription::failAsDeleted);
+        } else if (committed > announcedEnd) {
             announcedEnd = committed;
             pumpAll();
         }
@@ -110,6 +116,10 @@ final class Tails implements Subscription.Source {
         if (!canTake(subscription)) {
             return;
         }
+        subscription.skipTo(keeper.firstKept());
+        if (subscription.next() >= committed) {
+            return;
+        }
         int maxBytes = (int) Math.min(DELIVERY_BYTES, subscription.roomBytes());
         subscription.setReading(true);
         shard.history.events(
@@ -118,11 +128,13 @@ final class Tails implements Subscription.Source {
                     if (subscription.isEnded()) {
                         return;
                     }
-                    if (events.count() == 0) {
-                        subscription.failToRead(replica.record());
-                        return;
+                    if (subscription.next() >= replica.log().floor()) {
+                        if (events.count() == 0) {
+                            subscription.failToRead(replica.record());
+                            return;
+                        }
+                        subscription.deliver(events);
                     }
-                    subscription.deliver(events);
                     if (subscription.next() < replica.log().committed().position()) {
                         // In a later turn, by when the connection has had its say about what it was just given.
                         shard.host.execute(() -> pump(subscription));

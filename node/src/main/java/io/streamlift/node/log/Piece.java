@@ -10,7 +10,7 @@ import java.util.List;
 /**
  * Part of one log, as another replica or the journal takes it.
  *
- * @param after the point that the runs follow
+ * @param after the point that the runs follow. If the first begins at a later position, the events between are gone
  * @param committed how far the source knows its log to be committed, which may be beyond the piece
  */
 public record Piece(Point after, List<Run> runs, Point committed) {
@@ -19,7 +19,10 @@ public record Piece(Point after, List<Run> runs, Point committed) {
         int count = in.count();
         List<Run> runs = new ArrayList<>(Math.min(count, 16));
         Ballot ballot = after.ballot();
-        long position = after.position();
+        long position = after.position() + (count == 0 ? 0 : in.varlong());
+        if (position < 0) {
+            throw new MalformedException("a gap beyond the last position");
+        }
         for (int i = 0; i < count; i++) {
             Ballot next = Ballot.read(in, ballot);
             Run run = new Run(next, position, EventBlock.read(in));
@@ -36,6 +39,9 @@ public record Piece(Point after, List<Run> runs, Point committed) {
     public void write(WireWriter out, Ballot previous) {
         after.write(out, previous);
         out.varint(runs.size());
+        if (!runs.isEmpty()) {
+            out.varint(gap());
+        }
         Ballot ballot = after.ballot();
         for (Run run : runs) {
             run.ballot().write(out, ballot);
@@ -43,6 +49,11 @@ public record Piece(Point after, List<Run> runs, Point committed) {
             ballot = run.ballot();
         }
         committed.write(out, ballot);
+    }
+
+    /** How many events are left out before the first run. */
+    public long gap() {
+        return runs.isEmpty() ? 0 : runs.getFirst().firstPosition() - after.position();
     }
 
     public Point end() {

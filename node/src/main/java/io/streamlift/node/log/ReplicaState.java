@@ -14,8 +14,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that a node keeps of one stream. It changes only through {@link #apply}, with two exceptions that may safely be
- * lost in a crash: the commit point rising, and {@link #markInSync}.
+ * All that a node keeps of one stream. It changes only through {@link #apply}, with exceptions that may safely be lost
+ * in a crash: the commit point or the floor rising, and {@link #markInSync}.
  */
 public final class ReplicaState {
     private final StreamName stream;
@@ -33,6 +33,7 @@ public final class ReplicaState {
     private boolean hasHistory;
 
     private boolean historyDropped;
+    private long sealedFloor;
 
     private ReplicaState(StreamName stream) {
         this.stream = stream;
@@ -53,6 +54,7 @@ public final class ReplicaState {
             state.inSync = in.bool();
             state.hasHistory = in.bool();
             state.log = StreamLog.read(in, state.promised);
+            state.sealedFloor = state.log.floor();
             state.sealedUnsettled = state.isUnsettled();
         }
         return state;
@@ -78,7 +80,10 @@ public final class ReplicaState {
         scratch.bool(inSync);
         scratch.bool(hasHistory);
         log.write(scratch, promised);
-        Seal seal = new Seal(stream, scratch.toByteArray(), historyDropped, 0, chunks, isUnsettled(), sealedUnsettled);
+        long truncateBelow = log.floor() > sealedFloor ? log.floor() : 0;
+        sealedFloor = log.floor();
+        Seal seal = new Seal(
+                stream, scratch.toByteArray(), historyDropped, truncateBelow, chunks, isUnsettled(), sealedUnsettled);
         historyDropped = false;
         sealedUnsettled = seal.unsettled();
         return seal;
@@ -103,12 +108,16 @@ public final class ReplicaState {
                 inSync = false;
             }
             case Change.Write(var piece) -> {
-                log.write(piece);
+                if (piece.gap() > 0) {
+                    log = log.restartedWith(piece);
+                } else {
+                    log.write(piece);
+                }
                 inSync = false;
             }
             case Change.Skip(var end, var lastTimeMillis) -> {
                 check(end.isAfter(log.last()), "a log skips forward", end, log.last());
-                log = new StreamLog(end, lastTimeMillis);
+                log = log.skippedTo(end, lastTimeMillis);
                 inSync = false;
             }
             case Change.Drop(var leftOutEpoch, var newer) -> {
@@ -118,6 +127,7 @@ public final class ReplicaState {
                 promiseIsOwn = false;
                 historyDropped |= hasHistory;
                 hasHistory = false;
+                sealedFloor = 0;
                 log = new StreamLog();
                 waitsFor = NodeList.EMPTY;
             }

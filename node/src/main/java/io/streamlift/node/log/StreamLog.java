@@ -3,6 +3,7 @@ package io.streamlift.node.log;
 import static io.streamlift.protocol.Invariants.check;
 
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.storage.Chunk;
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * The part of one replica's log that is in memory. What comes before is committed, and sealed in storage.
  *
  * <pre>
- *   history in storage | being sealed | committed | not yet committed
- *                    base           sealed    committed             last
+ *   gone | history in storage | being sealed | committed | not yet committed
+ *      floor                base           sealed    committed             last
  * </pre>
  */
 public final class StreamLog {
@@ -44,13 +45,16 @@ public final class StreamLog {
     private Ballot lastBallot;
 
     private long sealedTimeMillis;
+    private long floor;
+    private long floorMillis;
 
     StreamLog() {
-        this(Point.START, 0);
+        this(Point.START, 0, 0, 0);
     }
 
-    /** A log that ends where its history in storage does. */
-    StreamLog(Point end, long sealedTimeMillis) {
+    private StreamLog(Point end, long sealedTimeMillis, long floor, long floorMillis) {
+        this.floor = floor;
+        this.floorMillis = floorMillis;
         lastBallot = Shared.BALLOTS.of(end.ballot());
         committedBallot = lastBallot;
         committedPosition = end.position();
@@ -62,7 +66,10 @@ public final class StreamLog {
 
     static StreamLog read(WireReader in, Ballot previous) {
         Piece tail = Piece.read(in, previous);
-        StreamLog log = new StreamLog(tail.after(), in.varlong());
+        StreamLog log = new StreamLog(tail.after(), in.varlong(), in.varlong(), in.varlong());
+        if (tail.gap() > 0) {
+            throw new MalformedException("a gap in a sealed log");
+        }
         log.write(tail);
         return log;
     }
@@ -71,6 +78,22 @@ public final class StreamLog {
     void write(WireWriter out, Ballot previous) {
         new Piece(sealed, runs(sealed, last(), Integer.MAX_VALUE), committed()).write(out, previous);
         out.varint(sealedTimeMillis);
+        out.varint(floor);
+        out.varint(floorMillis);
+    }
+
+    /** The log that follows this one once storage holds the history up to a later point. */
+    StreamLog skippedTo(Point end, long lastTimeMillis) {
+        return new StreamLog(end, lastTimeMillis, floor, floorMillis);
+    }
+
+    /** The log that follows this one once it has taken a piece with a gap. Nothing before the gap's end is kept. */
+    StreamLog restartedWith(Piece piece) {
+        // The true ballot at that position is unknown. No piece will end there, so an earlier one serves.
+        Point start = new Point(piece.after().ballot(), piece.after().position() + piece.gap());
+        StreamLog restarted = new StreamLog(start, sealedTimeMillis, start.position(), 0);
+        restarted.write(new Piece(start, piece.runs(), piece.committed()));
+        return restarted;
     }
 
     public Point last() {
@@ -83,6 +106,27 @@ public final class StreamLog {
 
     public Point sealed() {
         return sealed;
+    }
+
+    /** The events below this position are no longer kept, and storage may have deleted them. */
+    public long floor() {
+        return floor;
+    }
+
+    /** No event from the floor on is older than this. */
+    public long floorMillis() {
+        return floorMillis;
+    }
+
+    /** Says whether that changed anything. */
+    public boolean raiseFloor(long position, long timeMillis) {
+        check(position <= committedPosition, "only committed events are let go", position, committedPosition);
+        boolean changed = position > floor || (position == floor && timeMillis > floorMillis);
+        if (changed) {
+            floor = position;
+            floorMillis = Math.max(floorMillis, timeMillis);
+        }
+        return changed;
     }
 
     /** The first position that is in memory. */
@@ -194,6 +238,15 @@ public final class StreamLog {
         return new Piece(point, runs, committed());
     }
 
+    /** As {@link #pieceAfter}, for a point before {@link #memoryStart} when nothing is kept in storage. */
+    public Piece pieceOverGap(Point point, int maxBytes) {
+        List<Run> runs = runs(base, last(), maxBytes);
+        if (runs.isEmpty() || runs.getFirst().end().isAfter(committed())) {
+            runs.addFirst(Run.mark(base.ballot(), base.position()));
+        }
+        return new Piece(point, runs, committed());
+    }
+
     /** All that is committed and in memory. */
     public List<Run> committedRuns() {
         return runs(base, committed(), Integer.MAX_VALUE);
@@ -212,7 +265,8 @@ public final class StreamLog {
 
     /** Gives up the committed entries as chunks if there are enough to be worth it, and otherwise merges them. */
     List<Chunk> takeChunks() {
-        if (events.bytesBetween(sealed.position(), committedPosition) < INLINE_BYTES) {
+        // Only chunks can be deleted, so what lies below the floor must not stay in the state.
+        if (events.bytesBetween(sealed.position(), committedPosition) < INLINE_BYTES && floor <= sealed.position()) {
             mergeCommittedSteps();
             return List.of();
         }

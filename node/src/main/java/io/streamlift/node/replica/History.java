@@ -125,10 +125,14 @@ public final class History {
             done.accept(log.pieceAfter(after, PIECE_BYTES));
             return;
         }
+        if (log.floor() >= log.memoryStart()) {
+            done.accept(log.pieceOverGap(after, PIECE_BYTES));
+            return;
+        }
         stats.count(Stat.PIECES_FROM_HISTORY);
         sealedRuns(
                 replica,
-                after.position(),
+                Math.max(after.position(), log.floor()),
                 log.memoryStart(),
                 false,
                 PIECE_BYTES,
@@ -148,7 +152,7 @@ public final class History {
         long end = log.memoryStart();
         replica.verifying = true;
         replica.pins++;
-        storage.verifyHistory(replica.stream(), 0, end, intactEnd -> {
+        storage.verifyHistory(replica.stream(), Math.min(log.floor(), end), end, intactEnd -> {
             replica.verifying = false;
             replica.pins--;
             if (log == replica.log()) {
@@ -193,8 +197,8 @@ public final class History {
     }
 
     private void walkBack(Replica replica, long end, long sinceMillis) {
-        if (end > 0) {
-            sealedRuns(replica, 0, end, true, PIECE_BYTES, true, runs -> {
+        if (end > replica.log().floor()) {
+            sealedRuns(replica, replica.log().floor(), end, true, PIECE_BYTES, true, runs -> {
                 if (!runs.isEmpty() && runs.get(0).events().timeMillis(0) >= sinceMillis) {
                     walkBack(replica, runs.get(0).firstPosition(), sinceMillis);
                 }
@@ -208,7 +212,7 @@ public final class History {
         Point certain = piece.committed().min(log.committed());
         List<Chunk> chunks = piece.runs().stream()
                 .filter(run -> run.events().count() > 0 && run.firstPosition() < log.memoryStart())
-                .filter(run -> !run.end().isAfter(certain))
+                .filter(run -> !run.end().isAfter(certain) && run.endPosition() > log.floor())
                 .map(Run::toChunk)
                 .toList();
         if (!chunks.isEmpty()) {
@@ -248,6 +252,9 @@ public final class History {
     }
 
     private void askToMend(Replica replica, long position) {
+        if (position < replica.log().floor()) { // Trimmed while it was being read.
+            return;
+        }
         stats.count(Stat.HISTORY_DAMAGED);
         StreamMessage mend = new StreamMessage(
                 replica.stream(),

@@ -139,6 +139,14 @@ public final class Replicas {
         }
     }
 
+    /** Lets the events below the position go. Not journalled either: the record says what is gone. */
+    public void trim(Replica replica, long position, long timeMillis) {
+        if (replica.log().raiseFloor(position, timeMillis)) {
+            stats.count(Stat.REPLICAS_TRIMMED);
+            sealer.changed(replica, 0);
+        }
+    }
+
     public void markInSync(Replica replica) {
         if (!replica.state().isInSync()) {
             replica.state().markInSync();

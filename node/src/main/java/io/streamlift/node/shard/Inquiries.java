@@ -186,6 +186,7 @@ final class Inquiries {
 
     private static boolean createsStream(Request.Routed request) {
         return request instanceof Request.Subscribe
+                || (request instanceof Request.Retain retain && !retain.onlyAsks())
                 || (request instanceof Request.Append append && append.expected() <= 0);
     }
 

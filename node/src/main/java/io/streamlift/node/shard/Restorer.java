@@ -69,6 +69,9 @@ final class Restorer {
             return "a part must have events, and no more bytes than an append";
         }
         long end = replica.log().last().position();
-        return request.firstPosition() > end ? "the part begins beyond " + end + ", where the copy ends" : null;
+        // A stream with limits may have lost its first events anywhere.
+        return request.firstPosition() > end && (end > 0 || record.retention().keepsEverything())
+                ? "the part begins beyond " + end + ", where the copy ends"
+                : null;
     }
 }

@@ -5,7 +5,6 @@ import io.streamlift.node.call.Caller;
 import io.streamlift.node.call.Intake;
 import io.streamlift.node.leader.Leader;
 import io.streamlift.node.leader.Leaders;
-import io.streamlift.node.leader.Pages;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
@@ -73,13 +72,6 @@ final class Router {
         StreamRecord record = replica.record();
         if (!record.quorum().contains(shard.self())) {
             call.redirect(record, record.quorum().get(0));
-            return;
-        }
-        if (call.request() instanceof Request.Read read
-                && Pages.isSettled(replica, read)
-                && shard.membership.needs(replica.state()).isEmpty()) {
-            shard.stats.count(Stat.READS_WITHOUT_ROUND);
-            Pages.serve(shard, replica, call, read);
             return;
         }
         Leader leader = leaders.current(replica);

@@ -32,6 +32,7 @@ public final class Shard {
     private final Mover mover;
     private final Auditor auditor;
     private final Restorer restorer;
+    private final Trimmer trimmer;
     private boolean stopped;
 
     public Shard(ShardContext context, long requestBytes) {
@@ -43,11 +44,13 @@ public final class Shard {
         mover = new Mover(context, leaders);
         auditor = new Auditor(context, leaders);
         restorer = new Restorer(context);
+        trimmer = new Trimmer(context, leaders);
         context.replicas.onRecord(replica -> {
             if (replica.record().isMoving()) {
                 context.strain.observeMove();
             }
             mover.recordChanged(replica);
+            trimmer.recordChanged(replica.record());
         });
     }
 
@@ -65,6 +68,10 @@ public final class Shard {
 
     public Auditor auditor() {
         return auditor;
+    }
+
+    public Trimmer trimmer() {
+        return trimmer;
     }
 
     public Caller caller(ClientLink link) {

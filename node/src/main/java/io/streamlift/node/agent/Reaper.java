@@ -1,0 +1,86 @@
+package io.streamlift.node.agent;
+
+import io.streamlift.node.log.ReplicaState;
+import io.streamlift.node.log.Summary;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.shard.Trimmer;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.storage.SealedState;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Goes slowly round all the sealed states for those that have something to trim, since an idle stream has no timer. It
+ * stops when a whole pass has met no stream with limits, and starts again when a shard learns of one.
+ */
+final class Reaper {
+    private static final int PAGE = 512;
+    private static final long PAGE_PAUSE_MILLIS = 100;
+    private static final long PASS_PAUSE_MILLIS = 30_000;
+
+    /** A replica that has just changed may not be sealed yet, so a pass that finds nothing is not believed at once. */
+    private static final int PASSES_AFTER_NEWS = 2;
+
+    private final Shards shards;
+    private final ShardContext home;
+    private int passesLeft = 1;
+
+    Reaper(Shards shards) {
+        this.shards = shards;
+        this.home = shards.home();
+    }
+
+    void start() {
+        home.host.schedule(PASS_PAUSE_MILLIS, this::consider);
+    }
+
+    private void consider() {
+        boolean[] news = new boolean[shards.count()];
+        shards.ask(
+                (shard, done) -> {
+                    news[shard.context().index] = shard.trimmer().takeNews();
+                    done.run();
+                },
+                () -> {
+                    for (boolean each : news) {
+                        passesLeft = each ? PASSES_AFTER_NEWS : passesLeft;
+                    }
+                    if (passesLeft > 0) {
+                        passesLeft--;
+                        page(null);
+                    } else {
+                        start();
+                    }
+                });
+    }
+
+    private void page(@Nullable StreamName after) {
+        home.storage.scanStates(after, PAGE, states -> {
+            List<StreamName> due = new ArrayList<>();
+            for (SealedState sealed : states) {
+                if (!Summary.of(sealed.stream(), sealed.state())
+                        .record()
+                        .retention()
+                        .keepsEverything()) {
+                    ReplicaState state = ReplicaState.of(sealed.stream(), sealed.state());
+                    passesLeft = Math.max(passesLeft, Trimmer.mayComeDue(state) ? 1 : 0);
+                    if (Trimmer.isDue(state, home.host.wallMillis())) {
+                        due.add(sealed.stream());
+                    }
+                }
+            }
+            shards.share(
+                    due,
+                    stream -> stream,
+                    (shard, share, done) -> shard.trimmer().trim(share, done),
+                    () -> {
+                        if (states.size() < PAGE) {
+                            start();
+                        } else {
+                            home.host.schedule(PAGE_PAUSE_MILLIS, () -> page(states.getLast().stream()));
+                        }
+                    });
+        });
+    }
+}

@@ -1,0 +1,149 @@
+package io.streamlift.node.leader;
+
+import io.streamlift.node.call.Call;
+import io.streamlift.node.log.StreamLog;
+import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.replica.TimeSearch;
+import io.streamlift.node.stats.Stat;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.RecordChange;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * A leader's part in retention: where the kept events begin, and changing what is kept.
+ *
+ * <p>A change is a compare-and-set on the record. Like any new epoch it ends the ballot, and the request is answered
+ * only by a round of the next one, by when no other node can serve a read under the old record.
+ */
+final class Keeper {
+    /** How long appends wait for a conditional change. The registry must not be able to hold them for longer. */
+    private static final long HOLD_MILLIS = 500;
+
+    private final ShardContext shard;
+    private final Replica replica;
+    private final Leader leader;
+
+    private TimeSearch.Found unexpired = new TimeSearch.Found(0, 0);
+    private long searchedMillis = Long.MIN_VALUE;
+    private boolean searching;
+    private int changesOut;
+    private int holds;
+
+    Keeper(ShardContext shard, Replica replica, Leader leader) {
+        this.shard = shard;
+        this.replica = replica;
+        this.leader = leader;
+    }
+
+    /** The position of the first event that may be shown, or the committed end. */
+    long firstKept() {
+        StreamLog log = replica.log();
+        long end = log.committed().position();
+        long first = Math.max(replica.record().retention().firstKept(end), Math.max(log.floor(), unexpired.position()));
+        return Math.min(first, end);
+    }
+
+    /** Whether {@link #firstKept} has left out all that had expired when the call arrived. If not, it soon will. */
+    boolean isUpToDateFor(Call call) {
+        Retention retention = replica.record().retention();
+        if (retention.maxAgeMillis() == Retention.UNLIMITED) {
+            return true;
+        }
+        long now = shard.nowMillis();
+        long wallMillis = shard.host.wallMillis();
+        if (searchedMillis > now - call.ageMillis(now) || !retention.hasExpired(unexpired.timeMillis(), wallMillis)) {
+            return true;
+        }
+        if (!searching) {
+            searching = true;
+            // In a later millisecond than the call's arrival, and outside the loop that asks.
+            shard.host.schedule(1, this::search);
+        }
+        return false;
+    }
+
+    private void search() {
+        Retention retention = replica.record().retention();
+        long began = shard.nowMillis();
+        long since = retention.maxAgeMillis() == Retention.UNLIMITED
+                ? 0
+                : shard.host.wallMillis() - retention.maxAgeMillis();
+        TimeSearch.run(shard.history, replica, firstKept(), since, found -> {
+            searching = false;
+            searchedMillis = began;
+            unexpired = found;
+            leader.progressed();
+        });
+    }
+
+    /** Serves a request whose round has been confirmed. */
+    void serve(Call call, Request.Retain request) {
+        StreamRecord record = replica.record();
+        long end = replica.log().committed().position();
+        boolean conditional = request.expected() != Request.ANY_POSITION;
+        if (request.ifEpoch() != record.epoch()
+                || (conditional
+                        && (request.expected() != end || replica.log().last().position() != end))) {
+            call.answer(new Response.Retained(call.id(), record, firstKept(), end));
+        } else if (request.wanted().firstPosition() > end) {
+            call.fail(ErrorCode.INVALID, "the stream ends at " + end);
+        } else if (shard.registrar.isOverloaded()) {
+            call.fail(ErrorCode.REFUSED, "the node is overloaded");
+        } else {
+            // What the old limits have taken must stay gone under the new.
+            change(call, request.wanted().from(firstKept()), conditional);
+        }
+    }
+
+    private void change(Call call, Retention wanted, boolean conditional) {
+        int epoch = replica.record().epoch();
+        Runnable release = conditional ? hold() : () -> {};
+        changesOut++;
+        call.markWritten();
+        shard.stats.count(Stat.RETENTION_CHANGES);
+        shard.registrar.change(
+                new RecordChange.Retain(replica.stream(), epoch, wanted),
+                record -> shard.cache.with(replica.stream(), current -> {
+                    changesOut--;
+                    if (record == null || record.epoch() <= epoch) {
+                        call.fail(ErrorCode.UNKNOWN, "the registry did not take the change");
+                    } else {
+                        shard.replicas.learn(current, record);
+                        if (leader.isResigned()) {
+                            call.redirect(record, NodeList.NOBODY);
+                        } else {
+                            leader.serve(call);
+                        }
+                    }
+                    release.run();
+                }));
+    }
+
+    /** Holds appends back until the task that is returned has run, or for a while. */
+    private Runnable hold() {
+        holds++;
+        AtomicBoolean held = new AtomicBoolean(true);
+        Runnable release = () -> {
+            if (held.getAndSet(false)) {
+                holds--;
+                leader.progressed();
+            }
+        };
+        shard.host.schedule(HOLD_MILLIS, release);
+        return release;
+    }
+
+    boolean isHoldingAppends() {
+        return holds > 0;
+    }
+
+    boolean isIdle() {
+        return changesOut == 0 && !searching;
+    }
+}

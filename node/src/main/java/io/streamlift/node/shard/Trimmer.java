@@ -1,0 +1,101 @@
+package io.streamlift.node.shard;
+
+import io.streamlift.node.leader.Leaders;
+import io.streamlift.node.log.ReplicaState;
+import io.streamlift.node.log.StreamLog;
+import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.replica.TimeSearch;
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.List;
+
+/**
+ * Gives back the space of events that are no longer kept. Every replica does so by itself: the record says what is gone,
+ * so there is nothing to agree on. An event stays on disk for as long as a retry of it must be recognised (P6).
+ */
+public final class Trimmer {
+    private final ShardContext shard;
+    private final Leaders leaders;
+    private boolean news;
+
+    Trimmer(ShardContext shard, Leaders leaders) {
+        this.shard = shard;
+        this.leaders = leaders;
+    }
+
+    void recordChanged(StreamRecord record) {
+        news |= !record.retention().keepsEverything();
+    }
+
+    /** Whether a stream with limits has been heard of since the last call. */
+    public boolean takeNews() {
+        boolean taken = news;
+        news = false;
+        return taken;
+    }
+
+    /** Whether the replica could ever have something to trim, as long as its record stays the same. */
+    public static boolean mayComeDue(ReplicaState state) {
+        Retention retention = state.record().retention();
+        long end = state.log().last().position();
+        return retention.deleted()
+                ? state.log().floor() < end
+                : retention.maxAgeMillis() != Retention.UNLIMITED
+                        || retention.maxCount() != Retention.UNLIMITED
+                        || state.log().floor() < retention.firstPosition();
+    }
+
+    /** Whether the replica may have something to trim now. */
+    public static boolean isDue(ReplicaState state, long wallMillis) {
+        Retention retention = state.record().retention();
+        StreamLog log = state.log();
+        long end = log.last().position();
+        boolean gone = retention.firstKept(end) > log.floor() || retention.hasExpired(log.floorMillis(), wallMillis);
+        return log.floor() < end
+                && gone
+                && (retention.deleted() || log.floorMillis() < wallMillis - Limits.ID_MEMORY_MILLIS);
+    }
+
+    /** One after another, so that the searches take little from clients' reads. */
+    public void trim(List<StreamName> streams, Runnable done) {
+        if (streams.isEmpty()) {
+            done.run();
+            return;
+        }
+        Runnable next = () -> shard.host.execute(() -> trim(streams.subList(1, streams.size()), done));
+        shard.cache.with(streams.getFirst(), replica -> trim(replica, next));
+    }
+
+    private void trim(Replica replica, Runnable done) {
+        StreamLog log = replica.log();
+        Retention retention = replica.record().retention();
+        long end = log.committed().position();
+        if (end < log.last().position()) {
+            // Nobody tells a follower that an idle stream's last append was committed, unless it asks.
+            leaders.attend(replica, false);
+        }
+        if (retention.deleted()) {
+            shard.replicas.trim(replica, end, 0);
+            done.run();
+            return;
+        }
+        long now = shard.host.wallMillis();
+        long keptSince = retention.maxAgeMillis() == Retention.UNLIMITED ? 0 : now - retention.maxAgeMillis();
+        TimeSearch.run(shard.history, replica, 0, now - Limits.ID_MEMORY_MILLIS, recent -> {
+            TimeSearch.run(shard.history, replica, 0, keptSince, unexpired -> {
+                long gone = Math.max(retention.firstKept(end), unexpired.position());
+                if (log.equals(replica.log())) {
+                    boolean byIds = recent.position() <= gone;
+                    shard.replicas.trim(
+                            replica,
+                            Math.min(gone, recent.position()),
+                            byIds ? recent.timeMillis() : unexpired.timeMillis());
+                }
+                done.run();
+            });
+        });
+    }
+}
