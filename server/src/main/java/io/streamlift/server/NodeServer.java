@@ -17,6 +17,7 @@ import io.streamlift.server.fault.FaultSwitch;
 import io.streamlift.server.http.HttpApi;
 import io.streamlift.server.loop.Halt;
 import io.streamlift.server.loop.Loop;
+import io.streamlift.server.loop.MachineLoad;
 import io.streamlift.server.loop.WallClock;
 import io.streamlift.server.metrics.NodeMetrics;
 import io.streamlift.server.net.Addresses;
@@ -75,8 +76,10 @@ public final class NodeServer {
                 2 + options.loops(),
                 volume -> faults.map(switched -> switched.wrap(volume)).orElse(volume),
                 failure -> Halt.now("storage failed; check the disk under " + options.dataDir(), failure));
+        MachineLoad machine = new MachineLoad();
+        acceptor.repeat(MachineLoad.MEASURE_MILLIS, machine::measure);
         loops = IntStream.range(0, options.loops())
-                .mapToObj(index -> new Loop("shard-" + index))
+                .mapToObj(index -> new Loop("shard-" + index, machine::busyShare))
                 .toList();
         RegistryLink registry = new RegistryLink(options.registry(), options.tls());
         gate = new Gate(options.tls(), registry::ask);

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 
 /**
  * One thread that works in turns: read the sockets, run the tasks that were waiting, then write once to each socket
@@ -24,10 +25,16 @@ public final class Loop implements Executor {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final List<Runnable> turn = new ArrayList<>();
     private final Set<Channel> unflushed = new LinkedHashSet<>();
-    private final Linger linger = new Linger();
+    private final Linger linger;
     private final Turns thread;
 
     public Loop(String name) {
+        this(name, () -> 0);
+    }
+
+    /** {@code machineShare} tells how busy the machine is, as {@link MachineLoad} does. */
+    public Loop(String name, DoubleSupplier machineShare) {
+        linger = new Linger(machineShare);
         thread = new Turns(name);
         thread.execute(() -> {}); // Netty starts the thread on its first task.
     }
