@@ -9,8 +9,6 @@ import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Identity;
 import io.streamlift.storage.disk.SetAsideDirectory;
-import io.streamlift.storage.sealed.History;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +36,7 @@ final class OldDirectory implements AutoCloseable {
     private final Salvage salvage;
 
     OldDirectory(Path path, UUID cluster, Consumer<String> warnings) {
-        if (!Files.isDirectory(path.resolve("store"))) {
+        if (!SetAsideDirectory.holdsStore(path)) {
             throw new IllegalArgumentException(
                     path
                             + " holds no node's files. Give a set-aside-N, or a retired node's node/, from within a data directory");
@@ -69,7 +67,6 @@ final class OldDirectory implements AutoCloseable {
     /** Returns where the intact events end. */
     long read(StreamName stream, Reader reader) {
         StreamLog log = salvage.logOf(stream);
-        History history = files.history();
         long position = 0;
         while (position < log.last().position()) {
             List<Run> runs = position >= log.memoryStart()
@@ -77,7 +74,7 @@ final class OldDirectory implements AutoCloseable {
                             Ballot.NONE,
                             position,
                             log.events(position, log.last().position(), false, PART_BYTES)))
-                    : history.read(stream, position, log.memoryStart(), false, PART_BYTES).stream()
+                    : files.readHistory(stream, position, log.memoryStart(), PART_BYTES).stream()
                             .map(Run::of)
                             .toList();
             if (runs.isEmpty()) {

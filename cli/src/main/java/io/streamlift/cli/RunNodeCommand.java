@@ -69,8 +69,8 @@ final class RunNodeCommand implements Callable<Integer> {
     @Option(
             names = "--cache-mib",
             paramLabel = "MIB",
-            description = "Storage's memory, beside the heap. Default: a quarter of the heap.")
-    long cacheMib = Math.max(64, (Runtime.getRuntime().maxMemory() >> 20) / 4);
+            description = "How much of the heap storage may take. Default: an eighth, and at most 384.")
+    long cacheMib = Math.clamp((Runtime.getRuntime().maxMemory() >> 20) / 8, 16, 384);
 
     @Option(
             names = "--fault-file",

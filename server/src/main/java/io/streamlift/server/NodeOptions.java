@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param advertised where clients and peers reach {@code listen}
  * @param advertisedHttp the URL at which they reach {@code http}
  * @param registry addresses of the registry's members
- * @param cacheBytes what storage may take outside the Java heap
+ * @param cacheBytes what storage may take of the heap
  * @param tls its certificate, or null to speak in the clear and let anyone do anything
  * @param faultFile null, except in tests
  */

@@ -13,7 +13,6 @@ import java.util.List;
  * @param chunks committed events to add. They normally continue the stream's history. To mend damage they may also
  *     overlap it, on other boundaries, and reads must then prefer whichever copy is intact
  * @param unsettled whether {@link ShardStorage#scanUnsettled} should list the replica
- * @param wasUnsettled what the previous seal said, so that the list is only written when it changes
  */
 public record Seal(
         StreamName stream,
@@ -21,5 +20,4 @@ public record Seal(
         boolean dropHistory,
         long truncateBelow,
         List<Chunk> chunks,
-        boolean unsettled,
-        boolean wasUnsettled) {}
+        boolean unsettled) {}

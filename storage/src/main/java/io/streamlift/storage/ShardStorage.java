@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's access to the disk. Only the shard's loop calls it, nothing blocks, and callbacks come later on that
- * loop. A failed write or flush, or a damaged state, stops the node instead of calling back.
+ * loop. A failed write or flush, or damage to anything but chunks, stops the node instead of calling back.
  */
 public interface ShardStorage {
     /**
@@ -63,6 +63,12 @@ public interface ShardStorage {
      * that cannot be read, or {@code toExclusive} if all can.
      */
     void verifyHistory(StreamName stream, long from, long toExclusive, LongConsumer intactEnd);
+
+    /**
+     * Starts checking all shards' sealed data, slowly and for good; one shard calls this, once. Damaged history is
+     * reported again and again, ever more seldom, until it is mended or deleted. A damaged state stops the node.
+     */
+    void scrub(Consumer<DamagedRange> found);
 
     /** Lists sealed states of all shards in name order, after {@code after}. Fewer than the limit means the end. */
     void scanStates(@Nullable StreamName after, int limit, Consumer<List<SealedState>> scanned);

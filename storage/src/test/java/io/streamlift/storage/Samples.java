@@ -45,11 +45,15 @@ public final class Samples {
     }
 
     public static Seal adding(StreamName stream, List<Chunk> chunks) {
-        return new Seal(stream, stream.utf8(), false, 0, chunks, false, false);
+        return new Seal(stream, stream.utf8(), false, 0, chunks, false);
     }
 
     public static Seal dropping(StreamName stream) {
-        return new Seal(stream, new byte[] {0}, true, 0, List.of(), false, false);
+        return new Seal(stream, new byte[] {0}, true, 0, List.of(), false);
+    }
+
+    public static Seal truncating(StreamName stream, long below) {
+        return new Seal(stream, stream.utf8(), false, below, List.of(), false);
     }
 
     public static Identity identity(int boot) {

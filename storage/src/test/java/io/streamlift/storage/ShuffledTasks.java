@@ -1,7 +1,7 @@
 package io.streamlift.storage;
 
-import io.streamlift.storage.engine.Scheduler;
 import io.streamlift.storage.engine.Workers;
+import io.streamlift.storage.task.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -66,6 +66,14 @@ public final class ShuffledTasks implements Executor, Scheduler {
         while (!ready.isEmpty()) {
             step();
         }
+    }
+
+    public void runFor(long millis) {
+        long until = nowMillis + millis;
+        for (drain(); timers.stream().anyMatch(timer -> timer.dueMillis() <= until); drain()) {
+            fireNextTimer();
+        }
+        nowMillis = until;
     }
 
     /** Lets time pass until storage has nothing left to do. */

@@ -12,6 +12,7 @@ import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Traffic;
 import io.streamlift.protocol.registry.Witness;
+import io.streamlift.storage.DamagedRange;
 import io.streamlift.storage.Identity;
 import io.streamlift.storage.NodeStorage;
 import java.util.Arrays;
@@ -68,7 +69,15 @@ public final class Agent {
         comparison.tick();
         sweeper.start();
         new Reaper(shards).start();
+        home.storage.scrub(this::mend);
         beat();
+    }
+
+    /** Damage that the scrub finds is mended just as if a read had met it. */
+    private void mend(DamagedRange range) {
+        ShardContext shard = shards.get(shards.indexOf(range.stream())).context();
+        shard.host.execute(
+                () -> shard.cache.with(range.stream(), replica -> shard.history.mendAt(replica, range.from())));
     }
 
     public void receive(Sender sender, PeerMessage message) {

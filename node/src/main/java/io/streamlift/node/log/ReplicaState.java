@@ -27,7 +27,6 @@ public final class ReplicaState {
     private int provenBoot;
     private boolean promiseIsOwn;
     private boolean inSync;
-    private boolean sealedUnsettled;
 
     /** Whether storage has been given any chunk. It may have some beyond the end of the log. */
     private boolean hasHistory;
@@ -55,7 +54,6 @@ public final class ReplicaState {
             state.hasHistory = in.bool();
             state.log = StreamLog.read(in, state.promised);
             state.sealedFloor = state.log.floor();
-            state.sealedUnsettled = state.isUnsettled();
         }
         return state;
     }
@@ -82,10 +80,8 @@ public final class ReplicaState {
         log.write(scratch, promised);
         long truncateBelow = log.floor() > sealedFloor ? log.floor() : 0;
         sealedFloor = log.floor();
-        Seal seal = new Seal(
-                stream, scratch.toByteArray(), historyDropped, truncateBelow, chunks, isUnsettled(), sealedUnsettled);
+        Seal seal = new Seal(stream, scratch.toByteArray(), historyDropped, truncateBelow, chunks, isUnsettled());
         historyDropped = false;
-        sealedUnsettled = seal.unsettled();
         return seal;
     }
 

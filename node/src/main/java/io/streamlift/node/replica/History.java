@@ -191,6 +191,13 @@ public final class History {
         }
     }
 
+    /** Has a sealed position fetched again, if it cannot be read. */
+    public void mendAt(Replica replica, long position) {
+        if (position < replica.log().memoryStart()) {
+            sealedRuns(replica, position, position + 1, false, 1, true, _ -> {});
+        }
+    }
+
     /** Walks back through the history since that time until it meets damage, which is then fetched again. */
     public void mendRecent(Replica replica, long sinceMillis) {
         walkBack(replica, replica.log().memoryStart(), sinceMillis);

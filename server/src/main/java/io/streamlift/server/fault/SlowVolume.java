@@ -3,13 +3,11 @@ package io.streamlift.server.fault;
 import io.streamlift.storage.engine.Volume;
 import io.streamlift.storage.file.Folder;
 import io.streamlift.storage.file.OpenFile;
-import io.streamlift.storage.kv.KeyValueStore;
 import java.util.List;
 import java.util.function.DoubleSupplier;
 
 /**
- * Caps the bytes read and the bytes written, by holding up storage's own threads. The store is charged for what goes
- * in and comes out of it: its cache spares nothing, and its compactions are free.
+ * Caps the bytes read and the bytes written, by holding up storage's own threads. The page cache spares nothing.
  */
 final class SlowVolume implements Volume {
     private final Volume volume;
@@ -25,16 +23,6 @@ final class SlowVolume implements Volume {
     @Override
     public Folder folder() {
         return new SlowFolder(volume.folder(), reads, writes);
-    }
-
-    @Override
-    public KeyValueStore createStore() {
-        return new SlowStore(volume.createStore(), reads, writes);
-    }
-
-    @Override
-    public KeyValueStore openStore() {
-        return new SlowStore(volume.openStore(), reads, writes);
     }
 
     @Override
@@ -86,9 +74,9 @@ final class SlowVolume implements Volume {
         }
 
         @Override
-        public byte[] read(long offset, int length) {
+        public void read(long offset, byte[] into, int length) {
             reads.pass(length);
-            return file.read(offset, length);
+            file.read(offset, into, length);
         }
 
         @Override

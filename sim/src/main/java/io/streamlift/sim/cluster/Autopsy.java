@@ -10,7 +10,6 @@ import io.streamlift.storage.Chunk;
 import io.streamlift.storage.NodeStorage;
 import io.streamlift.storage.engine.Workers;
 import io.streamlift.storage.memory.MemoryDisk;
-import io.streamlift.storage.sealed.History;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -57,7 +56,7 @@ final class Autopsy {
         long sealedEnd = Math.min(end, log.memoryStart());
         List<UUID> ids = new ArrayList<>();
         while (from + ids.size() < sealedEnd) {
-            List<Chunk> chunks = new History(disk.openStore()).read(stream, from + ids.size(), sealedEnd, false, 1);
+            List<Chunk> chunks = disk.readHistory(stream, from + ids.size(), sealedEnd);
             if (chunks.isEmpty()) {
                 return ids;
             }

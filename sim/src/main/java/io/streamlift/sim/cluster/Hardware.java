@@ -2,6 +2,8 @@ package io.streamlift.sim.cluster;
 
 import io.streamlift.storage.engine.EngineSettings;
 import io.streamlift.storage.journal.Geometry;
+import io.streamlift.storage.table.StoreSizes;
+import io.streamlift.storage.upkeep.UpkeepTimes;
 
 /**
  * One machine. Small memory and a tiny journal make eviction, sealing and recycling happen within seconds.
@@ -9,8 +11,13 @@ import io.streamlift.storage.journal.Geometry;
  * @param tinyJournal whether a few events are enough to fill a segment; large ones then take hundreds of flushes
  */
 public record Hardware(String zone, int shards, long memoryBytes, boolean tinyJournal) {
-    private static final EngineSettings SMALL =
-            new EngineSettings(new Geometry(128, 128 << 10, 128 << 10, 2), 256 << 10, 5_000, 10_000, 5_000);
+    private static final EngineSettings SMALL = new EngineSettings(
+            new Geometry(128, 128 << 10, 128 << 10, 2),
+            new StoreSizes(1 << 20, 64 << 10, 256 << 10, 512, 128 << 10, 4),
+            UpkeepTimes.BRIEF,
+            256 << 10,
+            5_000,
+            10_000);
 
     public static Hardware ordinary(String zone, int shards) {
         return new Hardware(zone, shards, 256 << 20, false);

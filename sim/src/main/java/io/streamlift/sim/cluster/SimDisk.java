@@ -22,7 +22,7 @@ public final class SimDisk {
         HISTORY,
         /** A replica's sealed state, and so its promise. */
         STATE,
-        /** The journal or the identity. */
+        /** Any file: the journal, the identity, or the store's, with their indexes. */
         FILE
     }
 
@@ -93,7 +93,7 @@ public final class SimDisk {
     }
 
     void processEnded() {
-        contents.kill(dice::anyLong);
+        contents.kill();
     }
 
     void losePower() {

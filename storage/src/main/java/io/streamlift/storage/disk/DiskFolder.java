@@ -105,15 +105,15 @@ final class DiskFolder implements Folder {
         }
 
         @Override
-        public byte[] read(long offset, int length) {
-            return attempt("read", path, () -> {
-                ByteBuffer buffer = ByteBuffer.allocate(length);
+        public void read(long offset, byte[] into, int length) {
+            attempt("read", path, () -> {
+                ByteBuffer buffer = ByteBuffer.wrap(into, 0, length);
                 while (buffer.hasRemaining()) {
                     if (channel.read(buffer, offset + buffer.position()) < 0) {
                         throw new IOException("the file ends early");
                     }
                 }
-                return buffer.array();
+                return buffer;
             });
         }
 

@@ -60,7 +60,7 @@ public final class DiskStorage implements AutoCloseable {
                 pool("preparer", 1),
                 pool("sealer", 1),
                 pool("flusher", 1),
-                pool("compactor", 1),
+                pool("merger", 2),
                 pool("reader", readerThreads),
                 pool("background", Math.ceilDiv(readerThreads, 2)),
                 (delayMillis, task) -> {
@@ -75,7 +75,7 @@ public final class DiskStorage implements AutoCloseable {
     /**
      * Locks the directory, creating it if need be. Damage does not show here, but when the node starts.
      *
-     * @param memoryBytes roughly what the key-value store may take outside the Java heap
+     * @param memoryBytes roughly what the sealed store may take of the heap
      * @param readerThreads for reads that clients wait for; half as many again serve the background
      * @param fatal told of a failure after which storage does nothing more. It must end the process, and must not wait
      *     for {@link #close}, since it runs on one of storage's threads
@@ -95,7 +95,7 @@ public final class DiskStorage implements AutoCloseable {
             Consumer<Throwable> fatal) {
         try {
             return new DiskStorage(
-                    new DiskVolume(directory, memoryBytes), wrapper, EngineSettings.STANDARD, readerThreads, fatal);
+                    new DiskVolume(directory), wrapper, EngineSettings.standard(memoryBytes), readerThreads, fatal);
         } catch (FileSystemException e) {
             throw new UncheckedIOException("cannot use the data directory " + directory + ": " + e, e);
         } catch (IOException e) {

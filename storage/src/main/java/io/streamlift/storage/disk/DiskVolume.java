@@ -2,9 +2,6 @@ package io.streamlift.storage.disk;
 
 import io.streamlift.storage.engine.Volume;
 import io.streamlift.storage.file.Folder;
-import io.streamlift.storage.kv.KeyValueStore;
-import io.streamlift.storage.kv.RocksStore;
-import io.streamlift.storage.sealed.Families;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -21,12 +18,11 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * <pre>
  * node.lock
- * node/          identity, journal-NNNNNNNNNNNN, store/
+ * node/          identity, and the files of the journal and the store
  * set-aside-1/   what node/ once was
  * </pre>
  */
 final class DiskVolume implements Volume, AutoCloseable {
-    static final String STORE = "store";
 
     private static final String LOCK = "node.lock";
     private static final String LIVE = "node";
@@ -37,13 +33,11 @@ final class DiskVolume implements Volume, AutoCloseable {
 
     private final Path root;
     private final Path live;
-    private final long memoryBytes;
     private final FileChannel lock;
     private volatile long usedBytes;
     private volatile long freeBytes;
 
-    DiskVolume(Path directory, long memoryBytes) throws IOException {
-        this.memoryBytes = memoryBytes;
+    DiskVolume(Path directory) throws IOException {
         DiskFolder.createDirectory(directory);
         root = directory.toRealPath();
         live = root.resolve(LIVE);
@@ -65,16 +59,6 @@ final class DiskVolume implements Volume, AutoCloseable {
     @Override
     public Folder folder() {
         return new DiskFolder(live, true);
-    }
-
-    @Override
-    public KeyValueStore createStore() {
-        return RocksStore.open(live.resolve(STORE), Families.ALL, memoryBytes);
-    }
-
-    @Override
-    public KeyValueStore openStore() {
-        return RocksStore.openExisting(live.resolve(STORE), Families.ALL, memoryBytes);
     }
 
     @Override

@@ -1,16 +1,19 @@
 package io.streamlift.storage.disk;
 
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.storage.Chunk;
+import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Identity;
 import io.streamlift.storage.engine.IdentityFile;
 import io.streamlift.storage.file.Folder;
 import io.streamlift.storage.journal.Geometry;
 import io.streamlift.storage.journal.Recovery;
-import io.streamlift.storage.kv.KeyValueStore;
-import io.streamlift.storage.kv.RocksStore;
-import io.streamlift.storage.sealed.Families;
 import io.streamlift.storage.sealed.History;
 import io.streamlift.storage.sealed.Progress;
+import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.States;
+import io.streamlift.storage.table.StoreSizes;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
@@ -24,9 +27,9 @@ public final class SetAsideDirectory implements AutoCloseable {
     private static final long MEMORY_BYTES = 64 << 20;
 
     private final Folder folder;
-    private final KeyValueStore store;
+    private final SealedStore store;
 
-    private SetAsideDirectory(Folder folder, KeyValueStore store) {
+    private SetAsideDirectory(Folder folder, SealedStore store) {
         this.folder = folder;
         this.store = store;
     }
@@ -36,10 +39,14 @@ public final class SetAsideDirectory implements AutoCloseable {
         return DiskVolume.setAsideIn(dataDirectory);
     }
 
+    /** Whether the directory looks like one that {@link #open} is for. */
+    public static boolean holdsStore(Path directory) {
+        return Files.isDirectory(directory) && SealedStore.isIn(new DiskFolder(directory, false));
+    }
+
     public static SetAsideDirectory open(Path directory) {
-        return new SetAsideDirectory(
-                new DiskFolder(directory, false),
-                RocksStore.openReadOnly(directory.resolve(DiskVolume.STORE), Families.ALL, MEMORY_BYTES));
+        Folder folder = new DiskFolder(directory, false);
+        return new SetAsideDirectory(folder, new SealedStore(folder, StoreSizes.within(MEMORY_BYTES)));
     }
 
     public @Nullable Identity identity() {
@@ -50,8 +57,13 @@ public final class SetAsideDirectory implements AutoCloseable {
         return new States(store);
     }
 
-    public History history() {
-        return new History(store);
+    /** Consecutive chunks from a position on. The list is empty if that is damaged, or a file that it needs is. */
+    public List<Chunk> readHistory(StreamName stream, long from, long toExclusive, int maxBytes) {
+        try {
+            return new History(store).read(stream, from, toExclusive, false, maxBytes);
+        } catch (DamagedException e) {
+            return List.of();
+        }
     }
 
     /**
@@ -60,7 +72,7 @@ public final class SetAsideDirectory implements AutoCloseable {
      * @return why it stopped early, or null if it did not
      */
     public @Nullable String replay(Consumer<byte[]> batches) {
-        Progress progress = Progress.load(store);
+        Progress progress = store.progress();
         Recovery recovery = Recovery.scan(folder, Geometry.STANDARD, progress.salt(), progress.replayFrom());
         recovery.replay(batches);
         return recovery.damage();

@@ -1,92 +1,164 @@
 package io.streamlift.storage.engine;
 
 import io.streamlift.storage.journal.Journal;
-import io.streamlift.storage.kv.KeyValueStore;
 import io.streamlift.storage.sealed.Progress;
+import io.streamlift.storage.sealed.SealedStore;
+import io.streamlift.storage.sealed.Spill;
+import io.streamlift.storage.task.Lane;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Flushes the store, which is what lets the journal's segments be reused. An idle node has no timer running. */
+/**
+ * Spills the store's buffer to disk, which is what lets the journal's segments be reused. It rests between pieces for
+ * as long as it will still finish well before the next buffer is full. An idle node has no timer running.
+ */
 final class Flusher {
+    private static final long REST_MILLIS = 8;
+    private static final long AWAITED_REST_MILLIS = 1;
+
+    /** How long those who want their seals durable are left to gather, since every spill makes a run. */
     private static final long GATHER_MILLIS = 100;
 
-    private final KeyValueStore store;
+    /** A spill should end before the next buffer is this full. */
+    private static final double FINISH_BY_FULLNESS = 0.6;
+
+    interface Listener {
+        void bufferEmptied();
+
+        void spilled();
+
+        boolean isCrowded();
+    }
+
+    private final SealedStore store;
     private final Journal journal;
-    private final SealWriter writer;
     private final EngineSettings settings;
     private final Workers workers;
+    private final Lane lane;
+    private final InstantSource clock;
+    private final Listener listener;
 
     // Guarded by this, which is never held during I/O.
     private @Nullable Progress flushed;
-    private boolean flushing;
+    private boolean spilling;
     private boolean timerSet;
+    private boolean shrinkTimerSet;
     private boolean overdue;
-    private List<Runnable> waiting = new ArrayList<>();
+    private final List<Runnable> awaitingThis = new ArrayList<>();
+    private final List<Runnable> awaitingNext = new ArrayList<>();
 
-    Flusher(KeyValueStore store, Journal journal, SealWriter writer, EngineSettings settings, Workers workers) {
+    Flusher(
+            SealedStore store,
+            Journal journal,
+            EngineSettings settings,
+            Workers workers,
+            InstantSource clock,
+            Listener listener) {
         this.store = store;
         this.journal = journal;
-        this.writer = writer;
         this.settings = settings;
         this.workers = workers;
+        this.clock = clock;
+        this.listener = listener;
+        lane = new Lane(workers.flusher(), workers.scheduler());
     }
 
     synchronized void consider() {
-        Progress written = writer.progress();
-        if (flushing || written.equals(flushed)) {
+        if (spilling || !hasWork()) {
             return;
         }
-        if (flushed == null || overdue || written.replayFrom() - flushed.replayFrom() >= settings.flushBytes()) {
-            flushing = true;
+        if (flushed == null || (isDue(flushed) && !listener.isCrowded())) {
+            spilling = true;
             overdue = false;
-            workers.flusher().execute(this::flush);
-        } else if (!timerSet) {
+            awaitingThis.addAll(awaitingNext);
+            awaitingNext.clear();
+            Spill spill = store.beginSpill(clock.millis());
+            lane.execute(() -> step(spill));
+            listener.bufferEmptied();
+        } else if (!timerSet && !overdue) {
             timerSet = true;
             workers.scheduler().schedule(settings.flushMillis(), this::timeUp);
         }
     }
 
-    /** Runs the task once all that has been written so far is durable. */
+    /** Runs the task, which must not block, once every seal applied so far is durable. */
     synchronized void afterFlush(Runnable task) {
-        waiting.add(task);
-        if (waiting.size() == 1) {
-            workers.scheduler().schedule(GATHER_MILLIS, () -> workers.flusher().execute(this::flushForWaiting));
+        if (store.fullness() > 0) {
+            awaitingNext.add(task);
+            if (awaitingNext.size() == 1) {
+                workers.scheduler().schedule(GATHER_MILLIS, this::gathered);
+            }
+        } else if (spilling) {
+            awaitingThis.add(task);
+        } else {
+            task.run();
         }
     }
 
-    private void flushForWaiting() {
-        List<Runnable> served;
-        synchronized (this) {
-            served = waiting;
-            waiting = new ArrayList<>();
-        }
-        store.flush();
-        served.forEach(Runnable::run);
+    private boolean hasWork() {
+        return store.fullness() > 0 || !store.progress().equals(flushed);
+    }
+
+    private boolean isDue(Progress durable) {
+        return overdue
+                || store.fullness() >= 1
+                || store.progress().replayFrom() - durable.replayFrom() >= settings.flushBytes();
     }
 
     private synchronized void timeUp() {
         timerSet = false;
-        overdue = !writer.progress().equals(flushed);
+        overdue = store.fullness() > 0 || (!spilling && hasWork());
         consider();
     }
 
-    private void flush() {
-        // Read first: what is written during the flush may or may not be part of it.
-        Progress covered = writer.progress();
-        store.flush();
-        journal.release(covered.replayFrom());
-        workers.scheduler().schedule(settings.shrinkMillis(), () -> {
-            if (journal.durablePosition() == covered.replayFrom()) {
-                journal.shrink();
-            }
-        });
-        finished(covered);
+    private synchronized void gathered() {
+        overdue |= !awaitingNext.isEmpty();
+        consider();
+    }
+
+    private void step(Spill spill) {
+        if (spill.step()) {
+            journal.release(spill.covers().replayFrom());
+            listener.spilled();
+            finished(spill.covers());
+        } else {
+            lane.after(restMillis(spill), () -> step(spill));
+        }
+    }
+
+    private synchronized long restMillis(Spill spill) {
+        if (spill.done() * FINISH_BY_FULLNESS < store.fullness()) {
+            return 0;
+        }
+        return awaitingThis.isEmpty() && awaitingNext.isEmpty() ? REST_MILLIS : AWAITED_REST_MILLIS;
     }
 
     private synchronized void finished(Progress covered) {
         flushed = covered;
-        flushing = false;
+        spilling = false;
+        awaitingThis.forEach(Runnable::run);
+        awaitingThis.clear();
+        watchForQuiet();
         consider();
+    }
+
+    private void watchForQuiet() {
+        if (!shrinkTimerSet) {
+            shrinkTimerSet = true;
+            Progress seen = flushed;
+            workers.scheduler().schedule(settings.shrinkMillis(), () -> shrinkIfQuietSince(seen));
+        }
+    }
+
+    private synchronized void shrinkIfQuietSince(@Nullable Progress seen) {
+        shrinkTimerSet = false;
+        if (seen == null || !seen.equals(flushed)) {
+            watchForQuiet();
+        } else if (journal.durablePosition() == seen.replayFrom()) {
+            journal.shrink();
+            lane.execute(store::forgetIndexes);
+        }
     }
 }

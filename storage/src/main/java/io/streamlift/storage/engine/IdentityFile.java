@@ -6,12 +6,12 @@ import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Identity;
+import io.streamlift.storage.file.Checksums;
 import io.streamlift.storage.file.Folder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.UUID;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class IdentityFile {
     private static final String NAME = "identity";
     private static final String UNFINISHED = "identity.first";
-    private static final int FORMAT = 1;
+    /** That of the whole directory. In format 1 the store was RocksDB. */
+    private static final int FORMAT = 2;
+
     private static final int MAX_BYTES = 256;
 
     private IdentityFile() {}
@@ -65,13 +67,13 @@ public final class IdentityFile {
         }
         out.varint(identity.boot());
         out.varint(identity.registryPosition());
-        out.fixed32(crc(out.array(), out.size()));
+        out.fixed32(Checksums.of(out.array(), 0, out.size()));
         return out.toByteArray();
     }
 
     static Identity decode(byte[] bytes) {
         int length = bytes.length - Integer.BYTES;
-        if (length <= 0 || Bytes.getInt(bytes, length) != crc(bytes, length)) {
+        if (length <= 0 || Bytes.getInt(bytes, length) != Checksums.of(bytes, 0, length)) {
             throw new DamagedException("the identity file fails its checksum");
         }
         WireReader in = new WireReader(bytes, 0, length);
@@ -86,11 +88,5 @@ public final class IdentityFile {
         } catch (MalformedException e) {
             throw new DamagedException("the identity file is malformed", e);
         }
-    }
-
-    private static int crc(byte[] bytes, int length) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, 0, length);
-        return (int) crc.getValue();
     }
 }

@@ -2,6 +2,7 @@ package io.streamlift.storage.engine;
 
 import io.streamlift.storage.Seal;
 import io.streamlift.storage.journal.Journal;
+import io.streamlift.storage.sealed.SealedStore;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -11,22 +12,24 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Applies all shards' seals in the order they arrive, and works out how much of the journal each makes unnecessary.
- * The queue is bounded by the shards, which limit what they have in flight.
+ *
+ * <p>It stops while the buffer is full, which it stays while the last is being spilled or merging is far behind. The
+ * queue is bounded by the shards, which limit what they have in flight, and so refuse appends in the end.
  */
 final class Sealer {
     private record Work(Holds holds, List<Seal> seals, long sealedBatches, Runnable applied) {}
 
     private final Journal journal;
-    private final SealWriter writer;
+    private final SealedStore store;
     private final Executor executor;
     private final Runnable afterEach;
     private final List<Holds> shards = new CopyOnWriteArrayList<>();
     private final Queue<Work> queue = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean busy = new AtomicBoolean();
 
-    Sealer(Journal journal, SealWriter writer, Executor executor, Runnable afterEach) {
+    Sealer(Journal journal, SealedStore store, Executor executor, Runnable afterEach) {
         this.journal = journal;
-        this.writer = writer;
+        this.store = store;
         this.executor = executor;
         this.afterEach = afterEach;
     }
@@ -42,8 +45,8 @@ final class Sealer {
         wake();
     }
 
-    private void wake() {
-        if (!queue.isEmpty() && busy.compareAndSet(false, true)) {
+    void wake() {
+        if (!queue.isEmpty() && store.fullness() < 1 && busy.compareAndSet(false, true)) {
             executor.execute(this::applyNext);
         }
     }
@@ -58,7 +61,7 @@ final class Sealer {
             for (Holds holds : shards) {
                 replayFrom = Math.min(replayFrom, holds.oldest());
             }
-            writer.write(work.seals(), replayFrom, durable);
+            store.apply(work.seals(), replayFrom, durable);
             work.applied().run();
             afterEach.run();
         }

@@ -4,14 +4,16 @@ import static io.streamlift.protocol.Invariants.check;
 
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.Chunk;
+import io.streamlift.storage.DamagedRange;
 import io.streamlift.storage.Seal;
 import io.streamlift.storage.SealedIds;
 import io.streamlift.storage.SealedState;
 import io.streamlift.storage.ShardStorage;
 import io.streamlift.storage.journal.Journal;
-import io.streamlift.storage.kv.KeyValueStore;
 import io.streamlift.storage.sealed.History;
+import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.States;
+import io.streamlift.storage.upkeep.Upkeep;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -23,14 +25,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One shard's access. Its fields belong to the shard's loop. */
 final class Shard implements ShardStorage {
-    private static final int VERIFY_BYTES = 256 << 10;
-
     private record WaitingSeal(long afterBatches, Runnable submit) {}
 
     private final Executor loop;
     private final Journal journal;
     private final Sealer sealer;
     private final Flusher flusher;
+    private final Upkeep upkeep;
     private final Holds holds;
     private final States states;
     private final History history;
@@ -40,11 +41,12 @@ final class Shard implements ShardStorage {
     private long journalledBatches;
     private long durableBatches;
 
-    Shard(Executor loop, Journal journal, Sealer sealer, Flusher flusher, KeyValueStore store, Workers workers) {
+    Shard(Executor loop, Running running, SealedStore store, Workers workers) {
         this.loop = loop;
-        this.journal = journal;
-        this.sealer = sealer;
-        this.flusher = flusher;
+        journal = running.journal;
+        sealer = running.sealer;
+        flusher = running.flusher;
+        upkeep = running.upkeep;
         this.workers = workers;
         holds = sealer.addShard();
         states = new States(store);
@@ -114,14 +116,18 @@ final class Shard implements ShardStorage {
     @Override
     public void verifyHistory(StreamName stream, long from, long toExclusive, LongConsumer intactEnd) {
         workers.background().execute(() -> {
-            List<Chunk> chunks = history.read(stream, from, toExclusive, false, VERIFY_BYTES);
-            long reached = chunks.isEmpty() ? from : chunks.getLast().endPosition();
+            long reached = history.verifySome(stream, from, toExclusive);
             if (reached > from && reached < toExclusive) {
                 verifyHistory(stream, reached, toExclusive, intactEnd);
             } else {
-                loop.execute(() -> intactEnd.accept(Math.min(reached, toExclusive)));
+                loop.execute(() -> intactEnd.accept(reached));
             }
         });
+    }
+
+    @Override
+    public void scrub(Consumer<DamagedRange> found) {
+        upkeep.scrub(range -> loop.execute(() -> found.accept(range)));
     }
 
     @Override
@@ -131,7 +137,7 @@ final class Shard implements ShardStorage {
 
     @Override
     public void scanUnsettled(@Nullable StreamName after, int limit, Consumer<List<SealedState>> scanned) {
-        read(workers.background(), () -> states.scanUnsettled(after, limit), scanned);
+        read(workers.background(), () -> states.scanUnsettled(after, limit, upkeep::listedInVain), scanned);
     }
 
     private void submitSeals() {

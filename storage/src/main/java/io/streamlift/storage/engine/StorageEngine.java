@@ -11,9 +11,9 @@ import io.streamlift.storage.Seal;
 import io.streamlift.storage.ShardStorage;
 import io.streamlift.storage.journal.Journal;
 import io.streamlift.storage.journal.Recovery;
-import io.streamlift.storage.kv.KeyValueStore;
+import io.streamlift.storage.sealed.History;
 import io.streamlift.storage.sealed.Progress;
-import io.streamlift.storage.sealed.SealBatch;
+import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.States;
 import java.time.InstantSource;
 import java.util.List;
@@ -31,12 +31,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class StorageEngine implements NodeStorage, AutoCloseable {
-    /** What exists once the journal has been replayed. */
-    private record Replayed(Recovery recovery, SealWriter writer) {}
-
-    /** What the shards share. */
-    private record Running(Journal journal, Sealer sealer, Flusher flusher) {}
-
     private final Volume volume;
     private final EngineSettings settings;
     private final Workers workers;
@@ -44,8 +38,8 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
     private final RandomGenerator salts;
     private final Fuse fuse;
 
-    private @Nullable KeyValueStore store;
-    private @Nullable Replayed replayed;
+    private @Nullable SealedStore store;
+    private @Nullable Recovery replayed;
     private @Nullable Running running;
 
     /**
@@ -93,7 +87,8 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
             return 0;
         }
         return fuse.call(() -> {
-            Progress progress = Progress.load(store());
+            store().requireNoFileMissing();
+            Progress progress = store().progress();
             Recovery recovery =
                     Recovery.scan(volume.folder(), settings.geometry(), progress.salt(), progress.replayFrom());
             recovery.requireIntact();
@@ -101,7 +96,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
                 throw new DamagedException("the journal ends at position " + recovery.end()
                         + ", but the store covers it up to " + progress.journalEnd());
             }
-            replayed = new Replayed(recovery, new SealWriter(store(), progress, clock));
+            replayed = recovery;
             recovery.replay(batches);
             return recovery.end();
         });
@@ -125,7 +120,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
     @Override
     public synchronized void finishReplay() {
         if (replayed != null) {
-            writeDuringStartUp(List.of(), replayed.recovery().end());
+            writeDuringStartUp(List.of(), replayed.end());
         }
     }
 
@@ -141,7 +136,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         if (running == null) {
             running = start(requireNonNull(replayed, "shards are opened after the journal is replayed"));
         }
-        return new Shard(loop, running.journal(), running.sealer(), running.flusher(), store(), workers);
+        return new Shard(loop, running, store(), workers);
     }
 
     @Override
@@ -154,23 +149,24 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         return volume.freeBytes();
     }
 
+    /** For inspecting a directory on which no shard runs. */
+    public synchronized History history() {
+        return new History(store());
+    }
+
     /**
-     * Lets no further task start and cuts a compaction short, so that the workers soon fall idle.
+     * Lets no further task start, so that the workers soon fall idle.
      *
      * @return whether storage was still healthy
      */
-    public synchronized boolean stop() {
-        boolean healthy = fuse.stop();
-        if (store != null) {
-            store.cancelCompaction();
-        }
-        return healthy;
+    public boolean stop() {
+        return fuse.stop();
     }
 
-    /** Makes the seals so far durable, which shortens the next replay. */
+    /** Makes the seals so far durable, which shortens the next replay. No worker may be running a task. */
     public synchronized void flush() {
         if (store != null && running != null) {
-            store.flush();
+            store.spillNow(clock.millis());
         }
     }
 
@@ -179,43 +175,36 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
     public synchronized void close() {
         fuse.stop();
         if (running != null) {
-            running.journal().close();
+            running.journal.close();
         }
         closeStore();
     }
 
     private void format() {
         closeStore();
-        store = volume.createStore();
-        new SealBatch(store, clock.millis()).write(new Progress(salts.nextLong(), 0, 0, 0, 0));
-        store.flush();
+        SealedStore.format(volume.folder(), salts.nextLong());
         Journal.format(volume.folder(), settings.geometry());
     }
 
     private void writeDuringStartUp(List<Seal> seals, long replayFrom) {
         check(running == null, "once shards are open, only they seal");
-        Replayed now = requireNonNull(replayed, "nothing is sealed before the journal is replayed");
-        fuse.call(() -> now.writer().write(seals, replayFrom, now.recovery().end()));
+        Recovery recovery = requireNonNull(replayed, "nothing is sealed before the journal is replayed");
+        store().apply(seals, replayFrom, recovery.end());
+        if (store().fullness() >= 1) {
+            store().spillNow(clock.millis());
+        }
     }
 
-    private Running start(Replayed replayed) {
-        SealWriter writer = replayed.writer();
-        check(writer.progress().replayFrom() == replayed.recovery().end(), "the replay is finished before shards open");
-        Journal journal = new Journal(
-                volume.folder(), replayed.recovery(), workers.gatherer(), workers.journal(), workers.preparer());
-        Flusher flusher = new Flusher(store(), journal, writer, settings, workers);
-        Reclaimer reclaimer = new Reclaimer(store(), writer, settings, workers, clock);
-        Runnable tidy = () -> {
-            flusher.consider();
-            reclaimer.consider();
-        };
-        tidy.run();
-        return new Running(journal, new Sealer(journal, writer, workers.sealer(), tidy), flusher);
+    private Running start(Recovery recovery) {
+        check(store().progress().replayFrom() == recovery.end(), "the replay is finished before shards open");
+        Journal journal =
+                new Journal(volume.folder(), recovery, workers.gatherer(), workers.journal(), workers.preparer());
+        return new Running(journal, store(), settings, workers, clock);
     }
 
-    private KeyValueStore store() {
+    private SealedStore store() {
         if (store == null) {
-            store = volume.openStore();
+            store = new SealedStore(volume.folder(), settings.store());
         }
         return store;
     }

@@ -1,5 +1,6 @@
 package io.streamlift.storage.engine;
 
+import io.streamlift.storage.task.Scheduler;
 import java.util.concurrent.Executor;
 
 /**
@@ -9,9 +10,9 @@ import java.util.concurrent.Executor;
  * @param gatherer runs tasks on the journal's thread, and may space them out so that each flush carries more
  * @param journal writes and flushes the journal. Appends wait for it
  * @param preparer keeps journal segments ready
- * @param sealer writes to the store
- * @param flusher flushes the store
- * @param compactor gives the space of deleted data back, which can take minutes
+ * @param sealer hands seals to the store
+ * @param flusher writes the store's buffer to disk
+ * @param merger merges, reclaims and scrubs, two tasks at a time at most
  * @param foreground reads for a waiting client
  * @param background reads for copying and scanning
  */
@@ -21,7 +22,7 @@ public record Workers(
         Executor preparer,
         Executor sealer,
         Executor flusher,
-        Executor compactor,
+        Executor merger,
         Executor foreground,
         Executor background,
         Scheduler scheduler) {
@@ -38,7 +39,7 @@ public record Workers(
                 fuse.guard(preparer),
                 fuse.guard(sealer),
                 fuse.guard(flusher),
-                fuse.guard(compactor),
+                fuse.guard(merger),
                 fuse.guard(foreground),
                 fuse.guard(background),
                 (delayMillis, task) -> scheduler.schedule(delayMillis, () -> fuse.run(task)));

@@ -5,7 +5,14 @@ public interface OpenFile extends AutoCloseable {
     long size();
 
     /** Reads a range that lies within the file. */
-    byte[] read(long offset, int length);
+    default byte[] read(long offset, int length) {
+        byte[] bytes = new byte[length];
+        read(offset, bytes, length);
+        return bytes;
+    }
+
+    /** The same, into the start of an array. Several threads may read at once. */
+    void read(long offset, byte[] into, int length);
 
     /** Writes the first {@code length} of the bytes. */
     void write(long offset, byte[] bytes, int length);

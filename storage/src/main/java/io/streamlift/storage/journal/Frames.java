@@ -2,7 +2,7 @@ package io.streamlift.storage.journal;
 
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.storage.DamagedException;
-import java.util.zip.CRC32C;
+import io.streamlift.storage.file.Checksums;
 
 /**
  * The format of a frame, which is what one flush writes.
@@ -45,8 +45,8 @@ final class Frames {
         Bytes.putLong(frame, 0, salt);
         Bytes.putLong(frame, POSITION, position);
         Bytes.putInt(frame, BODY_LENGTH, size - HEADER_BYTES);
-        Bytes.putInt(frame, BODY_CRC, crc(frame, HEADER_BYTES, size - HEADER_BYTES));
-        Bytes.putInt(frame, HEADER_CRC, crc(frame, 0, HEADER_CRC));
+        Bytes.putInt(frame, BODY_CRC, Checksums.of(frame, HEADER_BYTES, size - HEADER_BYTES));
+        Bytes.putInt(frame, HEADER_CRC, Checksums.of(frame, 0, HEADER_CRC));
     }
 
     /** Whether a frame was begun here, for this journal and this position. */
@@ -54,7 +54,7 @@ final class Frames {
         return bytes.length - offset >= HEADER_BYTES
                 && Bytes.getLong(bytes, offset) == salt
                 && Bytes.getLong(bytes, offset + POSITION) == position
-                && Bytes.getInt(bytes, offset + HEADER_CRC) == crc(bytes, offset, HEADER_CRC);
+                && Bytes.getInt(bytes, offset + HEADER_CRC) == Checksums.of(bytes, offset, HEADER_CRC);
     }
 
     /** The size of the frame here, without its padding, or 0 if there is no whole one. */
@@ -65,7 +65,7 @@ final class Frames {
         int body = Bytes.getInt(bytes, offset + BODY_LENGTH);
         boolean intact = body >= 0
                 && body <= bytes.length - offset - HEADER_BYTES
-                && Bytes.getInt(bytes, offset + BODY_CRC) == crc(bytes, offset + HEADER_BYTES, body);
+                && Bytes.getInt(bytes, offset + BODY_CRC) == Checksums.of(bytes, offset + HEADER_BYTES, body);
         return intact ? HEADER_BYTES + body : 0;
     }
 
@@ -81,11 +81,5 @@ final class Frames {
             visitor.visit(bytes, at, length, (header & FIRST) != 0, (header & LAST) != 0);
             at += length;
         }
-    }
-
-    private static int crc(byte[] bytes, int offset, int length) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, offset, length);
-        return (int) crc.getValue();
     }
 }

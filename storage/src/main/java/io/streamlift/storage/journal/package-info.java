@@ -3,6 +3,6 @@
  *
  * <p>{@link io.streamlift.storage.journal.Journal} writes frames, {@link io.streamlift.storage.journal.Segments} keeps
  * files ready for it, and {@link io.streamlift.storage.journal.Recovery} reads them after a restart. Nothing here knows
- * of the key-value store, so a flush never waits for it.
+ * of the sealed store, so a flush never waits for it.
  */
 package io.streamlift.storage.journal;

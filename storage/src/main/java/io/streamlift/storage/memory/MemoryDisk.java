@@ -1,15 +1,21 @@
 package io.streamlift.storage.memory;
 
 import static io.streamlift.protocol.Invariants.check;
+import static java.util.Objects.requireNonNull;
 
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.storage.Chunk;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.NodeStorage;
 import io.streamlift.storage.engine.EngineSettings;
 import io.streamlift.storage.engine.StorageEngine;
 import io.streamlift.storage.engine.Volume;
 import io.streamlift.storage.engine.Workers;
-import io.streamlift.storage.kv.KeyValueStore;
-import io.streamlift.storage.sealed.Families;
+import io.streamlift.storage.sealed.SealedStore;
+import io.streamlift.storage.sealed.Tree;
+import io.streamlift.storage.table.Entry;
+import io.streamlift.storage.table.MergedCursor;
+import io.streamlift.storage.table.StoreSizes;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +31,6 @@ public final class MemoryDisk implements Volume {
     private static final long CAPACITY_BYTES = 1L << 40;
 
     private MemoryFolder folder = new MemoryFolder();
-    private @Nullable MemoryStore store;
     private @Nullable StorageEngine engine;
     private final List<MemoryDisk> setAside = new ArrayList<>();
 
@@ -45,20 +50,17 @@ public final class MemoryDisk implements Volume {
         return engine;
     }
 
-    /** Ends the process. The store loses unflushed writes, as it has no log; files keep theirs, still unflushed. */
-    public void kill(RandomGenerator random) {
+    /** Ends the process. Files keep their unflushed writes, still unflushed. */
+    public void kill() {
         if (engine != null) {
             engine.close();
             engine = null;
-        }
-        if (store != null) {
-            store.crash(random);
         }
     }
 
     /** Ends the process by cutting the power. */
     public void crash(RandomGenerator random) {
-        kill(random);
+        kill();
         folder.crash(random);
     }
 
@@ -66,24 +68,21 @@ public final class MemoryDisk implements Volume {
     public MemoryDisk copy() {
         MemoryDisk copy = new MemoryDisk();
         copy.folder = folder.copy();
-        copy.store = store == null ? null : store.copy();
         copy.setAside.addAll(setAside);
         return copy;
     }
 
-    /** Flips a bit in a sealed chunk or its ids, which a node must survive. Returns false if there are none. */
+    /** Flips a bit in a chunk or its ids, which a node must survive. Returns false if none has reached the disk. */
     public boolean damageHistory(RandomGenerator random) {
-        return store != null
-                && ((random.nextInt(4) == 0 && store.damage(Families.IDS, random))
-                        || store.damage(Families.CHUNKS, random));
+        return damageValue(Tree.HISTORY, random);
     }
 
-    /** Damages a sealed state, which stops the node when it is read. Returns false if there are none. */
+    /** Damages a sealed state, which stops the node when it is read. Returns false if none has reached the disk. */
     public boolean damageState(RandomGenerator random) {
-        return store != null && store.damage(Families.STATES, random);
+        return damageValue(Tree.STATES, random);
     }
 
-    /** Flips a bit in the identity or the journal, perhaps one that nothing needs. Returns false on a blank disk. */
+    /** Flips a bit in any file, perhaps one that nothing needs. Returns false on a blank disk. */
     public boolean damageFile(RandomGenerator random) {
         List<String> names = folder.list().stream()
                 .filter(name -> folder.open(name).size() > 0)
@@ -96,9 +95,9 @@ public final class MemoryDisk implements Volume {
         return true;
     }
 
-    /** Deletes the store and leaves the files. */
-    public void loseStore() {
-        store = null;
+    /** The chunk that holds a position, as the process that has the disk open would read it; none if it is damaged. */
+    public List<Chunk> readHistory(StreamName stream, long from, long toExclusive) {
+        return requireNonNull(engine).history().read(stream, from, toExclusive, false, 1);
     }
 
     /** What {@link #setAside} has moved out of the way, oldest first. */
@@ -106,28 +105,10 @@ public final class MemoryDisk implements Volume {
         return List.copyOf(setAside);
     }
 
-    /** The files. {@link MemoryFolder#failAfter} fills the disk, for the store's flushes too. */
+    /** The files. {@link MemoryFolder#failAfter} fills the disk. */
     @Override
     public MemoryFolder folder() {
         return folder;
-    }
-
-    @Override
-    public KeyValueStore createStore() {
-        folder.change();
-        if (store == null) {
-            store = new MemoryStore();
-        }
-        return openStore();
-    }
-
-    @Override
-    public KeyValueStore openStore() {
-        if (store == null) {
-            throw new DamagedException("the key-value store is missing");
-        }
-        store.beforeFlush(folder::change);
-        return store;
     }
 
     @Override
@@ -135,19 +116,39 @@ public final class MemoryDisk implements Volume {
         folder.change();
         MemoryDisk old = new MemoryDisk();
         old.folder = folder;
-        old.store = store;
         setAside.add(old);
         folder = new MemoryFolder();
-        store = null;
     }
 
     @Override
     public long usedBytes() {
-        return folder.sizeBytes() + (store == null ? 0 : store.sizeBytes());
+        return folder.sizeBytes();
     }
 
     @Override
     public long freeBytes() {
         return folder.isFailing() ? 0 : CAPACITY_BYTES - usedBytes();
+    }
+
+    /** Aims at what is in use: of a stream's states, only at the newest. */
+    private boolean damageValue(Tree tree, RandomGenerator random) {
+        List<Entry> entries = new ArrayList<>();
+        try (SealedStore store = new SealedStore(folder, StoreSizes.TINY)) {
+            MergedCursor cursor = new MergedCursor(store.runs(tree), new byte[0], false, 0);
+            for (Entry entry = cursor.entry(); entry != null; entry = cursor.next()) {
+                if (entry.length() > 0
+                        && (entries.isEmpty() || entries.getLast().compareKeys(entry) != 0)) {
+                    entries.add(entry);
+                }
+            }
+        } catch (DamagedException noStore) {
+            return false;
+        }
+        if (!entries.isEmpty()) {
+            Entry hit = entries.get(random.nextInt(entries.size()));
+            folder.flipBit(
+                    hit.table().toString(), (long) Byte.SIZE * hit.offset() + random.nextInt(Byte.SIZE * hit.length()));
+        }
+        return !entries.isEmpty();
     }
 }

@@ -2,7 +2,6 @@ package io.streamlift.storage.memory;
 
 import java.util.Arrays;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
@@ -21,9 +20,8 @@ final class MemoryFile {
         return bytes.length;
     }
 
-    byte[] read(int offset, int length) {
-        Objects.checkFromIndexSize(offset, length, bytes.length);
-        return Arrays.copyOfRange(bytes, offset, offset + length);
+    void read(int offset, byte[] into, int length) {
+        System.arraycopy(bytes, offset, into, 0, length);
     }
 
     void write(int offset, byte[] source, int length) {

@@ -120,8 +120,8 @@ public final class MemoryFolder implements Folder {
         }
 
         @Override
-        public byte[] read(long offset, int length) {
-            return file.read(Math.toIntExact(offset), length);
+        public void read(long offset, byte[] into, int length) {
+            file.read(Math.toIntExact(offset), into, length);
         }
 
         @Override

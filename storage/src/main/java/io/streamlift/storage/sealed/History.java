@@ -3,72 +3,109 @@ package io.streamlift.storage.sealed;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.Chunk;
-import io.streamlift.storage.DamagedException;
+import io.streamlift.storage.DamagedRange;
 import io.streamlift.storage.SealedIds;
-import io.streamlift.storage.kv.Cursor;
-import io.streamlift.storage.kv.KeyValueStore;
-import io.streamlift.storage.sealed.HistoryFormat.ChunkIds;
+import io.streamlift.storage.table.Entry;
+import io.streamlift.storage.table.Kind;
+import io.streamlift.storage.table.SortedRun;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Reads chunks and ids. Damage here is never fatal: a read stops short of it, and the node fetches the range again.
+ * Reads chunks and ids. A damaged chunk is never fatal: a read stops short of it, and the node fetches the range again.
  *
  * <p>Mending leaves chunks that overlap. A list never mixes them: it ends where no intact chunk joins it exactly, and
  * the next read starts with whichever intact chunk holds the next position.
  */
 public final class History {
-    private static final Logger LOG = LoggerFactory.getLogger(History.class);
-
-    /** A chunk that mends a hole sorts after the chunks it spans, so a search looks past at most this much. */
+    /** No chunk is much larger than an append, so one that holds a position is found within this much. */
     private static final int SEARCH_BYTES = 2 * Limits.MAX_APPEND_BYTES;
 
-    private static final int IDS_FROM_CHUNKS_BYTES = 16 << 10;
+    private static final int STRETCH_BYTES = 256 << 10;
 
-    private final KeyValueStore store;
+    private final SealedStore store;
 
-    public History(KeyValueStore store) {
+    public History(SealedStore store) {
         this.store = store;
     }
 
     /** As {@link ShardStorage#readHistory}. */
     public List<Chunk> read(StreamName stream, long from, long toExclusive, boolean backward, int maxBytes) {
-        List<Chunk> chunks = new ArrayList<>();
-        if (from >= toExclusive) {
-            return chunks;
-        }
-        try {
-            readUp(stream, backward ? toExclusive - 1 : from, toExclusive, maxBytes, chunks);
-            if (backward && !chunks.isEmpty()) {
-                readDown(stream, from, maxBytes, chunks);
-            }
-        } catch (DamagedException e) {
-            LOG.warn("The history of {} is damaged: {}", stream, e.getMessage());
-        }
-        if (backward) {
-            Collections.reverse(chunks);
-        }
-        return chunks;
+        return store.read(layers -> read(layers, stream, from, toExclusive, backward, maxBytes));
     }
 
     /** As {@link ShardStorage#readIds}. Stored ids only save work: where they are missing, the chunks have them too. */
     public @Nullable SealedIds readIds(StreamName stream, long toExclusive, long sinceMillis) {
+        return store.<@Nullable SealedIds>read(layers -> readIds(layers, stream, toExclusive, sinceMillis));
+    }
+
+    /** Checks the next stretch of a range, and returns how far it is intact: to {@code from} if that is damaged. */
+    public long verifySome(StreamName stream, long from, long toExclusive) {
+        return store.read(layers -> verifySome(layers, stream, from, toExclusive));
+    }
+
+    /** Whether the runs hold an intact copy of all of a chunk, so that a damaged one can be left out. */
+    public boolean isDurablyMended(Entry chunk) {
+        return store.read(
+                layers -> intactEnd(layers.durable(), chunk.stream(), chunk.first(), chunk.end()) == chunk.end());
+    }
+
+    /** What cannot be read of a range that was found damaged, or null if it has since been mended or deleted. */
+    public @Nullable DamagedRange stillDamaged(DamagedRange range) {
+        return store.<@Nullable DamagedRange>read(layers -> {
+            long at = intactEnd(layers, range.stream(), range.from(), range.toExclusive());
+            boolean damaged = at < range.toExclusive()
+                    && new ChunkFinder(layers, range.stream(), at, at + 1, false, 1, SEARCH_BYTES).holding(at, false)
+                            != null;
+            return damaged ? new DamagedRange(range.stream(), at, range.toExclusive()) : null;
+        });
+    }
+
+    private static long intactEnd(Layers layers, StreamName stream, long from, long toExclusive) {
+        long at = from;
+        for (long before = -1; at > before && at < toExclusive; at = verifySome(layers, stream, at, toExclusive)) {
+            before = at;
+        }
+        return at;
+    }
+
+    private static long verifySome(Layers layers, StreamName stream, long from, long toExclusive) {
+        List<Chunk> chunks = read(layers, stream, from, toExclusive, false, STRETCH_BYTES);
+        return Math.min(toExclusive, chunks.isEmpty() ? from : chunks.getLast().endPosition());
+    }
+
+    private static List<Chunk> read(
+            Layers layers, StreamName stream, long from, long toExclusive, boolean backward, int maxBytes) {
+        if (from >= toExclusive) {
+            return List.of();
+        }
+        ChunkFinder quick = new ChunkFinder(layers, stream, from, toExclusive, backward, maxBytes, 0);
+        List<Chunk> chunks = new Page(quick, from, toExclusive, backward, maxBytes).read();
+        if (!chunks.isEmpty()) {
+            return chunks;
+        }
+        ChunkFinder thorough = new ChunkFinder(layers, stream, from, toExclusive, backward, maxBytes, SEARCH_BYTES);
+        return new Page(thorough, from, toExclusive, backward, maxBytes).read();
+    }
+
+    private static @Nullable SealedIds readIds(Layers layers, StreamName stream, long toExclusive, long sinceMillis) {
         List<ChunkIds> newestFirst = new ArrayList<>();
+        ChunkFinder finder = new ChunkFinder(layers, stream, 0, toExclusive, true, STRETCH_BYTES, 0);
         long first = toExclusive;
-        boolean farEnough = false;
-        while (first > 0 && !farEnough) {
-            List<ChunkIds> earlier = idsBefore(stream, first);
-            if (earlier.isEmpty()) {
+        while (first > 0 && (newestFirst.isEmpty() || newestFirst.getLast().firstTimeMillis() >= sinceMillis)) {
+            ChunkIds ids = idsAt(finder, stream, first - 1);
+            if (ids == null) {
+                finder = new ChunkFinder(layers, stream, 0, first, true, SEARCH_BYTES, SEARCH_BYTES);
+                ids = idsAt(finder, stream, first - 1);
+            }
+            if (ids == null) {
                 return null;
             }
-            newestFirst.addAll(earlier.reversed());
-            first = earlier.getFirst().firstPosition();
-            farEnough = earlier.getFirst().firstTimeMillis() < sinceMillis;
+            newestFirst.add(ids);
+            first = ids.firstPosition();
         }
+
         long[] halves = new long[Math.toIntExact(2 * (toExclusive - first))];
         for (ChunkIds ids : newestFirst) {
             int offset = (int) (2 * (ids.firstPosition() - first));
@@ -77,75 +114,27 @@ public final class History {
         return new SealedIds(first, halves);
     }
 
-    private void readUp(StreamName stream, long from, long toExclusive, int maxBytes, List<Chunk> chunks) {
-        byte[] start = HistoryFormat.endKey(stream, from + 1);
-        try (Cursor cursor = store.forward(Families.CHUNKS, start, HistoryFormat.keyAfter(stream))) {
-            long wanted = from;
-            long taken = 0;
-            long skipped = 0;
-            while (skipped < SEARCH_BYTES && cursor.next()) {
-                byte[] value = cursor.value();
-                Chunk chunk = HistoryFormat.decodeChunk(stream, cursor.key(), value);
-                if (chunk == null || chunk.firstPosition() > wanted || chunk.endPosition() <= wanted) {
-                    skipped += value.length;
-                    continue;
-                }
-                if (chunk.firstPosition() < wanted && !chunks.isEmpty()) {
-                    return;
-                }
-                chunks.add(chunk);
-                wanted = chunk.endPosition();
-                taken += chunk.events().sizeBytes();
-                if (wanted >= toExclusive || taken >= maxBytes) {
-                    return;
-                }
+    private static @Nullable ChunkIds idsAt(ChunkFinder finder, StreamName stream, long position) {
+        for (Place place; (place = finder.holding(position, false)) != null; finder.reject(place)) {
+            ChunkIds ids = switch (place) {
+                case Place.Buffered(var chunk) -> ChunkIds.of(chunk);
+                case Place.Stored(var run, var entry) -> storedIds(run, stream, entry);
+            };
+            if (ids != null) {
+                return ids;
             }
         }
+        return null;
     }
 
-    /**
-     * Continues downward from the one chunk that is in the list. It seeks each chunk instead of stepping back: on keys
-     * that damage has put out of order, RocksDB's step back can loop until memory runs out.
-     */
-    private void readDown(StreamName stream, long from, int maxBytes, List<Chunk> chunks) {
-        long taken = chunks.getFirst().events().sizeBytes();
-        while (chunks.getLast().firstPosition() > from && taken < maxBytes) {
-            Chunk chunk = endingAt(stream, chunks.getLast().firstPosition());
-            if (chunk == null) {
-                return;
-            }
-            chunks.add(chunk);
-            taken += chunk.events().sizeBytes();
+    private static @Nullable ChunkIds storedIds(SortedRun run, StreamName stream, Entry chunk) {
+        Entry beside =
+                chunk.length() < ChunkIds.WORTH_STORING_BYTES ? null : run.find(stream.utf8(), Kind.IDS, chunk.end());
+        ChunkIds ids = beside != null && beside.end() == chunk.end() ? ChunkIds.read(beside) : null;
+        if (ids != null && ids.firstPosition() == chunk.first()) {
+            return ids;
         }
-    }
-
-    private @Nullable Chunk endingAt(StreamName stream, long end) {
-        byte[] start = HistoryFormat.endKey(stream, end);
-        try (Cursor cursor = store.forward(Families.CHUNKS, start, HistoryFormat.endKey(stream, end + 1))) {
-            while (cursor.next()) {
-                Chunk chunk = HistoryFormat.decodeChunk(stream, cursor.key(), cursor.value());
-                if (chunk != null && chunk.endPosition() == end) {
-                    return chunk;
-                }
-            }
-            return null;
-        }
-    }
-
-    /** The ids of one or more consecutive chunks, oldest first, of which the last holds the event before the end. */
-    private List<ChunkIds> idsBefore(StreamName stream, long end) {
-        byte[] key = HistoryFormat.endKey(stream, end);
-        try {
-            byte[] value = store.get(Families.IDS, key);
-            ChunkIds stored = value == null ? null : HistoryFormat.decodeIds(key, end, value);
-            if (stored != null) {
-                return List.of(stored);
-            }
-        } catch (DamagedException e) {
-            LOG.warn("The recent ids of {} are damaged, so its events are read instead: {}", stream, e.getMessage());
-        }
-        return read(stream, 0, end, true, IDS_FROM_CHUNKS_BYTES).stream()
-                .map(ChunkIds::of)
-                .toList();
+        Chunk whole = ChunkFormat.decode(chunk, chunk.read(chunk.length()), 0);
+        return whole == null ? null : ChunkIds.of(whole);
     }
 }

@@ -1,69 +1,143 @@
 package io.streamlift.storage.sealed;
 
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.SealedState;
-import io.streamlift.storage.kv.Cursor;
-import io.streamlift.storage.kv.KeyValueStore;
+import io.streamlift.storage.table.Entry;
+import io.streamlift.storage.table.MergedCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads sealed states. Damage here is thrown as {@link DamagedException}, since a state holds promises. */
 public final class States {
-    private final KeyValueStore store;
+    private static final int READ_AHEAD_BYTES = 16 << 10;
 
-    public States(KeyValueStore store) {
+    private final SealedStore store;
+
+    public States(SealedStore store) {
         this.store = store;
     }
 
     public byte @Nullable [] load(StreamName stream) {
-        return store.get(Families.STATES, stream.utf8());
+        return store.<byte @Nullable []>read(layers -> load(layers, stream));
     }
 
     public List<byte @Nullable []> load(List<StreamName> streams) {
-        return store.multiGet(
-                Families.STATES, streams.stream().map(StreamName::utf8).toList());
+        List<byte @Nullable []> states = new ArrayList<>(streams.size());
+        streams.forEach(stream -> states.add(load(stream)));
+        return states;
     }
 
     /** As {@link ShardStorage#scanStates}. */
     public List<SealedState> scan(@Nullable StreamName after, int limit) {
-        List<SealedState> states = new ArrayList<>();
-        try (Cursor cursor = store.forward(Families.STATES, firstKeyAfter(after), null)) {
-            while (states.size() < limit && cursor.next()) {
-                states.add(new SealedState(nameIn(cursor.key()), cursor.value()));
+        return store.read(layers -> {
+            List<SealedState> states = new ArrayList<>();
+            Names names = new Names(layers, after, false);
+            for (StreamName stream; states.size() < limit && (stream = names.next()) != null; ) {
+                Pending pending = layers.pending(stream);
+                states.add(new SealedState(stream, pending != null ? pending.state() : names.storedState()));
             }
-        }
-        return states;
+            return states;
+        });
     }
 
-    /** As {@link ShardStorage#scanUnsettled}. */
-    public List<SealedState> scanUnsettled(@Nullable StreamName after, int limit) {
-        List<SealedState> states = new ArrayList<>();
-        try (Cursor cursor = store.forward(Families.UNSETTLED, firstKeyAfter(after), null)) {
-            while (states.size() < limit && cursor.next()) {
-                StreamName stream = nameIn(cursor.key());
-                byte[] state = load(stream);
-                if (state == null) {
-                    throw new DamagedException(stream + " is listed as unsettled but has no state");
+    /**
+     * As {@link ShardStorage#scanUnsettled}.
+     *
+     * @param outdated told how many replicas had to be looked up only to find that they have settled since
+     */
+    public List<SealedState> scanUnsettled(@Nullable StreamName after, int limit, LongConsumer outdated) {
+        return store.read(layers -> {
+            List<SealedState> states = new ArrayList<>();
+            Names names = new Names(layers, after, true);
+            long settled = 0;
+            for (StreamName stream; states.size() < limit && (stream = names.next()) != null; ) {
+                Pending pending = layers.pending(stream);
+                Entry entry = pending == null ? layers.storedState(stream.utf8()) : null;
+                if (pending != null && pending.unsettled()) {
+                    states.add(new SealedState(stream, pending.state()));
+                } else if (entry != null && entry.isFlagged()) {
+                    states.add(new SealedState(stream, intact(entry.value(), entry)));
+                } else if (entry != null) {
+                    settled++;
                 }
-                states.add(new SealedState(stream, state));
             }
+            outdated.accept(settled);
+            return states;
+        });
+    }
+
+    private static byte @Nullable [] load(Layers layers, StreamName stream) {
+        Pending pending = layers.pending(stream);
+        if (pending != null) {
+            return pending.state();
         }
-        return states;
+        Entry entry = layers.storedState(stream.utf8());
+        return entry == null ? null : intact(entry.value(), entry);
     }
 
-    private static byte[] firstKeyAfter(@Nullable StreamName after) {
-        return after == null ? new byte[0] : Arrays.copyOf(after.utf8(), after.utf8().length + 1);
+    private static byte[] intact(byte @Nullable [] state, Entry entry) {
+        if (state == null) {
+            throw new DamagedException("the state of " + entry.stream() + " fails its checksum");
+        }
+        return state;
     }
 
-    private static StreamName nameIn(byte[] key) {
-        try {
-            return StreamName.decode(key);
-        } catch (MalformedException e) {
-            throw new DamagedException("a sealed state has a bad key: " + e.getMessage(), e);
+    /** The names in all layers, in order and each once. */
+    private static final class Names {
+        private final Layers layers;
+        private final boolean unsettledOnly;
+        private final MergedCursor runs;
+        private @Nullable StreamName buffered;
+        private @Nullable StreamName last;
+
+        Names(Layers layers, @Nullable StreamName after, boolean unsettledOnly) {
+            this.layers = layers;
+            this.unsettledOnly = unsettledOnly;
+            last = after;
+            runs = new MergedCursor(
+                    layers.states(), after == null ? new byte[0] : after.utf8(), unsettledOnly, READ_AHEAD_BYTES);
+            buffered = nextBuffered();
+        }
+
+        @Nullable
+        StreamName next() {
+            Entry entry = runs.entry();
+            while (last != null && entry != null && entry.compareName(last.utf8()) == 0) {
+                entry = runs.next();
+            }
+            if (buffered != null && buffered.equals(last)) {
+                buffered = nextBuffered();
+            }
+            last = entry == null || (buffered != null && entry.compareName(buffered.utf8()) >= 0)
+                    ? buffered
+                    : entry.stream();
+            return last;
+        }
+
+        /** The newest state of the last name, which no buffer has. */
+        byte[] storedState() {
+            Entry entry = requireNonNull(runs.entry());
+            int at = runs.fetch();
+            return intact(
+                    entry.isIntact(runs.buffer(), at)
+                            ? Arrays.copyOfRange(runs.buffer(), at, at + entry.length())
+                            : null,
+                    entry);
+        }
+
+        private @Nullable StreamName nextBuffered() {
+            StreamName least = null;
+            for (SealBuffer buffer : layers.buffers()) {
+                StreamName name = buffer.after(last, unsettledOnly);
+                least = least == null || (name != null && name.compareTo(least) < 0) ? name : least;
+            }
+            return least;
         }
     }
 }

@@ -1,6 +1,7 @@
 /**
- * What replicas have sealed, laid out in a key-value store: states, the unsettled list, chunks and recent ids.
+ * What replicas have sealed: buffers in memory, over two trees of sorted runs, one of states and one of history. A newer
+ * layer wins over an older. The manifest says which runs there are, and how much of the journal they cover.
  *
- * <p>Everything here blocks. One thread at a time writes, and any number read.
+ * <p>Everything here blocks. One thread at a time seals, one spills, one for each tree merges, and any number read.
  */
 package io.streamlift.storage.sealed;

@@ -122,7 +122,7 @@ public final class StoreBenchmark {
         ends[stream] += pattern.count();
         events += pattern.count();
         sealedBytes += state.length + pattern.sizeBytes();
-        return new Seal(names[stream], state, false, 0, List.of(chunk), false, false);
+        return new Seal(names[stream], state, false, 0, List.of(chunk), false);
     }
 
     private void load(Bench bench) throws Exception {
@@ -198,7 +198,7 @@ public final class StoreBenchmark {
                     CALL,
                     () -> bench.shard.readHistory(names[i], 0, ends[i], false, 64 << 20, true, chunks -> {
                         check(ends[i] == 0 || chunks.getLast().endPosition() == ends[i], "a whole history");
-                        copied.add(new Seal(names[i], new byte[100], false, 0, chunks, false, false));
+                        copied.add(new Seal(names[i], new byte[100], false, 0, chunks, false));
                     }));
         }
         bench.finish();

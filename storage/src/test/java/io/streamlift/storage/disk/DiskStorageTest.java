@@ -13,7 +13,9 @@ import io.streamlift.storage.Seal;
 import io.streamlift.storage.ShardStorage;
 import io.streamlift.storage.engine.EngineSettings;
 import io.streamlift.storage.journal.Geometry;
-import io.streamlift.storage.sealed.Families;
+import io.streamlift.storage.sealed.Tree;
+import io.streamlift.storage.table.StoreSizes;
+import io.streamlift.storage.upkeep.UpkeepTimes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,7 +41,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DiskStorageTest {
     private static final StreamName ORDERS = StreamName.of("orders");
     private static final long MEMORY_BYTES = 32 << 20;
-    private static final EngineSettings EAGER = new EngineSettings(Geometry.STANDARD, 8 << 20, 20, 20, 20);
+    private static final EngineSettings STANDARD = EngineSettings.standard(MEMORY_BYTES);
+    private static final EngineSettings EAGER =
+            new EngineSettings(Geometry.STANDARD, STANDARD.store(), new UpkeepTimes(20, 20, 20), 8 << 20, 20, 20);
 
     private final ExecutorService loop = Executors.newSingleThreadExecutor();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
@@ -57,14 +61,14 @@ class DiskStorageTest {
 
     @Test
     void sealsAndUnsealedBatchesOfAnySizeSurviveARestart() throws Exception {
-        ShardStorage shard = start(EngineSettings.STANDARD);
+        ShardStorage shard = start(STANDARD);
         byte[] huge = new byte[33 << 20];
         new Random(1).nextBytes(huge);
         journal(shard, new byte[] {1});
         seal(shard, List.of(Samples.adding(ORDERS, List.of(Samples.chunk(ORDERS, 0, 1, 1_000_000)))), 1);
         long position = journal(shard, huge);
 
-        ShardStorage again = start(EngineSettings.STANDARD);
+        ShardStorage again = start(STANDARD);
 
         assertThat(replayed).hasSize(1);
         assertThat(Arrays.mismatch(replayed.getFirst(), huge)).isEqualTo(-1);
@@ -96,6 +100,31 @@ class DiskStorageTest {
     }
 
     @Test
+    void readersAlwaysFindEverythingWhileTablesAreMergedUnderThem() throws Exception {
+        ShardStorage shard =
+                start(new EngineSettings(Geometry.STANDARD, StoreSizes.TINY, new UpkeepTimes(5, 5, 5), 1 << 20, 5, 5));
+        loop.execute(() -> shard.scrub(range -> failure.complete(new AssertionError(range))));
+        List<StreamName> streams = streams(20);
+        for (int round = 0; round < 60; round++) {
+            long end = round + 1L;
+            seal(
+                    shard,
+                    streams.stream()
+                            .map(s -> Samples.adding(s, List.of(Samples.chunk(s, end - 1, end, 300))))
+                            .toList(),
+                    0);
+            BlockingQueue<List<Chunk>> pages = new LinkedBlockingQueue<>();
+            loop.execute(
+                    () -> streams.forEach(s -> shard.readHistory(s, 0, end, end % 2 == 0, 1 << 20, false, pages::add)));
+            for (int i = 0; i < streams.size(); i++) {
+                assertThat(pages.poll(1, TimeUnit.MINUTES)).hasSize(round + 1);
+            }
+        }
+
+        assertThat(failure).isNotDone();
+    }
+
+    @Test
     void aDirectoryInUseOrOfAnotherKindIsRefused() throws IOException {
         Files.createDirectories(directory.resolve("registry/raft"));
         assertThatThrownBy(() -> DiskStorage.open(directory.resolve("registry"), MEMORY_BYTES, 1, _ -> {}))
@@ -112,14 +141,14 @@ class DiskStorageTest {
     @ValueSource(ints = {3, 1000})
     void droppedHistoryGivesItsSpaceBackEvenAcrossARestart(int eventsEach) throws Exception {
         List<StreamName> streams = streams(24_000 / eventsEach);
-        ShardStorage shard = start(EngineSettings.STANDARD);
+        ShardStorage shard = start(STANDARD);
         seal(
                 shard,
                 streams.stream()
                         .map(stream -> Samples.adding(stream, List.of(Samples.chunk(stream, 0, eventsEach, 1000))))
                         .toList(),
                 0);
-        shard = start(EngineSettings.STANDARD);
+        shard = start(STANDARD);
         assertThat(storeBytes()).isGreaterThan(24_000_000);
 
         seal(shard, streams.stream().skip(1).map(Samples::dropping).toList(), 0);
@@ -133,10 +162,7 @@ class DiskStorageTest {
     @Test
     void droppedInlineEventsGiveTheirSpaceBack() throws Exception {
         List<StreamName> streams = streams(8000);
-        seal(
-                start(EngineSettings.STANDARD),
-                streams.stream().map(s -> inline(s, 2000)).toList(),
-                0);
+        seal(start(STANDARD), streams.stream().map(s -> inline(s, 2000)).toList(), 0);
         ShardStorage shard = start(EAGER);
         seal(shard, streams.stream().map(s -> inline(s, 1)).toList(), 0);
         awaitStoreBelow(2_000_000);
@@ -144,13 +170,13 @@ class DiskStorageTest {
 
     @Test
     void aRottenStateStopsTheNodeAndWhatIsSetAsideCanStillBeRead() throws Exception {
-        ShardStorage shard = start(EngineSettings.STANDARD);
+        ShardStorage shard = start(STANDARD);
         List<StreamName> streams = streams(100);
         seal(shard, streams.stream().map(stream -> inline(stream, 1000)).toList(), 0);
         seal(shard, List.of(Samples.adding(ORDERS, List.of(Samples.chunk(ORDERS, 0, 5, 10)))), 0);
         stop();
-        RealFiles.flipBit(RealFiles.tablesOf(directory, Families.STATES).getFirst(), 8 * 50_000);
-        ShardStorage rotten = start(EngineSettings.STANDARD);
+        RealFiles.flipBit(RealFiles.tablesOf(directory, Tree.STATES).getFirst(), 8 * 50_000);
+        ShardStorage rotten = start(STANDARD);
         journal(rotten, new byte[] {7});
         loop.execute(() -> rotten.load(streams, _ -> {}));
         assertThat(failure.get(1, TimeUnit.MINUTES)).isInstanceOf(DamagedException.class);
@@ -165,7 +191,7 @@ class DiskStorageTest {
         try (SetAsideDirectory old = SetAsideDirectory.open(aside)) {
             assertThat(old.identity()).isEqualTo(Samples.identity(1));
             assertThat(old.states().load(ORDERS)).isEqualTo(ORDERS.utf8());
-            assertThat(old.history().read(ORDERS, 0, 5, false, 1)).hasSize(1);
+            assertThat(old.readHistory(ORDERS, 0, 5, 1)).hasSize(1);
             assertThat(old.replay(replayed::add)).isNull();
             assertThat(replayed).containsExactly(new byte[] {7});
         }
@@ -173,18 +199,18 @@ class DiskStorageTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {".*/store/.*", ".*/CURRENT", ".*/MANIFEST.*", ".*\\.sst", ".*/journal-0+"})
+    @ValueSource(strings = {".*/manifest-.*", ".*/states-.*", ".*/journal-0+"})
     void aMissingFileIsDamageAndCostsNoOtherFile(String pattern) throws Exception {
-        seal(start(EngineSettings.STANDARD), List.of(inline(ORDERS, 10)), 0);
+        seal(start(STANDARD), List.of(inline(ORDERS, 10)), 0);
         stop();
         for (Path file : RealFiles.under(directory)) {
             if (file.toString().matches(pattern)) {
                 Files.delete(file);
             }
         }
-        List<Path> tables = RealFiles.tablesOf(directory, Families.STATES);
+        List<Path> tables = RealFiles.tablesOf(directory, Tree.STATES);
         assertDamaged();
-        assertThat(RealFiles.tablesOf(directory, Families.STATES)).isEqualTo(tables);
+        assertThat(RealFiles.tablesOf(directory, Tree.STATES)).isEqualTo(tables);
     }
 
     private static void journalAndSeal(NodeStorage storage, byte writer) {
@@ -207,7 +233,7 @@ class DiskStorageTest {
     }
 
     private static Seal inline(StreamName stream, int bytes) {
-        return new Seal(stream, Samples.chunk(stream, 0, 1, bytes).events().bytes(), false, 0, List.of(), false, false);
+        return new Seal(stream, Samples.chunk(stream, 0, 1, bytes).events().bytes(), false, 0, List.of(), false);
     }
 
     private NodeStorage assertDamaged() throws IOException {
@@ -219,7 +245,7 @@ class DiskStorageTest {
 
     private NodeStorage open(EngineSettings settings) throws IOException {
         stop();
-        opened = new DiskStorage(new DiskVolume(directory, MEMORY_BYTES), settings, 2, failure::complete);
+        opened = new DiskStorage(new DiskVolume(directory), settings, 2, failure::complete);
         return opened.storage();
     }
 
@@ -253,9 +279,8 @@ class DiskStorageTest {
     }
 
     private long storeBytes() {
-        return Arrays.stream(
-                        requireNonNull(directory.resolve("node/store").toFile().listFiles()))
-                .filter(file -> file.getName().endsWith(".sst"))
+        return Arrays.stream(requireNonNull(directory.resolve("node").toFile().listFiles()))
+                .filter(file -> !file.getName().startsWith("journal"))
                 .mapToLong(file -> file.length())
                 .sum();
     }

@@ -67,7 +67,7 @@ class CrashTest {
             sealed = end;
             byte[] state = new byte[Integer.BYTES];
             Bytes.putInt(state, 0, end);
-            return new Seal(stream, state, false, 0, chunks, false, false);
+            return new Seal(stream, state, false, 0, chunks, false);
         }
     }
 
@@ -94,7 +94,7 @@ class CrashTest {
                     assertThat(disk.folder().isFailing()).isTrue();
                 }
                 if (random.nextInt(3) == 0) {
-                    disk.kill(random);
+                    disk.kill();
                 } else {
                     disk.crash(random);
                 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.NodeStorage;
 import io.streamlift.storage.Samples;
@@ -11,6 +12,7 @@ import io.streamlift.storage.Seal;
 import io.streamlift.storage.SealedState;
 import io.streamlift.storage.ShardStorage;
 import io.streamlift.storage.ShuffledTasks;
+import io.streamlift.storage.file.Checksums;
 import io.streamlift.storage.memory.MemoryDisk;
 import java.io.UncheckedIOException;
 import java.time.Instant;
@@ -83,7 +85,7 @@ class StorageEngineTest {
     @Test
     void aMissingStoreIsDamage() {
         journal(begin(), 3, 100);
-        disk.loseStore();
+        manifests().forEach(disk.folder()::delete);
         assertDamaged("store is missing");
     }
 
@@ -95,7 +97,7 @@ class StorageEngineTest {
         shard.seal(List.of(), 3, () -> {});
         tasks.idle();
 
-        copyFiles(disk, old);
+        copyJournal(disk, old);
         disk = old;
         assertDamaged("store is older than the journal");
     }
@@ -108,8 +110,21 @@ class StorageEngineTest {
         shard.seal(List.of(Samples.adding(ORDERS, List.of())), 0, () -> {});
         tasks.idle();
 
-        copyFiles(old, disk);
+        copyJournal(old, disk);
         assertDamaged("the store covers it up to");
+    }
+
+    @Test
+    void aDirectoryOfAnEarlierFormatIsRefusedButNotCalledDamaged() {
+        begin();
+        byte[] identity = disk.folder().read("identity", 256);
+        identity[0] = 1;
+        Bytes.putInt(identity, identity.length - 4, Checksums.of(identity, 0, identity.length - 4));
+        disk.folder().replace("identity", identity);
+
+        assertThatThrownBy(restart()::identity)
+                .isInstanceOf(UncheckedIOException.class)
+                .hasMessageContaining("has format 1");
     }
 
     @Test
@@ -163,9 +178,9 @@ class StorageEngineTest {
         ShardStorage shard = begin();
         List<Seal> seals = new ArrayList<>();
         for (String name : List.of("b", "a/1", "a", "é", "c")) {
-            seals.add(new Seal(StreamName.of(name), new byte[1], false, 0, List.of(), !name.equals("b"), false));
+            seals.add(new Seal(StreamName.of(name), new byte[1], false, 0, List.of(), !name.equals("b")));
         }
-        seals.add(new Seal(StreamName.of("c"), new byte[1], false, 0, List.of(), false, true));
+        seals.add(new Seal(StreamName.of("c"), new byte[1], false, 0, List.of(), false));
         shard.seal(seals, 0, () -> {});
         tasks.drain();
 
@@ -211,6 +226,10 @@ class StorageEngineTest {
     }
 
     private List<String> segments() {
+        return segmentsOf(disk);
+    }
+
+    private static List<String> segmentsOf(MemoryDisk disk) {
         return disk.folder().list().stream()
                 .filter(name -> name.startsWith("journal"))
                 .toList();
@@ -223,10 +242,14 @@ class StorageEngineTest {
                 .hasMessageContaining(reason);
     }
 
-    private static void copyFiles(MemoryDisk from, MemoryDisk to) {
-        to.folder().list().forEach(to.folder()::delete);
-        from.folder()
-                .list()
-                .forEach(name -> to.folder().replace(name, from.folder().read(name, SEGMENT)));
+    private List<String> manifests() {
+        return disk.folder().list().stream()
+                .filter(name -> name.startsWith("manifest"))
+                .toList();
+    }
+
+    private static void copyJournal(MemoryDisk from, MemoryDisk to) {
+        segmentsOf(to).forEach(to.folder()::delete);
+        segmentsOf(from).forEach(name -> to.folder().replace(name, from.folder().read(name, SEGMENT)));
     }
 }

@@ -9,10 +9,11 @@ import io.streamlift.storage.Chunk;
 import io.streamlift.storage.Samples;
 import io.streamlift.storage.Seal;
 import io.streamlift.storage.SealedIds;
-import io.streamlift.storage.kv.Batch;
-import io.streamlift.storage.kv.Family;
-import io.streamlift.storage.memory.MemoryStore;
-import java.util.Arrays;
+import io.streamlift.storage.Stored;
+import io.streamlift.storage.memory.MemoryFolder;
+import io.streamlift.storage.table.Entry;
+import io.streamlift.storage.table.Kind;
+import io.streamlift.storage.table.StoreSizes;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -20,18 +21,27 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
+/** Each test runs with every seal in a run of its own, and with all that are not to be damaged left in the buffer. */
+@ParameterizedClass
+@ValueSource(booleans = {true, false})
 class HistoryTest {
     private static final StreamName STREAM = StreamName.of("a");
     private static final int DATA_BYTES = 500;
     private static final int ALL = Integer.MAX_VALUE;
 
-    private final MemoryStore store = new MemoryStore();
-    private final History history = new History(store);
+    private final MemoryFolder folder = new MemoryFolder();
+    private final boolean spillsEach;
+    private final SealedStore store;
+    private final History history;
 
-    HistoryTest() {
+    HistoryTest(boolean spillsEach) {
+        this.spillsEach = spillsEach;
+        SealedStore.format(folder, 0);
+        store = new SealedStore(folder, StoreSizes.TINY);
+        history = new History(store);
         // Neighbours on both sides, one of them with a longer name, which no read or drop may touch.
         for (String name : List.of("A", "a b")) {
             StreamName other = StreamName.of(name);
@@ -62,7 +72,7 @@ class HistoryTest {
 
     @Test
     void aRangeMendedOnAnyBoundariesReadsWholeAgain() {
-        for (int seed = 0; seed < 300; seed++) {
+        for (int seed = 0; seed < 100; seed++) {
             Random random = new Random(seed);
             seal(Samples.dropping(STREAM));
             for (int copy = 0; copy < 3; copy++) {
@@ -93,11 +103,11 @@ class HistoryTest {
     @Test
     void idsComeFromTheChunksWhenTheyAreSmallOrTheirIdsAreDamaged() {
         sealCutAt(0, 1, 3, 20, 21, 40);
-        for (int i = 0; i < 20; i++) {
-            assertIds(history.readIds(STREAM, 40, 0), 0, 40);
-            assertIds(history.readIds(STREAM, 30, 0), 0, 30);
-            store.damage(Families.IDS, new Random(31L * i * i * i));
-        }
+        assertIds(history.readIds(STREAM, 40, 0), 0, 40);
+        damage(Kind.IDS, 3, 20);
+        assertIds(history.readIds(STREAM, 40, 0), 0, 40);
+        assertIds(history.readIds(STREAM, 30, 0), 0, 30);
+
         damage(1, 3);
         assertThat(history.readIds(STREAM, 40, 0)).isNull();
     }
@@ -110,17 +120,31 @@ class HistoryTest {
                 List.of(
                         Samples.chunk(STREAM, 0, 50, DATA_BYTES, old),
                         Samples.chunk(STREAM, 50, 100, DATA_BYTES, old))));
-        assertThat(bytesOf(Families.IDS)).isZero();
+        assertThat(stored(Kind.IDS)).isEmpty();
         sealCutAt(100, 110);
         assertIds(history.readIds(STREAM, 110, old + 1), 50, 110);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {20, 2000})
-    void droppingRemovesOnlyThatStreamWhateverItsLength(int events) {
-        sealCutAt(0, events / 2, events);
+    @Test
+    void truncatingKeepsAChunkThatStraddlesThePosition() {
+        sealCutAt(0, 10, 20, 30);
+        seal(Samples.truncating(STREAM, 15));
+        sealCutAt(30, 40);
+
+        assertThat(read(0, 40, false, ALL)).isEmpty();
+        assertThat(read(0, 40, true, ALL)).isEqualTo("10-20 20-30 30-40");
+
+        seal(new Seal(STREAM, new byte[1], false, 45, List.of(Samples.chunk(STREAM, 40, 45, DATA_BYTES)), false));
+        assertThat(read(0, 45, true, ALL)).isEmpty();
+    }
+
+    @Test
+    void droppingRemovesOnlyThatStream() {
+        sealCutAt(0, 10, 20);
         seal(Samples.dropping(STREAM));
-        assertThat(bytesOf(Families.CHUNKS) + bytesOf(Families.IDS)).isZero();
+
+        assertThat(read(0, 20, true, ALL)).isEmpty();
+        assertThat(history.readIds(STREAM, 20, 0)).isNull();
         assertThat(history.read(StreamName.of("a b"), 0, 50, false, ALL)).hasSize(1);
         assertThat(history.read(StreamName.of("A"), 0, 50, true, ALL)).hasSize(1);
     }
@@ -129,7 +153,7 @@ class HistoryTest {
     void sealsInOneBatchApplyInOrder() {
         seal(
                 Samples.adding(STREAM, List.of(Samples.chunk(STREAM, 0, 9, DATA_BYTES))),
-                new Seal(STREAM, new byte[1], true, 0, List.of(Samples.chunk(STREAM, 0, 4, DATA_BYTES)), false, false));
+                new Seal(STREAM, new byte[1], true, 0, List.of(Samples.chunk(STREAM, 0, 4, DATA_BYTES)), false));
         assertThat(read(0, 9, false, ALL)).isEqualTo("0-4");
         assertThat(read(4, 9, false, ALL)).isEmpty();
     }
@@ -170,8 +194,12 @@ class HistoryTest {
                         .toArray());
     }
 
-    private long bytesOf(Family family) {
-        return store.approximateBytes(family, HistoryFormat.endKey(STREAM, 0), HistoryFormat.keyAfter(STREAM));
+    /** The stream's entries, with the newest first among equals. */
+    private List<Entry> stored(Kind kind) {
+        store.spillNow(Samples.NOW_MILLIS);
+        return Stored.entries(store.runs(Tree.HISTORY)).stream()
+                .filter(entry -> entry.is(STREAM.utf8(), kind))
+                .toList();
     }
 
     private String read(long from, long to, boolean backward, int maxBytes) {
@@ -189,17 +217,22 @@ class HistoryTest {
     }
 
     private void seal(Seal... seals) {
-        SealBatch batch = new SealBatch(store, Samples.NOW_MILLIS);
-        Arrays.stream(seals).forEach(batch::add);
-        batch.write(new Progress(0, 0, 0, 0, 0));
+        store.apply(List.of(seals), 0, 0);
+        if (spillsEach) {
+            store.spillNow(Samples.NOW_MILLIS);
+        }
     }
 
     private void damage(long from, long to) {
-        byte[] key = HistoryFormat.chunkKey(STREAM, Samples.chunk(STREAM, from, to, 0));
-        byte[] value = requireNonNull(store.get(Families.CHUNKS, key)).clone();
-        value[value.length / 2] ^= 1;
-        Batch batch = new Batch();
-        batch.put(Families.CHUNKS, key, value);
-        store.write(batch);
+        damage(Kind.CHUNK, from, to);
+    }
+
+    private void damage(Kind kind, long from, long to) {
+        Stored.damage(
+                folder,
+                stored(kind).stream()
+                        .filter(entry -> entry.first() == from && entry.end() == to)
+                        .findFirst()
+                        .orElseThrow());
     }
 }

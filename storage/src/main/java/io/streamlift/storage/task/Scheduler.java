@@ -1,4 +1,4 @@
-package io.streamlift.storage.engine;
+package io.streamlift.storage.task;
 
 /** Runs a brief task after a delay, on any thread. */
 public interface Scheduler {

@@ -1,0 +1,37 @@
+package io.streamlift.storage.engine;
+
+import io.streamlift.storage.journal.Journal;
+import io.streamlift.storage.sealed.SealedStore;
+import io.streamlift.storage.upkeep.Upkeep;
+import java.time.InstantSource;
+
+/** What the shards share once start-up is over. Seals pass from the sealer through the flusher to the upkeep. */
+final class Running implements Flusher.Listener {
+    final Journal journal;
+    final Sealer sealer;
+    final Flusher flusher;
+    final Upkeep upkeep;
+
+    Running(Journal journal, SealedStore store, EngineSettings settings, Workers workers, InstantSource clock) {
+        this.journal = journal;
+        flusher = new Flusher(store, journal, settings, workers, clock, this);
+        sealer = new Sealer(journal, store, workers.sealer(), flusher::consider);
+        upkeep = new Upkeep(store, settings.upkeep(), workers.merger(), workers.scheduler(), clock, flusher::consider);
+        flusher.consider();
+    }
+
+    @Override
+    public void bufferEmptied() {
+        sealer.wake();
+    }
+
+    @Override
+    public void spilled() {
+        upkeep.spilled();
+    }
+
+    @Override
+    public boolean isCrowded() {
+        return upkeep.isCrowded();
+    }
+}

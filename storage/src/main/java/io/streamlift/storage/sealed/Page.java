@@ -1,0 +1,108 @@
+package io.streamlift.storage.sealed;
+
+import io.streamlift.storage.Chunk;
+import io.streamlift.storage.table.Entry;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One read of consecutive chunks. It plans from the indexes first, so that neighbours on disk are fetched together. */
+final class Page {
+    private static final int MAX_FETCH_BYTES = 256 << 10;
+
+    private final ChunkFinder finder;
+    private final long from;
+    private final long toExclusive;
+    private final boolean backward;
+    private final int maxBytes;
+    /** In the order of reading. */
+    private final List<Chunk> chunks = new ArrayList<>();
+
+    private long takenBytes;
+
+    Page(ChunkFinder finder, long from, long toExclusive, boolean backward, int maxBytes) {
+        this.finder = finder;
+        this.from = from;
+        this.toExclusive = toExclusive;
+        this.backward = backward;
+        this.maxBytes = maxBytes;
+    }
+
+    /** The chunks in rising order. */
+    List<Chunk> read() {
+        for (Place damaged; (damaged = fetch(plan())) != null; ) {
+            finder.reject(damaged);
+        }
+        if (backward) {
+            Collections.reverse(chunks);
+        }
+        return chunks;
+    }
+
+    /** What would complete the page, if all of it is intact. */
+    private List<Place> plan() {
+        List<Place> places = new ArrayList<>();
+        boolean begun = !chunks.isEmpty();
+        long low = begun ? chunks.getLast().firstPosition() : toExclusive;
+        long high = begun ? chunks.getLast().endPosition() : from;
+        for (long bytes = takenBytes;
+                !begun || (bytes < maxBytes && (backward ? low > from : high < toExclusive));
+                begun = true) {
+            Place place = finder.holding(backward ? low - 1 : high, begun);
+            if (place == null) {
+                break;
+            }
+            places.add(place);
+            bytes += place.sizeBytes();
+            low = place.first();
+            high = place.end();
+        }
+        return places;
+    }
+
+    /** Takes the chunks up to the first that is damaged, and returns that one. */
+    private @Nullable Place fetch(List<Place> places) {
+        for (int start = 0, end; start < places.size(); start = end) {
+            end = start + 1;
+            if (places.get(start) instanceof Place.Buffered(var chunk)) {
+                take(chunk, chunk.events().sizeBytes());
+                continue;
+            }
+            int bytes = places.get(start).sizeBytes();
+            for (;
+                    end < places.size() && bytes < MAX_FETCH_BYTES && adjoin(places.get(end - 1), places.get(end));
+                    end++) {
+                bytes += places.get(end).sizeBytes();
+            }
+            byte[] values = entryOf(places.get(backward ? end - 1 : start)).read(bytes);
+            int passed = 0;
+            for (Place place : places.subList(start, end)) {
+                Chunk chunk = ChunkFormat.decode(
+                        entryOf(place), values, backward ? bytes - passed - place.sizeBytes() : passed);
+                if (chunk == null) {
+                    return place;
+                }
+                take(chunk, place.sizeBytes());
+                passed += place.sizeBytes();
+            }
+        }
+        return null;
+    }
+
+    private void take(Chunk chunk, int bytes) {
+        chunks.add(chunk);
+        takenBytes += bytes;
+    }
+
+    private boolean adjoin(Place earlier, Place later) {
+        return later instanceof Place.Stored stored
+                && (backward
+                        ? entryOf(earlier).follows(stored.entry())
+                        : stored.entry().follows(entryOf(earlier)));
+    }
+
+    private static Entry entryOf(Place place) {
+        return ((Place.Stored) place).entry();
+    }
+}

@@ -1,0 +1,216 @@
+package io.streamlift.storage.sealed;
+
+import static io.streamlift.protocol.Invariants.check;
+
+import io.streamlift.storage.Chunk;
+import io.streamlift.storage.Seal;
+import io.streamlift.storage.file.Folder;
+import io.streamlift.storage.table.IndexCache;
+import io.streamlift.storage.table.RetiredException;
+import io.streamlift.storage.table.SortedRun;
+import io.streamlift.storage.table.StoreSizes;
+import io.streamlift.storage.table.Table;
+import io.streamlift.storage.table.TableFiles;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the layers, and is the only one to change them. A change of runs is durable before anyone sees it, and each
+ * spill covers whole calls of {@link #apply}, so after a crash the store is a prefix of its seals.
+ */
+public final class SealedStore implements AutoCloseable {
+    private final StoreSizes sizes;
+    private final IndexCache cache;
+    private final TableFiles stateFiles;
+    private final TableFiles historyFiles;
+    private final AtomicLong stateBytesSealed = new AtomicLong();
+    private final AtomicLong historyBytesSealed = new AtomicLong();
+    private final AtomicLong spillsWithCuts = new AtomicLong();
+
+    /** Also the lock that is held while the manifest changes, and is written. */
+    private final ManifestFiles manifestFiles;
+
+    private volatile Manifest manifest;
+
+    // Changed under this, which is never held during I/O.
+    private volatile Layers layers;
+    private volatile Progress progress;
+    private @Nullable Spill spill;
+
+    /** Opens a store and changes no file. Throws {@link DamagedException} if there is none. */
+    public SealedStore(Folder folder, StoreSizes sizes) {
+        this.sizes = sizes;
+        cache = new IndexCache(sizes.cacheBytes());
+        stateFiles = new TableFiles(folder, Tree.STATES.family(), cache);
+        historyFiles = new TableFiles(folder, Tree.HISTORY.family(), cache);
+        manifestFiles = new ManifestFiles(folder);
+        manifest = Manifest.decode(manifestFiles.load(), stateFiles, historyFiles);
+        progress = manifest.progress();
+        layers = new Layers(List.of(new SealBuffer(0)), manifest);
+    }
+
+    /** Lays out an empty store. */
+    public static void format(Folder folder, long salt) {
+        new ManifestFiles(folder)
+                .save(new Manifest(0, new Progress(salt, 0, 0), Manifest.Runs.NONE, Manifest.Runs.NONE).encode());
+    }
+
+    public static boolean isIn(Folder folder) {
+        return folder.list().stream().anyMatch(ManifestFiles.NAMES::contains);
+    }
+
+    public void requireNoFileMissing() {
+        stateFiles.requireNoneMissing();
+        historyFiles.requireNoneMissing();
+    }
+
+    /** Makes seals visible, and notes how much of the journal they cover. See {@link Progress}. */
+    public synchronized void apply(List<Seal> seals, long replayFrom, long journalEnd) {
+        layers.buffers().getFirst().add(seals);
+        progress = new Progress(progress.salt(), Math.max(progress.replayFrom(), replayFrom), journalEnd);
+        long stateBytes = 0;
+        long historyBytes = 0;
+        for (Seal seal : seals) {
+            stateBytes += seal.state().length;
+            for (Chunk chunk : seal.chunks()) {
+                historyBytes += chunk.events().sizeBytes();
+            }
+        }
+        stateBytesSealed.addAndGet(stateBytes);
+        historyBytesSealed.addAndGet(historyBytes);
+    }
+
+    /** That of the last seals, which the next spill makes durable. */
+    public Progress progress() {
+        return progress;
+    }
+
+    /** How full the buffer that takes seals is: 0 if it holds nothing, and 1 or more if it should take no more. */
+    public double fullness() {
+        return (double) layers.buffers().getFirst().sizeBytes() / sizes.bufferBytes();
+    }
+
+    /** Closes the buffer and opens another. The last spill must have finished. */
+    public synchronized Spill beginSpill(long nowMillis) {
+        check(spill == null, "one buffer is spilled at a time");
+        SealBuffer closed = layers.buffers().getFirst();
+        layers = new Layers(List.of(new SealBuffer(closed.streamCount()), closed), layers.states(), layers.history());
+        spill = new Spill(this, closed, progress, nowMillis);
+        return spill;
+    }
+
+    /** Makes everything durable, at full speed. Nobody else may be spilling. */
+    public void spillNow(long nowMillis) {
+        Spill begun;
+        synchronized (this) {
+            begun = spill;
+        }
+        if (begun != null) {
+            begun.finish();
+        }
+        beginSpill(nowMillis).finish();
+    }
+
+    public StoreSizes sizes() {
+        return sizes;
+    }
+
+    public TableFiles files(Tree tree) {
+        return tree == Tree.STATES ? stateFiles : historyFiles;
+    }
+
+    /** Newest first. */
+    public List<SortedRun> runs(Tree tree) {
+        return manifest.of(tree).newestFirst();
+    }
+
+    /** Replaces runs by others that mean the same, durably, and gives up the tables that are no longer among them. */
+    public void changeRuns(Tree tree, UnaryOperator<List<SortedRun>> change) {
+        synchronized (manifestFiles) {
+            List<SortedRun> before = runs(tree);
+            commit(manifest.next(tree, manifest.of(tree).with(change.apply(before))), false);
+            Set<Table> kept =
+                    runs(tree).stream().flatMap(run -> run.tables().stream()).collect(Collectors.toSet());
+            files(tree)
+                    .retire(before.stream()
+                            .flatMap(run -> run.tables().stream())
+                            .filter(table -> !kept.contains(table))
+                            .toList());
+        }
+    }
+
+    /** The tables with lower numbers have been checked by the present scrub, even if that was before a restart. */
+    public long scrubbedBelow(Tree tree) {
+        return manifest.of(tree).scrubbedBelow();
+    }
+
+    public void setScrubbedBelow(Tree tree, long number) {
+        synchronized (manifestFiles) {
+            commit(manifest.next(tree, new Manifest.Runs(runs(tree), number)), false);
+        }
+    }
+
+    /** Counts what has arrived for a tree since the store was opened, which is what its merges must keep up with. */
+    public long bytesSealed(Tree tree) {
+        return (tree == Tree.STATES ? stateBytesSealed : historyBytesSealed).get();
+    }
+
+    /** Rises whenever history has been durably deleted. */
+    public long spillsWithCuts() {
+        return spillsWithCuts.get();
+    }
+
+    /** Frees the memory of cached indexes. */
+    public void forgetIndexes() {
+        cache.clear();
+    }
+
+    @Override
+    public void close() {
+        stateFiles.close();
+        historyFiles.close();
+    }
+
+    /** Asks the present layers, and the next if a merge replaces a table meanwhile. */
+    <T extends @Nullable Object> T read(Function<Layers, T> query) {
+        while (true) {
+            Layers asked = layers;
+            try {
+                return query.apply(asked);
+            } catch (RetiredException e) {
+                check(!asked.equals(layers), "a table is retired only after it has left the layers");
+            }
+        }
+    }
+
+    void spilled(List<Table> states, List<Table> history, Progress covered) {
+        synchronized (manifestFiles) {
+            commit(
+                    new Manifest(
+                            manifest.sequence() + 1,
+                            covered,
+                            manifest.states().under(states),
+                            manifest.history().under(history)),
+                    true);
+            if (history.stream().anyMatch(table -> table.info().flagged() > 0)) {
+                spillsWithCuts.incrementAndGet();
+            }
+            stateFiles.retire(List.of());
+            historyFiles.retire(List.of());
+        }
+    }
+
+    private void commit(Manifest next, boolean endsSpill) {
+        manifestFiles.save(next.encode());
+        manifest = next;
+        synchronized (this) {
+            layers = new Layers(endsSpill ? List.of(layers.buffers().getFirst()) : layers.buffers(), next);
+            spill = endsSpill ? null : spill;
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package io.streamlift.storage.table;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** Writes entries, in order, to as many tables as they need. A table ends between two streams unless one is very long. */
+public final class RunWriter {
+    /** A long run gets larger tables, so that a full disk has thousands of files and not millions. */
+    private static final int TABLES_PER_RUN = 32;
+
+    private static final int MAX_ENLARGEMENT = 8;
+
+    /** An index is held in memory until its table ends, and may be this share of the usual size of a table. */
+    private static final int INDEX_SHARE = 8;
+
+    private final TableFiles files;
+    private final StoreSizes sizes;
+    private final long tableBytes;
+    private final byte[] piece;
+    private final CRC32C crc = new CRC32C();
+    private final List<Table> finished = new ArrayList<>();
+    private long finishedBytes;
+    private @Nullable TableWriter table;
+
+    public RunWriter(TableFiles files, StoreSizes sizes, long expectedBytes) {
+        this.files = files;
+        this.sizes = sizes;
+        tableBytes =
+                Math.clamp(expectedBytes / TABLES_PER_RUN, sizes.tableBytes(), MAX_ENLARGEMENT * sizes.tableBytes());
+        piece = new byte[sizes.pieceBytes()];
+    }
+
+    /** Adds an entry whose value is the parts together. */
+    public void add(byte[] name, Kind kind, boolean flagged, long end, int count, byte[]... parts) {
+        TableWriter writer = tableFor(name);
+        crc.reset();
+        for (byte[] part : parts) {
+            crc.update(part, 0, part.length);
+            writer.append(part, 0, part.length);
+        }
+        writer.add(name, kind, flagged, end, count, (int) crc.getValue());
+    }
+
+    /** Adds an entry as it is, with its old checksum: a damaged value stays damaged, and says what is missing. */
+    public void copy(byte[] name, Entry entry, byte[] buffer, int valueAt) {
+        TableWriter writer = tableFor(name);
+        writer.append(buffer, valueAt, entry.length());
+        writer.add(name, entry.kind(), entry.isFlagged(), entry.end(), entry.count(), entry.crc());
+    }
+
+    /** Whether the next stream will begin a new table. */
+    public boolean isTableFull() {
+        return exceeds(1);
+    }
+
+    public long storedBytes() {
+        return finishedBytes + (table == null ? 0 : table.storedBytes());
+    }
+
+    /** Ends the present table, and returns all so far, which are durable. More may be added afterwards. */
+    public List<Table> finish() {
+        endTable();
+        return List.copyOf(finished);
+    }
+
+    private TableWriter tableFor(byte[] name) {
+        if (table != null && exceeds(1) && (!table.endsWith(name) || exceeds(2))) {
+            endTable();
+        }
+        if (table == null) {
+            table = new TableWriter(files, sizes.sectionBytes(), piece, name);
+        }
+        return table;
+    }
+
+    private boolean exceeds(int times) {
+        return table != null
+                && (table.storedBytes() >= times * tableBytes
+                        || table.indexBytes() >= times * (sizes.tableBytes() / INDEX_SHARE));
+    }
+
+    private void endTable() {
+        if (table != null) {
+            finishedBytes += table.storedBytes();
+            finished.add(table.finish());
+            table = null;
+        }
+    }
+}

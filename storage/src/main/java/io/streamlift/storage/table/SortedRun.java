@@ -1,0 +1,128 @@
+package io.streamlift.storage.table;
+
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Tables in key order that do not overlap. Immutable: a change gives a new run, which {@link #isVersionOf} the old. */
+public final class SortedRun {
+    private static final byte[] START = {};
+
+    private final Object lineage;
+    private final List<Table> tables;
+    /** Names before this have been merged into another run, and do not count here. */
+    private final byte[] from;
+
+    private final long storedBytes;
+    private final long entries;
+    private final boolean anyFlagged;
+
+    public SortedRun(List<Table> tables) {
+        this(new Object(), tables, START);
+    }
+
+    private SortedRun(Object lineage, List<Table> tables, byte[] from) {
+        this.lineage = lineage;
+        this.tables = List.copyOf(tables);
+        this.from = from;
+        storedBytes =
+                tables.stream().mapToLong(table -> table.info().storedBytes()).sum();
+        entries = tables.stream().mapToLong(table -> table.info().entries()).sum();
+        anyFlagged = tables.stream().anyMatch(table -> table.info().flagged() > 0);
+    }
+
+    public static SortedRun read(WireReader in, TableFiles files) {
+        return new SortedRun(
+                new Object(),
+                in.list(TableInfo::read).stream().map(files::claim).toList(),
+                in.bytes());
+    }
+
+    public void write(WireWriter out) {
+        out.list(tables, (table, to) -> table.info().write(to));
+        out.bytes(from);
+    }
+
+    public List<Table> tables() {
+        return tables;
+    }
+
+    public long storedBytes() {
+        return storedBytes;
+    }
+
+    public long entries() {
+        return entries;
+    }
+
+    public boolean isAnyFlagged() {
+        return anyFlagged;
+    }
+
+    public boolean isVersionOf(SortedRun other) {
+        return lineage.equals(other.lineage);
+    }
+
+    public SortedRun with(List<Table> others) {
+        return new SortedRun(lineage, others, from);
+    }
+
+    /** The part from a name on. */
+    public SortedRun startingAt(byte[] name) {
+        byte[] start = clamp(name);
+        return new SortedRun(lineage, tables.subList(tableFor(start, Kind.STATE, 0), tables.size()), start);
+    }
+
+    /** False if the run has nothing of the stream; seldom true if so. The hash is {@link NameFilter#hash}. */
+    public boolean mayHold(byte[] name, long hash) {
+        int index = tableFor(name, Kind.STATE, 0);
+        if (index == tables.size() || Arrays.compareUnsigned(name, from) < 0) {
+            return false;
+        }
+        Table table = tables.get(index);
+        return Arrays.compareUnsigned(name, table.info().firstName()) >= 0
+                && NameFilter.admits(table.head().filter, hash);
+    }
+
+    /** The stream's first entry of a kind that ends at or after a position, if it has one. */
+    public @Nullable Entry find(byte[] name, Kind kind, long end) {
+        Entry entry = RunCursor.lookingUp(this, name, kind, end).entry();
+        return entry != null && entry.is(name, kind) ? entry : null;
+    }
+
+    /** The position at or before which this run deletes the stream's older history; 0 for none. */
+    public long cutOf(byte[] name) {
+        Entry cut = anyFlagged ? find(name, Kind.CUT, 0) : null;
+        return cut == null ? 0 : cut.end();
+    }
+
+    /** Whether any table that might hold names in this range, ends included, has flagged entries. */
+    public boolean isAnyFlagged(byte[] first, byte[] last) {
+        for (Table table : tables.subList(tableFor(first, Kind.STATE, 0), tables.size())) {
+            if (table.info().flagged() > 0) {
+                return Arrays.compareUnsigned(table.info().firstName(), last) <= 0;
+            }
+        }
+        return false;
+    }
+
+    byte[] clamp(byte[] name) {
+        return Arrays.compareUnsigned(name, from) < 0 ? from : name;
+    }
+
+    /** The index of the first table that does not end before the key. */
+    int tableFor(byte[] name, Kind kind, long end) {
+        int low = 0;
+        for (int high = tables.size(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (tables.get(middle).info().endsBefore(name, kind, end)) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+}

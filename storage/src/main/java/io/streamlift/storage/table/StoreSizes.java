@@ -1,0 +1,23 @@
+package io.streamlift.storage.table;
+
+/**
+ * The sizes of the sealed store. None is part of its format.
+ *
+ * @param bufferBytes seals gather in memory up to this much, while as much again may be on its way to disk
+ * @param cacheBytes for filters and indexes. Values are left to the page cache
+ * @param tableBytes where a file ends, except in very long runs
+ * @param sectionBytes how much of an index is read and checked at a time
+ * @param pieceBytes how much is written between flushes, and so how much a journal write may find ahead of it
+ * @param growth runs are merged once the result is this many times the largest of them
+ */
+public record StoreSizes(
+        long bufferBytes, long cacheBytes, int tableBytes, int sectionBytes, int pieceBytes, int growth) {
+    /** So small that a few events make several files and merges. For simulated disks. */
+    public static final StoreSizes TINY = new StoreSizes(16 << 10, 4 << 10, 4 << 10, 128, 2 << 10, 3);
+
+    /** For a real disk, in this much heap. */
+    public static StoreSizes within(long memoryBytes) {
+        long buffer = Math.min(memoryBytes / 4, 64 << 20);
+        return new StoreSizes(buffer, memoryBytes - 2 * buffer, 32 << 20, 4 << 10, 256 << 10, 10);
+    }
+}

@@ -1,0 +1,200 @@
+package io.streamlift.storage.table;
+
+import static java.util.Objects.requireNonNull;
+
+import io.streamlift.storage.DamagedException;
+import io.streamlift.storage.file.Folder;
+import io.streamlift.storage.file.OpenFile;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** One family of tables in a folder. It names them, keeps a bounded number open, and deletes those no longer needed. */
+public final class TableFiles implements AutoCloseable {
+    private static final int MAX_OPEN = 128;
+    private static final String DRAFT = ".draft";
+
+    private static final class Handle {
+        final OpenFile file;
+        int readers;
+        boolean evicted;
+
+        Handle(OpenFile file) {
+            this.file = file;
+        }
+    }
+
+    private final Folder folder;
+    private final String prefix;
+    private final IndexCache cache;
+
+    // Guarded by this, which is held to open and close files but never to read or write them.
+    private final LinkedHashMap<Table, Handle> open = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<Long, OpenFile> drafts = new HashMap<>();
+    /** What was there at the start, until the manifest claims it. */
+    private final Set<String> unclaimed = new TreeSet<>();
+
+    private final Queue<String> doomed = new ArrayDeque<>();
+    private final Set<Table> missing = new HashSet<>();
+    private long nextNumber;
+
+    public TableFiles(Folder folder, String family, IndexCache cache) {
+        this.folder = folder;
+        this.prefix = family + "-";
+        this.cache = cache;
+        Pattern names = Pattern.compile(prefix + "([0-9]{12})(" + Pattern.quote(DRAFT) + ")?");
+        for (String name : folder.list()) {
+            Matcher matcher = names.matcher(name);
+            if (matcher.matches()) {
+                unclaimed.add(name);
+                nextNumber = Math.max(nextNumber, Long.parseLong(matcher.group(1)) + 1);
+            }
+        }
+    }
+
+    public synchronized void requireNoneMissing() {
+        missing.stream().map(Table::toString).sorted().findFirst().ifPresent(name -> {
+            throw new DamagedException(name + " is missing");
+        });
+    }
+
+    /**
+     * Gives up tables that the manifest has durably ceased to list. The files that a crash left behind go with the
+     * first of them, since until then an earlier manifest might have come back.
+     */
+    public void retire(List<Table> tables) {
+        synchronized (this) {
+            doomed.addAll(unclaimed);
+            unclaimed.clear();
+            for (Table table : tables) {
+                table.retire();
+                doomed.add(table.toString());
+                Handle handle = open.remove(table);
+                if (handle != null) {
+                    evict(handle);
+                }
+            }
+        }
+        if (!tables.isEmpty()) {
+            cache.dropRetired();
+        }
+    }
+
+    /** Deletes one file that is no longer needed, and says whether there was one. */
+    public boolean deleteOne() {
+        String name;
+        synchronized (this) {
+            name = doomed.poll();
+        }
+        if (name != null) {
+            folder.delete(name);
+        }
+        return name != null;
+    }
+
+    @Override
+    public synchronized void close() {
+        open.values().forEach(this::evict);
+        open.clear();
+        drafts.values().forEach(OpenFile::close);
+        drafts.clear();
+    }
+
+    IndexCache cache() {
+        return cache;
+    }
+
+    String nameOf(long number) {
+        return String.format(Locale.ROOT, "%s%012d", prefix, number);
+    }
+
+    /** Takes up a table that the manifest lists. */
+    synchronized Table claim(TableInfo info) {
+        Table table = new Table(this, info);
+        nextNumber = Math.max(nextNumber, info.number() + 1);
+        if (!unclaimed.remove(table.toString())) {
+            missing.add(table);
+        }
+        return table;
+    }
+
+    synchronized long newNumber() {
+        return nextNumber++;
+    }
+
+    OpenFile draft(long number) {
+        OpenFile file = folder.create(nameOf(number) + DRAFT);
+        synchronized (this) {
+            drafts.put(number, file);
+        }
+        return file;
+    }
+
+    /** Closes a draft that has been flushed, and makes its name durable. */
+    Table publish(TableInfo info) {
+        synchronized (this) {
+            requireNonNull(drafts.remove(info.number())).close();
+        }
+        folder.rename(nameOf(info.number()) + DRAFT, nameOf(info.number()));
+        return new Table(this, info);
+    }
+
+    void read(Table table, long offset, byte[] into, int length) {
+        Handle handle = acquire(table);
+        try {
+            handle.file.read(offset, into, length);
+        } finally {
+            release(handle);
+        }
+    }
+
+    private synchronized Handle acquire(Table table) {
+        if (table.isRetired()) {
+            throw new RetiredException(table);
+        }
+        Handle handle = open.get(table);
+        if (handle == null) {
+            handle = new Handle(openWhole(table));
+            open.put(table, handle);
+            if (open.size() > MAX_OPEN) {
+                evict(requireNonNull(open.pollFirstEntry()).getValue());
+            }
+        }
+        handle.readers++;
+        return handle;
+    }
+
+    private OpenFile openWhole(Table table) {
+        if (missing.contains(table)) {
+            throw new DamagedException(table + " is missing");
+        }
+        OpenFile file = folder.open(table.toString());
+        if (file.size() < table.info().storedBytes() + TableInfo.GAP_BYTES) {
+            file.close();
+            throw new DamagedException(table + " has been cut short");
+        }
+        return file;
+    }
+
+    private synchronized void release(Handle handle) {
+        if (--handle.readers == 0 && handle.evicted) {
+            handle.file.close();
+        }
+    }
+
+    private void evict(Handle handle) {
+        handle.evicted = true;
+        if (handle.readers == 0) {
+            handle.file.close();
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package io.streamlift.storage.upkeep;
+
+import io.streamlift.storage.sealed.ChunkIds;
+import io.streamlift.storage.sealed.History;
+import io.streamlift.storage.sealed.SealedStore;
+import io.streamlift.storage.sealed.Tree;
+import io.streamlift.storage.table.Entry;
+import io.streamlift.storage.table.Kind;
+import io.streamlift.storage.table.MergedCursor;
+import io.streamlift.storage.table.RunWriter;
+import io.streamlift.storage.table.SortedRun;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Leaves out what was cut, second copies, ids that nobody will ask for, and damaged chunks that have been mended. One
+ * that has not is carried along as it is, and reported.
+ */
+final class HistorySieve implements Sieve {
+    private final SealedStore store;
+    private final Supplier<NewerCuts> newerCuts;
+    private final boolean reachesOldest;
+    private final long nowMillis;
+    private final Findings findings;
+    /** For each input, the position at or before which the present stream's entries are deleted. */
+    private final long[] cuts;
+
+    private @Nullable Entry lastIntact;
+
+    HistorySieve(
+            SealedStore store,
+            List<SortedRun> inputs,
+            Supplier<NewerCuts> newerCuts,
+            long nowMillis,
+            Findings findings) {
+        this.store = store;
+        this.nowMillis = nowMillis;
+        this.findings = findings;
+        this.newerCuts = newerCuts;
+        reachesOldest = store.runs(Tree.HISTORY).getLast().isVersionOf(inputs.getLast());
+        cuts = new long[inputs.size()];
+    }
+
+    @Override
+    public void beginStream(byte[] name) {
+        Arrays.fill(cuts, newerCuts.get().of(name));
+        lastIntact = null;
+    }
+
+    @Override
+    public void sift(byte[] name, Entry entry, MergedCursor cursor, RunWriter out) {
+        if (entry.kind() == Kind.CUT) {
+            siftCuts(name, cursor, out);
+            return;
+        }
+        if (entry.end() > cuts[cursor.run()] && !repeatsLast(entry)) {
+            int at = cursor.fetch();
+            byte[] buffer = cursor.buffer();
+            if (entry.kind() == Kind.IDS
+                    ? ChunkIds.isWorthKeeping(entry, buffer, at, nowMillis)
+                    : entry.isIntact(buffer, at)) {
+                out.copy(name, entry, buffer, at);
+                lastIntact = entry;
+            } else if (entry.kind() == Kind.CHUNK && !new History(store).isDurablyMended(entry)) {
+                out.copy(name, entry, buffer, at);
+                findings.add(entry);
+            }
+        }
+        cursor.next();
+    }
+
+    /** A stream's cuts come first, in rising order. The highest is passed on, unless nothing older is left to cut. */
+    private void siftCuts(byte[] name, MergedCursor cursor, RunWriter out) {
+        long highest = 0;
+        for (Entry cut = cursor.entry(); cut != null && cut.is(name, Kind.CUT); cut = cursor.next()) {
+            highest = cut.end();
+            for (int older = cursor.run() + 1; older < cuts.length; older++) {
+                cuts[older] = Math.max(cuts[older], highest);
+            }
+        }
+        if (!reachesOldest) {
+            out.add(name, Kind.CUT, true, highest, 0);
+        }
+    }
+
+    private boolean repeatsLast(Entry entry) {
+        return lastIntact != null && lastIntact.end() == entry.end() && lastIntact.compareKeys(entry) == 0;
+    }
+}

@@ -1,0 +1,149 @@
+package io.streamlift.storage.upkeep;
+
+import io.streamlift.storage.sealed.SealedStore;
+import io.streamlift.storage.sealed.Tree;
+import io.streamlift.storage.table.Entry;
+import io.streamlift.storage.table.MergedCursor;
+import io.streamlift.storage.table.RunWriter;
+import io.streamlift.storage.table.SortedRun;
+import io.streamlift.storage.table.StoreSizes;
+import io.streamlift.storage.table.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges neighbouring runs into one, or rewrites one table, a piece at a time.
+ *
+ * <p>A merge commits whenever it finishes a table: the output so far becomes a run just above the inputs, which give up
+ * the names that it covers. So it needs little spare room, and a restart loses little of its work. It commits only
+ * between two streams, since the output's cut would otherwise hide the part of a stream that is still in the inputs.
+ */
+final class Merge {
+    /** How many inputs can each read ahead by a whole piece. More share as much. */
+    private static final int READ_AHEAD_PIECES = 4;
+
+    private final SealedStore store;
+    private final Tree tree;
+    private final List<SortedRun> inputs;
+    private final @Nullable Table onlyTable;
+    private final SortedRun output = new SortedRun(List.of());
+    private final MergedCursor cursor;
+    private final RunWriter writer;
+    private final Sieve sieve;
+
+    private @Nullable NewerCuts newerCuts;
+    private byte[] name = {};
+    private long passedBytes;
+
+    /** If {@code onlyTable} is given, it is the one table of the one input that is to be rewritten. */
+    Merge(
+            SealedStore store,
+            Tree tree,
+            List<SortedRun> inputs,
+            @Nullable Table onlyTable,
+            long nowMillis,
+            Findings findings) {
+        this.store = store;
+        this.tree = tree;
+        this.inputs = onlyTable == null
+                ? List.copyOf(inputs)
+                : List.of(inputs.getFirst().with(List.of(onlyTable)));
+        this.onlyTable = onlyTable;
+        StoreSizes sizes = store.sizes();
+        int readAhead = sizes.pieceBytes() * READ_AHEAD_PIECES / Math.max(READ_AHEAD_PIECES, inputs.size());
+        cursor = new MergedCursor(this.inputs, name, false, readAhead);
+        writer = new RunWriter(store.files(tree), sizes, MergePolicy.bytesOf(inputs));
+        sieve = tree == Tree.STATES
+                ? new StateSieve()
+                : new HistorySieve(store, inputs, this::newerCuts, nowMillis, findings);
+    }
+
+    /** Whether the run is an input or the output, and so not for any other merge to touch. */
+    boolean uses(SortedRun run) {
+        return run.isVersionOf(output) || inputs.stream().anyMatch(run::isVersionOf);
+    }
+
+    boolean isRewrite() {
+        return onlyTable != null;
+    }
+
+    /** How much of the inputs it has been through. */
+    long passedBytes() {
+        return passedBytes;
+    }
+
+    /** Does about a piece's worth of work, and returns true if that was the last. */
+    boolean step() {
+        newerCuts = null;
+        long work = 0;
+        for (Entry entry; (entry = cursor.entry()) != null; ) {
+            if (work >= store.sizes().pieceBytes()) {
+                return false;
+            }
+            if (entry.compareName(name) != 0) {
+                name = entry.name();
+                if (onlyTable == null && writer.isTableFull()) {
+                    commit(name);
+                    work = store.sizes().pieceBytes();
+                }
+                sieve.beginStream(name);
+            }
+            long before = writer.storedBytes();
+            sieve.sift(name, entry, cursor, writer);
+            passedBytes += entry.storedBytes();
+            // What is left out costs only the reading of its entry.
+            work += Math.max(writer.storedBytes() - before, entry.storedBytes() - entry.length());
+        }
+        if (onlyTable == null) {
+            commit(null);
+        } else {
+            commitRewrite();
+        }
+        return true;
+    }
+
+    /** Takes the first name that the output lacks, or null if it is complete. */
+    private void commit(byte @Nullable [] rest) {
+        SortedRun merged = output.with(writer.finish());
+        store.changeRuns(tree, runs -> {
+            List<SortedRun> changed = new ArrayList<>();
+            boolean placed = false;
+            for (SortedRun run : runs) {
+                if (!uses(run)) {
+                    changed.add(run);
+                    continue;
+                }
+                if (!placed) {
+                    changed.add(merged);
+                    placed = true;
+                }
+                if (rest != null && !run.isVersionOf(output)) {
+                    changed.add(run.startingAt(rest));
+                }
+            }
+            return changed;
+        });
+    }
+
+    private void commitRewrite() {
+        List<Table> written = writer.finish();
+        store.changeRuns(
+                tree,
+                runs -> runs.stream()
+                        .map(run -> uses(run)
+                                ? run.with(run.tables().stream()
+                                        .flatMap(table -> table.equals(onlyTable) ? written.stream() : Stream.of(table))
+                                        .toList())
+                                : run)
+                        .toList());
+    }
+
+    private NewerCuts newerCuts() {
+        if (newerCuts == null) {
+            newerCuts = new NewerCuts(store.runs(tree), this::uses);
+        }
+        return newerCuts;
+    }
+}

@@ -1,0 +1,161 @@
+package io.streamlift.storage.upkeep;
+
+import io.streamlift.storage.sealed.SealedStore;
+import io.streamlift.storage.sealed.Tree;
+import io.streamlift.storage.table.SortedRun;
+import io.streamlift.storage.table.Table;
+import io.streamlift.storage.task.Lane;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one tree's merges, and deletes the files that they replace.
+ *
+ * <p>A merge goes a little faster than data arrives, so it ends before the next of its size is due, and the disk sees a
+ * steady trickle instead of bursts. With no arrivals it rests after every piece. Several run at once, so that a long
+ * one does not let small runs pile up.
+ */
+final class Merger {
+    private static final long REST_MILLIS = 16;
+    private static final double LEAD = 1.25;
+    private static final int MAX_MERGES = 4;
+
+    /** At this many times {@code growth} runs nothing rests, and at the second no more are let in. */
+    private static final int HURRY = 12;
+
+    private static final int CROWDED = 16;
+
+    private record Job(Merge merge, long sealedAtStart, long cutsAtStart) {}
+
+    /** Is told, on the lane, whenever a merge ends. */
+    interface Listener {
+        /** If {@code missedCuts}, history was deleted while it ran, which it may have copied all the same. */
+        void merged(boolean missedCuts);
+    }
+
+    private final SealedStore store;
+    private final Tree tree;
+    private final Lane lane;
+    private final InstantSource clock;
+    private final Findings findings;
+    private final Listener listener;
+    private final List<Job> jobs = new ArrayList<>();
+    private final Set<Table> toRewrite = new LinkedHashSet<>();
+    private boolean wantsOneRun;
+    private boolean running;
+
+    Merger(SealedStore store, Tree tree, Lane lane, InstantSource clock, Findings findings, Listener listener) {
+        this.store = store;
+        this.tree = tree;
+        this.lane = lane;
+        this.clock = clock;
+        this.findings = findings;
+        this.listener = listener;
+    }
+
+    /** Callable from any thread. A crowded tree always has a merge running, or about to. */
+    boolean isCrowded() {
+        return store.runs(tree).size() >= CROWDED * store.sizes().growth();
+    }
+
+    /** Starts whatever is due. */
+    void consider() {
+        plan();
+        if (!running) {
+            running = true;
+            lane.execute(this::step);
+        }
+    }
+
+    /** Merges all the runs, as soon as none is in use. */
+    void mergeAll() {
+        wantsOneRun = true;
+        consider();
+    }
+
+    /** Rewrites the table without what is no longer needed, unless a merge gets to it first. */
+    void rewrite(Table table) {
+        toRewrite.add(table);
+        consider();
+    }
+
+    private void step() {
+        boolean deleted = store.files(tree).deleteOne();
+        if (jobs.isEmpty() && !deleted) {
+            running = false;
+            return;
+        }
+        if (!jobs.isEmpty()) {
+            Job job = jobs.stream().filter(this::isBehind).findFirst().orElse(jobs.getFirst());
+            jobs.remove(job);
+            if (job.merge().step()) {
+                plan();
+                listener.merged(store.spillsWithCuts() != job.cutsAtStart());
+            } else {
+                jobs.add(job);
+            }
+        }
+        lane.after(jobs.stream().anyMatch(this::isBehind) ? 0 : REST_MILLIS, this::step);
+    }
+
+    private boolean isBehind(Job job) {
+        return job.merge().passedBytes() < LEAD * (store.bytesSealed(tree) - job.sealedAtStart())
+                || store.runs(tree).size() >= HURRY * store.sizes().growth();
+    }
+
+    private void plan() {
+        if (wantsOneRun && jobs.isEmpty()) {
+            wantsOneRun = false;
+            if (store.runs(tree).size() > 1) {
+                start(store.runs(tree), null);
+            }
+        }
+        for (List<SortedRun> chosen = choose(); jobs.size() < MAX_MERGES && !chosen.isEmpty(); chosen = choose()) {
+            start(chosen, null);
+        }
+        toRewrite.removeIf(Table::isRetired);
+        if (!toRewrite.isEmpty() && jobs.stream().noneMatch(job -> job.merge().isRewrite())) {
+            planRewrite();
+        }
+    }
+
+    private List<SortedRun> choose() {
+        List<SortedRun> runs = store.runs(tree);
+        for (int start = 0, end = 0; end <= runs.size(); end++) {
+            if (end == runs.size() || isInUse(runs.get(end))) {
+                boolean replacesOldest = tree == Tree.STATES && end == runs.size();
+                List<SortedRun> chosen = MergePolicy.choose(runs.subList(start, end), replacesOldest, store.sizes());
+                if (!chosen.isEmpty()) {
+                    return chosen;
+                }
+                start = end + 1;
+            }
+        }
+        return List.of();
+    }
+
+    private void planRewrite() {
+        for (SortedRun run : store.runs(tree)) {
+            for (Table table : isInUse(run) ? List.<Table>of() : run.tables()) {
+                if (toRewrite.remove(table)) {
+                    start(List.of(run), table);
+                    return;
+                }
+            }
+        }
+    }
+
+    private boolean isInUse(SortedRun run) {
+        return jobs.stream().anyMatch(job -> job.merge().uses(run));
+    }
+
+    private void start(List<SortedRun> inputs, @Nullable Table onlyTable) {
+        long cuts = store.spillsWithCuts();
+        jobs.add(new Job(
+                new Merge(store, tree, inputs, onlyTable, clock.millis(), findings), store.bytesSealed(tree), cuts));
+    }
+}

@@ -1,0 +1,117 @@
+package io.streamlift.storage.upkeep;
+
+import io.streamlift.storage.sealed.History;
+import io.streamlift.storage.sealed.SealedStore;
+import io.streamlift.storage.sealed.States;
+import io.streamlift.storage.sealed.Tree;
+import io.streamlift.storage.table.Entry;
+import io.streamlift.storage.table.Kind;
+import io.streamlift.storage.table.MergedCursor;
+import io.streamlift.storage.table.Table;
+import io.streamlift.storage.task.Lane;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads one tree's tables slowly, over and over, so that damage is found while other copies are still good. It also has
+ * a table rewritten if it holds anything that should not stay for good: a bad copy of its index, a damaged chunk that
+ * has been mended, or any deleted history at all.
+ */
+final class Scrubber {
+    private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
+
+    /** With pieces of 256 KiB this is 4 MiB a second: a terabyte in three days. */
+    private static final long REST_MILLIS = 64;
+
+    private final SealedStore store;
+    private final Tree tree;
+    private final Merger merger;
+    private final Findings findings;
+    private final Lane lane;
+    private final UpkeepTimes times;
+    /** Tables written since a pass began wait for the next, or it might never end. */
+    private long passEnd;
+
+    private boolean needsRewrite;
+
+    Scrubber(SealedStore store, Tree tree, Merger merger, Findings findings, Lane lane, UpkeepTimes times) {
+        this.store = store;
+        this.tree = tree;
+        this.merger = merger;
+        this.findings = findings;
+        this.lane = lane;
+        this.times = times;
+    }
+
+    void start() {
+        lane.after(times.firstScrubMillis(), this::beginPass);
+    }
+
+    private void beginPass() {
+        passEnd = tables().mapToLong(table -> table.info().number() + 1).max().orElse(0);
+        nextTable();
+    }
+
+    private void nextTable() {
+        long from = store.scrubbedBelow(tree);
+        Table next = tables().filter(
+                        table -> table.info().number() >= from && table.info().number() < passEnd)
+                .min(Comparator.comparingLong(table -> table.info().number()))
+                .orElse(null);
+        if (next == null) {
+            endPass();
+            return;
+        }
+        needsRewrite = !next.copiesAgree();
+        if (needsRewrite) {
+            LOG.warn("One copy of the index of {} is damaged, so the table will be rewritten", next);
+        }
+        scrub(next, new TableWalk(store, tree, next));
+    }
+
+    private void scrub(Table table, TableWalk walk) {
+        if (!walk.step(this::check)) {
+            lane.after(REST_MILLIS, () -> scrub(table, walk));
+            return;
+        }
+        if (needsRewrite) {
+            merger.rewrite(table);
+        }
+        store.setScrubbedBelow(tree, table.info().number() + 1);
+        lane.after(REST_MILLIS, this::nextTable);
+    }
+
+    private int check(Entry entry, boolean needed, MergedCursor cursor) {
+        int at = cursor.fetch();
+        if (!needed) {
+            needsRewrite = true;
+        } else if (!entry.isIntact(cursor.buffer(), at)) {
+            if (tree == Tree.STATES) {
+                // This throws unless a newer state has replaced it.
+                var _ = new States(store).load(entry.stream());
+            } else if (entry.kind() == Kind.CHUNK && !new History(store).isDurablyMended(entry)) {
+                findings.add(entry);
+            } else {
+                needsRewrite = true;
+            }
+        }
+        return entry.storedBytes();
+    }
+
+    private void endPass() {
+        if (store.scrubbedBelow(tree) > 0) {
+            store.setScrubbedBelow(tree, 0);
+        }
+        if (tree == Tree.STATES) {
+            // States hold events too, so a replaced one must not stay for good either.
+            merger.mergeAll();
+        }
+        lane.after(times.nextScrubMillis(), this::beginPass);
+    }
+
+    private Stream<Table> tables() {
+        return store.runs(tree).stream().flatMap(run -> run.tables().stream());
+    }
+}

@@ -1,0 +1,85 @@
+package io.streamlift.storage.upkeep;
+
+import io.streamlift.storage.DamagedRange;
+import io.streamlift.storage.sealed.SealedStore;
+import io.streamlift.storage.sealed.Tree;
+import io.streamlift.storage.task.Lane;
+import io.streamlift.storage.task.Scheduler;
+import java.time.InstantSource;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** The way in. Any thread may call it, and nothing blocks. */
+public final class Upkeep {
+    private final Lane stateLane;
+    private final Lane historyLane;
+    private final Findings findings;
+    private final Merger stateMerger;
+    private final Merger historyMerger;
+    private final StateTidier tidier;
+    private final Reclaimer reclaimer;
+    private final Scrubber stateScrubber;
+    private final Scrubber historyScrubber;
+    private final Runnable afterMerge;
+
+    /**
+     * Does nothing until it is told of a spill.
+     *
+     * @param executor may run two tasks at once, one for each tree
+     * @param afterMerge told whenever the store may have ceased to be {@link #isCrowded crowded}
+     */
+    public Upkeep(
+            SealedStore store,
+            UpkeepTimes times,
+            Executor executor,
+            Scheduler scheduler,
+            InstantSource clock,
+            Runnable afterMerge) {
+        this.afterMerge = afterMerge;
+        stateLane = new Lane(executor, scheduler);
+        historyLane = new Lane(executor, scheduler);
+        findings = new Findings(store, historyLane, times.firstScrubMillis());
+        stateMerger = new Merger(store, Tree.STATES, stateLane, clock, findings, _ -> afterMerge.run());
+        historyMerger = new Merger(store, Tree.HISTORY, historyLane, clock, findings, this::historyMerged);
+        tidier = new StateTidier(store, stateMerger, stateLane, times.reclaimMillis());
+        reclaimer = new Reclaimer(store, historyMerger, historyLane, times.reclaimMillis());
+        stateScrubber = new Scrubber(store, Tree.STATES, stateMerger, findings, stateLane, times);
+        historyScrubber = new Scrubber(store, Tree.HISTORY, historyMerger, findings, historyLane, times);
+    }
+
+    /** Says that there are new runs. */
+    public void spilled() {
+        stateLane.execute(() -> {
+            stateMerger.consider();
+            tidier.consider();
+        });
+        historyLane.execute(() -> {
+            historyMerger.consider();
+            reclaimer.consider(false);
+        });
+    }
+
+    /** Says how many replicas a listing of the unsettled looked up in vain. */
+    public void listedInVain(long lookups) {
+        if (lookups > 0) {
+            stateLane.execute(() -> tidier.wasted(lookups));
+        }
+    }
+
+    /** Starts scrubbing, for good. The listener runs on a worker. */
+    public void scrub(Consumer<DamagedRange> listener) {
+        historyLane.execute(() -> findings.reportTo(listener));
+        stateScrubber.start();
+        historyScrubber.start();
+    }
+
+    /** Whether merging has fallen so far behind that no more runs should be added. */
+    public boolean isCrowded() {
+        return stateMerger.isCrowded() || historyMerger.isCrowded();
+    }
+
+    private void historyMerged(boolean missedCuts) {
+        reclaimer.consider(missedCuts);
+        afterMerge.run();
+    }
+}

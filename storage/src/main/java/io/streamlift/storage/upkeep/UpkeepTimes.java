@@ -1,0 +1,15 @@
+package io.streamlift.storage.upkeep;
+
+/**
+ * How eagerly the store is kept up.
+ *
+ * @param reclaimMillis how long deletions are left to gather before their space is taken back
+ * @param firstScrubMillis from a start until scrubbing goes on, and the longest between reports of the same damage
+ * @param nextScrubMillis from the end of one scrub to the next
+ */
+public record UpkeepTimes(long reclaimMillis, long firstScrubMillis, long nextScrubMillis) {
+    public static final UpkeepTimes STANDARD = new UpkeepTimes(30_000, 600_000, 86_400_000);
+
+    /** For simulated disks. */
+    public static final UpkeepTimes BRIEF = new UpkeepTimes(1_000, 8_000, 20_000);
+}

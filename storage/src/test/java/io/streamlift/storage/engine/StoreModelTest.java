@@ -1,0 +1,257 @@
+package io.streamlift.storage.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.Bytes;
+import io.streamlift.storage.Chunk;
+import io.streamlift.storage.NodeStorage;
+import io.streamlift.storage.Samples;
+import io.streamlift.storage.Seal;
+import io.streamlift.storage.SealedState;
+import io.streamlift.storage.ShardStorage;
+import io.streamlift.storage.ShuffledTasks;
+import io.streamlift.storage.memory.MemoryDisk;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Seals, truncates and drops at random while spills, merges, reclaiming and scrubbing interleave, and crashes at any
+ * step. Every read must agree with a plain model, and every restart must find a prefix of the seals that has all those
+ * which were called durable.
+ */
+class StoreModelTest {
+    private static final int SEEDS = Integer.getInteger("seeds", 120);
+    private static final int LIVES = 6;
+    private static final List<StreamName> STREAMS = IntStream.range(0, 25)
+            .mapToObj(i -> StreamName.of("s" + i * 7))
+            .sorted()
+            .toList();
+
+    @Test
+    void theStoreIsAlwaysAPrefixOfItsSeals() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            try {
+                new Run(seed).play();
+            } catch (AssertionError | RuntimeException e) {
+                throw new AssertionError("seed " + seed, e);
+            }
+        }
+    }
+
+    /** Its state is the number of the last call that sealed it. */
+    private record Replica(int call, boolean unsettled, long end, List<Chunk> chunks) {}
+
+    private static final class Run {
+        final Random random;
+        final MemoryDisk disk = new MemoryDisk();
+        final List<Throwable> failures = new ArrayList<>();
+        /** The whole store after each call. */
+        final List<Map<StreamName, Replica>> models = new ArrayList<>(List.of(Map.of()));
+
+        int applied;
+        int durable;
+
+        Run(int seed) {
+            random = new Random(new SplittableRandom(seed).nextLong());
+        }
+
+        void play() {
+            for (int life = 0; life < LIVES; life++) {
+                live();
+                assertThat(failures)
+                        .allMatch(failure -> failure instanceof UncheckedIOException
+                                && disk.folder().isFailing());
+                failures.clear();
+                if (random.nextInt(3) == 0) {
+                    disk.kill();
+                } else {
+                    disk.crash(random);
+                }
+                disk.folder().stopFailing();
+            }
+        }
+
+        void live() {
+            ShuffledTasks tasks = new ShuffledTasks(random);
+            NodeStorage storage = disk.open(
+                    tasks.workers(),
+                    InstantSource.fixed(Instant.ofEpochMilli(Samples.NOW_MILLIS)),
+                    random,
+                    failures::add);
+            storage.save(Samples.identity(1));
+            storage.replay(_ -> {});
+            int found = STREAMS.stream()
+                    .map(storage::loadNow)
+                    .mapToInt(StoreModelTest::callOf)
+                    .max()
+                    .orElseThrow();
+            assertThat(found).isBetween(durable, models.size() - 1);
+            models.subList(found + 1, models.size()).clear();
+            applied = found;
+            storage.finishReplay();
+
+            ShardStorage shard = storage.openShard(tasks.newLoop());
+            shard.scrub(range -> failures.add(new AssertionError(range)));
+            STREAMS.forEach(stream -> read(shard, stream));
+            tasks.drain();
+            if (random.nextBoolean()) {
+                disk.folder().failAfter(random.nextInt(1500));
+            }
+            for (int steps = random.nextInt(3000); steps > 0 && failures.isEmpty(); steps--) {
+                switch (random.nextInt(40)) {
+                    case 0, 1, 2 -> seal(shard);
+                    case 3 -> {
+                        int sealed = models.size() - 1;
+                        shard.afterSealsDurable(() -> durable = Math.max(durable, sealed));
+                    }
+                    case 4, 5 -> read(shard, STREAMS.get(random.nextInt(STREAMS.size())));
+                    case 6 -> scan(shard);
+                    case 7, 8, 9, 10, 11, 12 -> tasks.fireNextTimer();
+                    default -> tasks.step();
+                }
+            }
+        }
+
+        void seal(ShardStorage shard) {
+            if (models.size() > applied + 4) {
+                return;
+            }
+            int call = models.size();
+            byte[] state =
+                    ByteBuffer.allocate(4 + random.nextInt(90)).putInt(call).array();
+            Map<StreamName, Replica> model = new HashMap<>(models.getLast());
+            List<Seal> seals = new ArrayList<>();
+            for (int i = random.nextInt(5); i >= 0; i--) {
+                StreamName stream = STREAMS.get(random.nextInt(1 + random.nextInt(STREAMS.size())));
+                Replica before = model.get(stream);
+                boolean drop = random.nextInt(25) == 0;
+                List<Chunk> kept = new ArrayList<>(drop || before == null ? List.of() : before.chunks());
+                long end = drop || before == null ? 0 : before.end();
+                List<Chunk> added = new ArrayList<>();
+                for (int chunks = random.nextInt(4); chunks > 0; chunks--) {
+                    // Sizes differ from one time to the next, so a dropped chunk cannot pass for its successor.
+                    added.add(Samples.chunk(
+                            stream,
+                            end,
+                            end + 1 + random.nextInt(3),
+                            random.nextInt(random.nextInt(30) == 0 ? 5000 : 100)));
+                    end = added.getLast().endPosition();
+                }
+                long floor = random.nextInt(12) == 0 ? random.nextLong(end + 1) : 0;
+                kept.addAll(added);
+                kept.removeIf(chunk -> chunk.endPosition() <= floor);
+                seals.add(new Seal(stream, state, drop, floor, added, random.nextInt(4) == 0));
+                model.put(stream, new Replica(call, seals.getLast().unsettled(), end, kept));
+            }
+            models.add(model);
+            shard.seal(seals, 0, () -> applied = call);
+        }
+
+        void read(ShardStorage shard, StreamName stream) {
+            int since = applied;
+            shard.load(
+                    List.of(stream),
+                    states -> assertThat(possible(since, stream))
+                            .anyMatch(replica -> replica.call() == callOf(states.getFirst())));
+            long end = possible(since, stream).getFirst().end();
+            long from = random.nextLong(end + 1);
+            long to = random.nextBoolean() ? end : random.nextLong(from, end + 3);
+            boolean backward = random.nextBoolean();
+            shard.readHistory(
+                    stream,
+                    from,
+                    to,
+                    backward,
+                    Integer.MAX_VALUE,
+                    false,
+                    chunks -> assertThat(possible(since, stream))
+                            .as("%s from %d to %d gave %s", stream, from, to, describe(chunks))
+                            .anyMatch(replica ->
+                                    describe(page(replica, from, to, backward)).equals(describe(chunks))));
+            shard.readIds(
+                    stream,
+                    end,
+                    0,
+                    ids -> assertThat(possible(since, stream)).anyMatch(replica -> {
+                        List<Chunk> all = page(replica, 0, end, true);
+                        boolean whole =
+                                end == 0 || (!all.isEmpty() && all.getFirst().firstPosition() == 0);
+                        return ids == null ? !whole : whole && ids.halves().length == 2 * end;
+                    }));
+        }
+
+        /** A scan is no snapshot, so it is checked only if nothing was sealed meanwhile. */
+        void scan(ShardStorage shard) {
+            int since = applied;
+            StreamName after = random.nextInt(4) == 0 ? null : STREAMS.get(random.nextInt(STREAMS.size()));
+            int limit = 1 + random.nextInt(30);
+            boolean unsettledOnly = random.nextBoolean();
+            Consumer<List<SealedState>> check = states -> {
+                if (since == models.size() - 1) {
+                    assertThat(states.stream()
+                                    .map(each -> each.stream() + "@" + callOf(each.state()))
+                                    .toList())
+                            .isEqualTo(new TreeMap<>(models.get(since))
+                                    .entrySet().stream()
+                                            .filter(each -> after == null
+                                                    || each.getKey().compareTo(after) > 0)
+                                            .filter(each -> !unsettledOnly
+                                                    || each.getValue().unsettled())
+                                            .map(each -> each.getKey() + "@"
+                                                    + each.getValue().call())
+                                            .limit(limit)
+                                            .toList());
+                }
+            };
+            if (unsettledOnly) {
+                shard.scanUnsettled(after, limit, check);
+            } else {
+                shard.scanStates(after, limit, check);
+            }
+        }
+
+        List<Replica> possible(int since, StreamName stream) {
+            return models.subList(since, models.size()).stream()
+                    .map(model -> model.getOrDefault(stream, new Replica(0, false, 0, List.of())))
+                    .toList();
+        }
+    }
+
+    private static List<Chunk> page(Replica replica, long from, long to, boolean backward) {
+        List<Chunk> chunks = replica.chunks().stream()
+                .filter(chunk -> chunk.endPosition() > from && chunk.firstPosition() < to)
+                .toList();
+        boolean holdsStart = from < to
+                && !chunks.isEmpty()
+                && (backward
+                        ? chunks.getLast().endPosition() >= to
+                        : chunks.getFirst().firstPosition() <= from);
+        return holdsStart ? chunks : List.of();
+    }
+
+    private static List<String> describe(List<Chunk> chunks) {
+        return chunks.stream()
+                .map(chunk -> chunk.firstPosition() + ":"
+                        + Arrays.hashCode(chunk.events().bytes()))
+                .toList();
+    }
+
+    private static int callOf(byte @Nullable [] state) {
+        return state == null ? 0 : Bytes.getInt(state, 0);
+    }
+}

@@ -1,0 +1,211 @@
+package io.streamlift.storage.upkeep;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.storage.Chunk;
+import io.streamlift.storage.DamagedException;
+import io.streamlift.storage.DamagedRange;
+import io.streamlift.storage.Samples;
+import io.streamlift.storage.Seal;
+import io.streamlift.storage.ShuffledTasks;
+import io.streamlift.storage.Stored;
+import io.streamlift.storage.memory.MemoryFolder;
+import io.streamlift.storage.sealed.History;
+import io.streamlift.storage.sealed.SealedStore;
+import io.streamlift.storage.sealed.States;
+import io.streamlift.storage.sealed.Tree;
+import io.streamlift.storage.table.Entry;
+import io.streamlift.storage.table.Kind;
+import io.streamlift.storage.table.StoreSizes;
+import io.streamlift.storage.table.Table;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class UpkeepTest {
+    private static final int DATA_BYTES = 200;
+    private static final StreamName STREAM = StreamName.of("m");
+    private static final long A_SCRUB_MILLIS = 60_000;
+
+    private final MemoryFolder folder = new MemoryFolder();
+    private final ShuffledTasks tasks = new ShuffledTasks(new Random(1));
+    private final List<DamagedRange> reports = new ArrayList<>();
+    private final SealedStore store;
+    private final Upkeep upkeep;
+    private long nowMillis = Samples.NOW_MILLIS;
+
+    UpkeepTest() {
+        SealedStore.format(folder, 0);
+        store = new SealedStore(folder, StoreSizes.TINY);
+        upkeep = new Upkeep(store, UpkeepTimes.BRIEF, tasks, tasks, () -> Instant.ofEpochMilli(nowMillis), () -> {});
+    }
+
+    @Test
+    void runsStayFewAndNoFileIsLeftBehind() {
+        for (int round = 0; round < 200; round++) {
+            addToTenStreams(round);
+            tasks.runFor(100);
+            assertThat(upkeep.isCrowded()).isFalse();
+        }
+        tasks.idle();
+
+        assertThat(store.runs(Tree.HISTORY)).hasSizeLessThan(15);
+        assertThat(store.runs(Tree.STATES)).hasSizeLessThan(4);
+        assertThat(folder.list())
+                .hasSize(2 + tables(Tree.STATES).size() + tables(Tree.HISTORY).size());
+        assertThat(new History(store).read(StreamName.of("s3"), 0, 200, false, Integer.MAX_VALUE))
+                .hasSize(200);
+    }
+
+    @Test
+    void aStoreThatIsCrowdedSaysSoAndRecovers() {
+        for (int round = 0; round < 50; round++) {
+            addToTenStreams(round);
+        }
+        assertThat(upkeep.isCrowded()).isTrue();
+
+        tasks.idle();
+        assertThat(upkeep.isCrowded()).isFalse();
+    }
+
+    @Test
+    void truncatedHistoryGivesItsSpaceBackOnAnIdleNode() {
+        seal(Samples.adding(STREAM, chunks(0, 400)));
+        tasks.idle();
+        seal(Samples.truncating(STREAM, 300));
+        tasks.idle();
+
+        assertThat(stored(Kind.CHUNK)).hasSizeBetween(100, 110);
+        assertThat(new History(store).read(STREAM, 300, 400, false, Integer.MAX_VALUE))
+                .hasSize(100);
+    }
+
+    @Test
+    void theScrubRemovesEvenTheLeastOfWhatWasDeleted() {
+        seal(Samples.adding(STREAM, chunks(0, 400)));
+        seal(Samples.truncating(STREAM, 1));
+        tasks.idle();
+        assertThat(stored(Kind.CHUNK)).hasSize(400);
+
+        upkeep.scrub(reports::add);
+        tasks.runFor(A_SCRUB_MILLIS);
+        assertThat(stored(Kind.CHUNK)).hasSize(399);
+        assertThat(stored(Tree.STATES, Kind.STATE)).hasSize(1);
+    }
+
+    @Test
+    void damageIsReportedUntilItIsMendedAndThenLeavesTheDisk() {
+        seal(Samples.adding(
+                STREAM, List.of(Samples.chunk(STREAM, 0, 4, DATA_BYTES), Samples.chunk(STREAM, 4, 8, DATA_BYTES))));
+        Stored.damage(folder, stored(Kind.CHUNK).getLast());
+        upkeep.scrub(reports::add);
+        tasks.runFor(A_SCRUB_MILLIS);
+        assertThat(reports).hasSizeGreaterThan(2).containsOnly(new DamagedRange(STREAM, 4, 8));
+
+        seal(Samples.adding(STREAM, chunks(3, 6)));
+        reports.clear();
+        tasks.runFor(A_SCRUB_MILLIS);
+        assertThat(reports).containsOnly(new DamagedRange(STREAM, 6, 8));
+
+        seal(Samples.adding(STREAM, chunks(6, 8)));
+        reports.clear();
+        tasks.runFor(A_SCRUB_MILLIS);
+        assertThat(reports).isEmpty();
+        assertThat(stored(Kind.CHUNK)).allMatch(entry -> entry.value() != null);
+    }
+
+    @Test
+    void mergingGoesOnPastDamageAndKeepsAnOlderIntactCopy() {
+        seal(Samples.adding(STREAM, chunks(0, 3)));
+        seal(Samples.adding(STREAM, chunks(1, 2)));
+        List<Entry> copies = stored(Kind.CHUNK);
+        Stored.damage(folder, copies.get(0));
+        Stored.damage(folder, copies.get(1));
+        mergeWithOtherStreams();
+
+        assertThat(stored(Kind.CHUNK).stream().map(entry -> entry.first() + " " + (entry.value() != null)))
+                .containsExactly("0 false", "1 true", "2 true");
+    }
+
+    @Test
+    void aDamagedStateIsNotMergedAwayInFavourOfAnOlderOne() {
+        seal(Samples.adding(STREAM, List.of()));
+        seal(Samples.adding(STREAM, List.of()));
+        Stored.damage(folder, stored(Tree.STATES, Kind.STATE).getFirst());
+        mergeWithOtherStreams();
+
+        assertThat(stored(Tree.STATES, Kind.STATE)).hasSize(1);
+        assertThatThrownBy(() -> new States(store).load(STREAM)).isInstanceOf(DamagedException.class);
+        upkeep.scrub(reports::add);
+        assertThatThrownBy(() -> tasks.runFor(A_SCRUB_MILLIS)).isInstanceOf(DamagedException.class);
+    }
+
+    @Test
+    void theScrubRestoresTheSpareCopyOfAnIndex() {
+        seal(Samples.adding(STREAM, chunks(0, 3)));
+        Table table = tables(Tree.HISTORY).getFirst();
+        folder.flipBit(table.toString(), Byte.SIZE * (table.info().valueBytes() + 5L));
+        upkeep.scrub(reports::add);
+        tasks.runFor(A_SCRUB_MILLIS);
+
+        assertThat(tables(Tree.HISTORY)).isNotEmpty().allMatch(Table::copiesAgree);
+        assertThat(reports).isEmpty();
+    }
+
+    @Test
+    void idsAreLeftOutOnceNobodyWillAskForThem() {
+        seal(Samples.adding(STREAM, List.of(Samples.chunk(STREAM, 0, 30, DATA_BYTES))));
+        assertThat(stored(Kind.IDS)).hasSize(1);
+
+        nowMillis += Limits.ID_MEMORY_MILLIS + 1;
+        mergeWithOtherStreams();
+        assertThat(stored(Kind.IDS)).isEmpty();
+    }
+
+    private void mergeWithOtherStreams() {
+        for (int round = 0; round < 30; round++) {
+            addToTenStreams(round);
+        }
+        tasks.idle();
+    }
+
+    private void addToTenStreams(int position) {
+        seal(IntStream.range(0, 10)
+                .mapToObj(i -> StreamName.of("s" + i))
+                .map(stream ->
+                        Samples.adding(stream, List.of(Samples.chunk(stream, position, position + 1, DATA_BYTES))))
+                .toArray(Seal[]::new));
+    }
+
+    private void seal(Seal... seals) {
+        store.apply(List.of(seals), 0, 0);
+        store.spillNow(nowMillis);
+        upkeep.spilled();
+    }
+
+    private static List<Chunk> chunks(int from, int to) {
+        return IntStream.range(from, to)
+                .mapToObj(at -> Samples.chunk(STREAM, at, at + 1, DATA_BYTES))
+                .toList();
+    }
+
+    private List<Table> tables(Tree tree) {
+        return store.runs(tree).stream().flatMap(run -> run.tables().stream()).toList();
+    }
+
+    private List<Entry> stored(Kind kind) {
+        return stored(Tree.HISTORY, kind);
+    }
+
+    private List<Entry> stored(Tree tree, Kind kind) {
+        return Stored.entries(store.runs(tree)).stream()
+                .filter(entry -> entry.is(STREAM.utf8(), kind))
+                .toList();
+    }
+}
