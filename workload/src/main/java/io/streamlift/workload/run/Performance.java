@@ -19,6 +19,9 @@ import io.streamlift.workload.traffic.Traffic;
 import io.streamlift.workload.usage.Monitor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import io.streamlift.workload.report.Words;
 import java.util.function.IntPredicate;
 
 /** The timed part of a run and its aftermath. The calling thread is the one that starts every arrival. */
@@ -77,6 +80,15 @@ final class Performance {
             stage.violations().add(Check.PROGRESS, "the client left some requests without any answer");
         }
         dashboard.showNothing();
+        Map<String, Long> counters = connections.counters();
+        if (!counters.isEmpty()) {
+            display.say("The clients counted "
+                    + counters.entrySet().stream()
+                            .map(each -> Words.count(each.getValue()) + " "
+                                    + each.getKey().replace("_total", "").replace('_', ' '))
+                            .collect(Collectors.joining(", "))
+                    + ".");
+        }
     }
 
     Verdict readBack(double sampledShare, Display display, Dashboard dashboard) {

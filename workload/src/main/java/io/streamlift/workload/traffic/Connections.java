@@ -8,6 +8,8 @@ import io.streamlift.client.StreamliftException;
 import io.streamlift.workload.format.Phase;
 import io.streamlift.workload.format.Workload;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,6 +47,15 @@ public final class Connections implements AutoCloseable {
     /** For actions and faults, so that their requests never queue behind the load. */
     public StreamliftClient operator() {
         return operator;
+    }
+
+    /** What the writers and subscribers have counted so far, together, leaving out what has not happened. */
+    public Map<String, Long> counters() {
+        Map<String, Long> sums = new TreeMap<>();
+        Stream.concat(writers.stream(), subscribers.stream())
+                .forEach(client -> client.counters().join().forEach((name, count) -> sums.merge(name, count, Long::sum)));
+        sums.values().removeIf(count -> count == 0);
+        return sums;
     }
 
     /** Consecutive turns give different clients, as many as a race needs. */
