@@ -9,7 +9,7 @@ import java.util.Arrays;
  * the queue in the client, where waiting costs the cluster nothing. At the node, a request that waits too long is timed
  * out and tried at the other members, which is how overload used to feed on itself (journal/client-overload.md).
  *
- * <p>Two rules keep a few stuck streams from holding up the node's others. An attempt takes up room for half a second
+ * <p>Two rules keep a few stuck streams from holding up the node's others. An attempt takes up room for a second
  * at most, and trouble counts only if it is spread over many streams.
  */
 final class SendWindow {
@@ -18,10 +18,16 @@ final class SendWindow {
     /** Small, because a node of one core may have a hundred clients. */
     static final int LEAST = 32;
 
-    /** An answer that takes this much longer than the quickest has stood in a queue. Nodes give up after 1.5 s. */
-    private static final long LATE_MILLIS = 200;
+    /**
+     * An answer that takes this much longer than the quickest is half way to the node's own time limit. Anything less
+     * may be only a slow disk, which asking for less would not help.
+     */
+    private static final long LATE_MILLIS = 750;
 
-    private static final int TICKS_OF_ROOM = Dispatcher.ticks(500);
+    /** One this prompt shows that there is no queue to speak of. */
+    private static final long PROMPT_MILLIS = 50;
+
+    private static final int TICKS_OF_ROOM = Dispatcher.ticks(1_000);
 
     /** One overloaded loop among a node's eight must be enough. */
     private static final int ANSWERS_PER_TROUBLE = 10;
@@ -30,6 +36,10 @@ final class SendWindow {
 
     private final int[] takenByTick = new int[TICKS_OF_ROOM];
     private int taken;
+
+    /** A refusal keeps its room until the next tick. It is so quick that nothing else would slow the asking. */
+    private int takenByRefusals;
+
     private int size = MOST;
     private long tick;
 
@@ -38,27 +48,26 @@ final class SendWindow {
 
     private long quickestMillis = Long.MAX_VALUE;
 
-    // The evidence since the size last changed.
+    // The evidence since the last tick.
     private int answers;
     private int troubles;
     private long troubledStreams;
-    private long longestQueueMillis;
     private int mostTaken;
 
     boolean hasRoom() {
-        return taken < size;
+        return taken + takenByRefusals < size;
     }
 
     void sent(Call call) {
         call.sentTick = tick;
         take(call, call.weight());
-        mostTaken = Math.max(mostTaken, taken);
+        mostTaken = Math.max(mostTaken, taken + takenByRefusals);
     }
 
     void answered(Call call, Response response, long nowMillis) {
         boolean refused = response instanceof Response.Failure failure && failure.code() == ErrorCode.REFUSED;
-        // A refusal is quick, so if it gave its room back, nothing would slow the asking.
-        if (!refused && tick - call.sentTick < TICKS_OF_ROOM) {
+        takenByRefusals += refused ? call.weight() : 0;
+        if (tick - call.sentTick < TICKS_OF_ROOM) {
             take(call, -call.weight());
         }
         long millis = nowMillis - call.sentMillis;
@@ -67,10 +76,12 @@ final class SendWindow {
                 && !redirect.record().exists();
         if (call.sentTick >= shrunkAtTick && !waitedForRegistry && call instanceof StreamCall about) {
             answers++;
-            longestQueueMillis = Math.max(longestQueueMillis, millis - quickestMillis);
             if (refused || millis - quickestMillis > LATE_MILLIS) {
                 troubles++;
                 troubledStreams |= 1L << about.stream.hashCode();
+            } else if (millis - quickestMillis < PROMPT_MILLIS) {
+                // It doubles with each round trip, so a node that only stumbled soon has its full load again.
+                size = Math.min(MOST, size + call.weight());
             }
         }
     }
@@ -80,6 +91,7 @@ final class SendWindow {
         int oldest = (int) (++tick % TICKS_OF_ROOM);
         taken -= takenByTick[oldest];
         takenByTick[oldest] = 0;
+        takenByRefusals = 0;
         if (answers == 0) {
             return false;
         }
@@ -90,12 +102,11 @@ final class SendWindow {
             shrunkAtTick = tick;
         } else {
             // Lateness shows only ticks after its cause, so the last of the way is taken slowly.
-            size = Math.min(MOST, size + size / (longestQueueMillis < LATE_MILLIS / 4 ? 2 : 16));
+            size = Math.min(MOST, size + 1 + size / 64);
         }
         answers = 0;
         troubles = 0;
         troubledStreams = 0;
-        longestQueueMillis = 0;
         mostTaken = taken;
         return overloaded;
     }

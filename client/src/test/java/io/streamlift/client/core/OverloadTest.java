@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** A client that is offered more than its node can take. */
@@ -26,6 +27,7 @@ class OverloadTest {
     private final Queue<Arrival> atNode = new ArrayDeque<>();
     private final List<Response> answers = new ArrayList<>();
     private int streams;
+    private long flushMillis;
 
     OverloadTest() {
         cluster.node(1).script = request -> {
@@ -65,7 +67,7 @@ class OverloadTest {
         cluster.seen.clear();
         offer(5, 1_000);
 
-        assertThat(cluster.seen).filteredOn(seen -> seen.node() == 1).hasSizeBetween(1, 5 * SendWindow.LEAST);
+        assertThat(cluster.seen).filteredOn(seen -> seen.node() == 1).hasSizeBetween(1, 25 * SendWindow.LEAST);
     }
 
     @Test
@@ -82,6 +84,31 @@ class OverloadTest {
         cluster.run(3);
 
         assertThat(appended()).isEqualTo(2_500);
+    }
+
+    @Test
+    void aNodeThatIsOnlySlowIsGivenAllItsLoad() {
+        offer(2, 100);
+        flushMillis = 500;
+        offer(2, 5_000);
+
+        assertThat(appended()).isGreaterThan(2 * (5_100 - 510));
+    }
+
+    @Test
+    void aMomentOfRefusalsIsSoonForgotten() {
+        var serving = cluster.node(1).script;
+        cluster.node(1).fails(ErrorCode.REFUSED);
+        offer(2, 500);
+        cluster.node(1).script = serving;
+        offer(2, 700);
+
+        assertThat(cluster.client.counters().get("overloaded_nodes_total")).isPositive();
+        assertThat(appended()).isGreaterThan(2 * (1_200 - 10));
+    }
+
+    private boolean isFlushed(@Nullable Arrival arrival) {
+        return arrival != null && cluster.nowMillis() - arrival.atMillis() >= flushMillis;
     }
 
     private long appended() {
@@ -101,7 +128,7 @@ class OverloadTest {
 
     /** As a real node does, it does the work for a request that has waited too long, and sends the client elsewhere. */
     private void serve() {
-        for (int i = 0; i < SERVED_PER_MILLI && !atNode.isEmpty(); i++) {
+        for (int i = 0; i < SERVED_PER_MILLI && isFlushed(atNode.peek()); i++) {
             Arrival next = atNode.remove();
             long id = next.request().id();
             cluster.node(1)

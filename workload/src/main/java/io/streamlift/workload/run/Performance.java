@@ -9,6 +9,7 @@ import io.streamlift.workload.operate.Desk;
 import io.streamlift.workload.operate.Operator;
 import io.streamlift.workload.report.Recording;
 import io.streamlift.workload.report.Verdict;
+import io.streamlift.workload.report.Words;
 import io.streamlift.workload.schedule.Schedule;
 import io.streamlift.workload.traffic.Connections;
 import io.streamlift.workload.traffic.ReadBack;
@@ -20,9 +21,8 @@ import io.streamlift.workload.usage.Monitor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
-import io.streamlift.workload.report.Words;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /** The timed part of a run and its aftermath. The calling thread is the one that starts every arrival. */
 final class Performance {

@@ -53,7 +53,8 @@ public final class Connections implements AutoCloseable {
     public Map<String, Long> counters() {
         Map<String, Long> sums = new TreeMap<>();
         Stream.concat(writers.stream(), subscribers.stream())
-                .forEach(client -> client.counters().join().forEach((name, count) -> sums.merge(name, count, Long::sum)));
+                .forEach(client ->
+                        client.counters().join().forEach((name, count) -> sums.merge(name, count, Long::sum)));
         sums.values().removeIf(count -> count == 0);
         return sums;
     }
