@@ -165,7 +165,13 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Sends SIGKILL to all of them before waiting for any. */
     public void kill(List<LocalProcess> some) {
+        kill(some, () -> {});
+    }
+
+    /** The same, and says when they have been signalled: a large process can take a second more to end. */
+    public void kill(List<LocalProcess> some, Runnable signalled) {
         some.forEach(LocalProcess::signalKill);
+        signalled.run();
         some.forEach(LocalProcess::awaitEnd);
     }
 

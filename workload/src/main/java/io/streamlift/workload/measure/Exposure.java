@@ -44,9 +44,9 @@ public final class Exposure {
         led = streams;
     }
 
-    /** Until this time the victim may still have answered, so no answer before it shows a failover. */
+    /** Until this time the victim may still have answered, so no answer before it shows a failover. The earliest counts. */
     public void tookHoldAt(long time) {
-        tookHold = time;
+        tookHold = Math.min(tookHold, time);
     }
 
     /** To be read only once the recorder is closed. */

@@ -64,8 +64,11 @@ final class Saboteur {
         stage.recorder().watch(exposure);
         Thread.startVirtualThread(() -> trace(exposure, nodes));
         try {
-            begin(fault, cluster, victims);
-            exposure.tookHoldAt(stage.clock().now());
+            begin(
+                    fault,
+                    cluster,
+                    victims,
+                    () -> exposure.tookHoldAt(stage.clock().now()));
             desk.display().say(describe(fault, String.join(" and ", choice.names())));
             stage.clock()
                     .await(() -> relenting, fault.forGood() ? Long.MAX_VALUE : start + RunClock.nanos(fault.seconds()));
@@ -112,11 +115,11 @@ final class Saboteur {
         return destroyed.contains(node);
     }
 
-    private static void begin(Fault fault, LocalCluster cluster, List<LocalProcess> victims) {
+    private static void begin(Fault fault, LocalCluster cluster, List<LocalProcess> victims, Runnable tookHold) {
         switch (fault.kind()) {
-            case KILL -> cluster.kill(victims);
+            case KILL -> cluster.kill(victims, tookHold);
             case WIPE -> {
-                cluster.kill(victims);
+                cluster.kill(victims, tookHold);
                 victims.forEach(LocalProcess::wipe);
             }
             case PAUSE -> victims.forEach(LocalProcess::pause);
@@ -124,6 +127,7 @@ final class Saboteur {
             case CUT_REGISTRY -> victims.forEach(cluster.faults()::cutFromRegistry);
             case SLOW_DISK -> victims.forEach(victim -> cluster.faults().slowDisk(victim, fault.diskMibPerSecond()));
         }
+        tookHold.run();
     }
 
     private static void undo(Fault fault, LocalCluster cluster, List<LocalProcess> victims) {
