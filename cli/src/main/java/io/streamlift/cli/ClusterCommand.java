@@ -167,16 +167,21 @@ final class ClusterCommand {
         output.print(
                 status,
                 Output.table(
-                        "NAME,STATE,PID,ZONE,ADDRESS,HTTP,MEMORY",
-                        all,
-                        entry -> List.of(
-                                entry.name,
-                                Objects.equals(entry.leader, true) ? "leading" : entry.state,
-                                Objects.toString(entry.pid, "-"),
-                                Objects.toString(entry.zone, "-"),
-                                entry.address,
-                                entry.http,
-                                Output.bytes(entry.residentBytes))));
+                                "NAME,STATE,PID,ZONE,ADDRESS,HTTP,MEMORY",
+                                all,
+                                entry -> List.of(
+                                        entry.name,
+                                        Objects.equals(entry.leader, true) ? "leading" : entry.state,
+                                        Objects.toString(entry.pid, "-"),
+                                        Objects.toString(entry.zone, "-"),
+                                        entry.address,
+                                        entry.http,
+                                        Output.bytes(entry.residentBytes)))
+                        + status.nodes.stream()
+                                .filter(node -> node.state.equals("serving"))
+                                .findFirst()
+                                .map(node -> "\nEvery node serves the console, as at " + node.http)
+                                .orElse(""));
     }
 
     private static Status statusOf(LocalCluster cluster) {

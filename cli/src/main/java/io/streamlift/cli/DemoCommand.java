@@ -1,5 +1,13 @@
 package io.streamlift.cli;
 
+import static java.util.Objects.requireNonNull;
+
+import io.streamlift.client.BlockingClient;
+import io.streamlift.client.ClientOptions;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.local.LocalCluster;
+import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.workload.display.Display;
 import io.streamlift.workload.measure.Latencies;
 import io.streamlift.workload.report.Recording;
@@ -7,6 +15,7 @@ import io.streamlift.workload.report.Summary;
 import io.streamlift.workload.report.Verdict;
 import io.streamlift.workload.report.Words;
 import io.streamlift.workload.run.MainJob;
+import io.streamlift.workload.run.Onlooker;
 import io.streamlift.workload.run.Runner;
 import io.streamlift.workload.run.Site;
 import java.io.IOException;
@@ -51,6 +60,9 @@ final class DemoCommand implements Callable<Integer> {
     @Nullable
     Path dir;
 
+    @Option(names = "--stay", description = "Leave the cluster running afterwards, under light load, until Ctrl-C.")
+    boolean stay;
+
     @Spec
     CommandSpec command;
 
@@ -58,8 +70,64 @@ final class DemoCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         PrintWriter out = command.commandLine().getOut();
         MainJob job = new MainJob(streams, SMALL_MACHINE ? 3 : 5, rate, hotRate, seconds);
-        Recording recording = Runner.run(job.demo(), new Site.Own(dir, false, false, null), Display.on(out));
+        Display display = Display.on(out);
+        Onlooker guide = new Onlooker() {
+            private String console = "";
 
+            @Override
+            public void started(LocalCluster cluster) {
+                console = survivorOf(job, cluster).http();
+                display.say("Watch it in the console: " + console);
+            }
+
+            @Override
+            public void ended(LocalCluster cluster, Recording recording) {
+                report(recording, out);
+                if (stay) {
+                    stay(cluster, console, out);
+                }
+            }
+        };
+        return passed(Runner.run(job.demo(), new Site.Own(dir, false, false, null), display, guide)
+                        .verdict())
+                ? 0
+                : 1;
+    }
+
+    /** A node other than the one that the demo will destroy. */
+    private static LocalProcess survivorOf(MainJob job, LocalCluster cluster) {
+        try (StreamliftClient client = StreamliftClient.connect(ClientOptions.of(cluster.addresses()))) {
+            ClusterView view = BlockingClient.await(client.view());
+            String doomed = requireNonNull(
+                            view.node(view.slotOf(job.hotStreamOfDemo()).get(0)))
+                    .name();
+            return cluster.nodes().stream()
+                    .filter(node -> !node.name().equals(doomed))
+                    .findFirst()
+                    .orElseThrow();
+        }
+    }
+
+    private static void stay(LocalCluster cluster, String console, PrintWriter out) {
+        out.println();
+        out.println("The cluster stays up until Ctrl-C, which deletes it. People are posting to " + Chatter.PREFIX
+                + "0 and its neighbours.");
+        out.println("Watch " + console + " and try:");
+        out.println("  bin/streamlift wave start --prefix " + Chatter.PREFIX + " --factor 3 --dir " + cluster.dir());
+        out.println(
+                "  bin/streamlift cluster stop " + cluster.nodes().getLast().name() + " --kill --dir " + cluster.dir());
+        out.flush();
+        try (StreamliftClient client = StreamliftClient.connect(ClientOptions.of(cluster.addresses()))) {
+            Chatter.untilInterrupted(client);
+        }
+    }
+
+    /** The format excuses a stream that had only the dead node. After this wave there must be none. */
+    private static boolean passed(Verdict verdict) {
+        return verdict.passed() && verdict.lostStreams() == 0;
+    }
+
+    private static void report(Recording recording, PrintWriter out) {
         out.println();
         out.println(row("Appends", "count", "failed", "p50", "p99", "slowest"));
         out.println(row("before the wave", recording.phase(MainJob.BEFORE)));
@@ -68,9 +136,7 @@ final class DemoCommand implements Callable<Integer> {
         out.println(row("losing a node", recording.phase(MainJob.CRASH)));
         out.println();
         Verdict verdict = recording.verdict();
-        // The format excuses a stream that had only the dead node. After this wave there must be none.
-        boolean passed = verdict.passed() && verdict.lostStreams() == 0;
-        if (passed) {
+        if (passed(verdict)) {
             out.println("PASSED: all " + Words.count(verdict.eventsRead()) + " events of "
                     + Words.count(verdict.streamsRead()) + " streams are still there, byte for byte.");
         } else if (verdict.passed()) {
@@ -79,7 +145,6 @@ final class DemoCommand implements Callable<Integer> {
             Summary.verdict(verdict).forEach(out::println);
         }
         out.flush();
-        return passed ? 0 : 1;
     }
 
     private static String row(String label, Recording.Span span) {

@@ -20,6 +20,7 @@ import io.streamlift.server.loop.Loop;
 import io.streamlift.server.loop.MachineLoad;
 import io.streamlift.server.loop.WallClock;
 import io.streamlift.server.metrics.NodeMetrics;
+import io.streamlift.server.metrics.Warnings;
 import io.streamlift.server.net.Addresses;
 import io.streamlift.server.net.Endpoint;
 import io.streamlift.server.net.NativePort;
@@ -53,6 +54,7 @@ public final class NodeServer {
     private final DiskStorage storage;
     private final Loop acceptor = new Loop("acceptor");
     private final List<Loop> loops;
+    private final RegistryLink registry;
     private final Gate gate;
     private final NativePort port;
     private final KurrentApi kurrent;
@@ -81,7 +83,7 @@ public final class NodeServer {
         loops = IntStream.range(0, options.loops())
                 .mapToObj(index -> new Loop("shard-" + index, machine::busyShare))
                 .toList();
-        RegistryLink registry = new RegistryLink(options.registry(), options.tls());
+        registry = new RegistryLink(options.registry(), options.tls());
         gate = new Gate(options.tls(), registry::ask);
         port = new NativePort(Addresses.resolve(options.listen()), gate, acceptor, loops, heapBytes / 4);
 
@@ -158,6 +160,7 @@ public final class NodeServer {
                     "certificate_expiry_timestamp_seconds",
                     options.tls().expiry().getEpochSecond());
         }
+        stats.put("registry_connected", registry.leader().isPresent() ? 1L : 0L);
         stats.put("client_buffer_bytes", port.clientBytesHeld());
         stats.put("grpc_calls", (long) kurrent.openCalls());
         stats.put("grpc_held_bytes", kurrent.heldBytes());
@@ -172,8 +175,10 @@ public final class NodeServer {
             Endpoint endpoint = new Serving(id, cluster, node);
             port.serve(endpoint);
             serving.complete(endpoint);
+            Warnings warnings = new Warnings(LOG::warn, LOG::info);
+            acceptor.repeat(Warnings.CHECK_MILLIS, () -> warnings.check(stats().values()));
             LOG.info(
-                    "Serving as node {} of cluster {} at {} and {}",
+                    "Serving as node {} of cluster {} at {}; the console is at {}",
                     id,
                     cluster,
                     options.advertised(),

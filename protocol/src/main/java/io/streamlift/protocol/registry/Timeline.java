@@ -11,7 +11,7 @@ import java.util.List;
  * @param loads of the nodes that are up, over their last few seconds
  */
 public record Timeline(long nowMillis, int stepMillis, List<Point> points, List<Load> loads) {
-    /** One step, of all nodes together, and how far the waves had come at its end. */
+    /** One step, of all nodes together, and how far the running waves had come at its end. */
     public record Point(
             long endMillis, long appends, long turnedAway, int p50Micros, int p99Micros, List<Progress> waves) {
         static Point read(WireReader in) {

@@ -30,6 +30,7 @@ public final class ReplicatedRegistry implements AutoCloseable {
 
     private final LiveState state = new LiveState();
     private final RaftDivision raft;
+    private final Chronicle chronicle = new Chronicle();
     private final Proposer proposer;
     private final ReadBarrier barrier;
     private final BiConsumer<String, Throwable> onFailure;
@@ -126,6 +127,7 @@ public final class ReplicatedRegistry implements AutoCloseable {
                             state.read(Registry::failure)
                                     .ifPresent(reason -> onFailure.accept(
                                             "the leader must stop", new IllegalStateException(reason)));
+                            state.read(Registry::view).ifPresent(chronicle::observe);
                             scheduleTick(state.read(Registry::tickDelayMillis).orElse(FOLLOWER_CHECK_MILLIS));
                         },
                         leaderThread);

@@ -63,10 +63,10 @@ public final class Waves {
         return active;
     }
 
-    /** How far each active wave has come, once it has been counted. */
+    /** How far each running wave has come, once it has been counted. */
     public List<Timeline.Progress> progress() {
         return active.stream()
-                .filter(wave -> wave.counted)
+                .filter(wave -> wave.counted && wave.state == State.RUNNING)
                 .map(wave -> new Timeline.Progress(wave.id, Math.max(0, wave.selected - remaining(wave, _ -> true))))
                 .toList();
     }

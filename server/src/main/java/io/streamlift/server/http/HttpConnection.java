@@ -44,9 +44,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Most callers read no answer until they have sent all, so a refused body is read and dropped, up to this. */
     private static final long MAX_DROPPED_BYTES = 64 << 20;
 
-    /** The status page needs its own inline script and nothing else; no other answer is a page at all. */
+    /** The console may load only its own files, turn no string into markup, and sit in no other page's frame. */
     private static final String CONTENT_POLICY =
-            "default-src 'none'; connect-src 'self'; script-src 'unsafe-inline'; style-src 'unsafe-inline'";
+            "default-src 'none'; connect-src 'self'; script-src 'self'; style-src 'self'; img-src 'self';"
+                    + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 
     private final Channel channel;
     private final SiteCheck siteCheck;

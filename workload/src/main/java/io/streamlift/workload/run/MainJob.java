@@ -1,9 +1,11 @@
 package io.streamlift.workload.run;
 
+import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.workload.format.Action;
 import io.streamlift.workload.format.Distribution;
 import io.streamlift.workload.format.Fault;
 import io.streamlift.workload.format.Phase;
+import io.streamlift.workload.format.Population;
 import io.streamlift.workload.format.Scaling;
 import io.streamlift.workload.format.Target;
 import io.streamlift.workload.format.Workload;
@@ -50,6 +52,12 @@ public record MainJob(int streams, int nodes, double rate, double hotRate, doubl
         phases.add(phase(CRASH, seconds));
         Fault crash = new Fault(crashAt, Fault.Kind.WIPE, Target.ORIGINAL_OWNER, Fault.FOR_GOOD, 1, 0);
         return plan("demo", phases, List.of(crash), 1);
+    }
+
+    public StreamName hotStreamOfDemo() {
+        Plan demo = demo();
+        Population population = new Population(demo.workload(), demo.scaling().depth());
+        return population.name(population.hottestIn(demo.workload().phases().getLast()));
     }
 
     private List<Phase> phases() {

@@ -67,6 +67,10 @@ public final class Runner implements AutoCloseable {
 
     /** Throws if the run cannot get as far as its first phase. Anything later is in the verdict. */
     public static Recording run(Plan plan, Site site, Display display) throws IOException {
+        return run(plan, site, display, Onlooker.NOBODY);
+    }
+
+    public static Recording run(Plan plan, Site site, Display display, Onlooker onlooker) throws IOException {
         return switch (site) {
             case Site.Own own -> {
                 try (OwnCluster cluster = OwnCluster.start(plan.workload(), own, display);
@@ -76,11 +80,13 @@ public final class Runner implements AutoCloseable {
                                 cluster.processes().addresses(),
                                 cluster.processes().admin(),
                                 display)) {
+onlooker.started(cluster.processes());
                     Recording.Preload preload = runner.preload();
                     boolean cachesDropped = own.dropCaches() && cluster.dropCaches();
                     cluster.startProfiles();
                     Recording recording = runner.play(preload, cachesDropped, cluster, null);
                     cluster.keepLogsIf(!recording.verdict().passed());
+                    onlooker.ended(cluster.processes(), recording);
                     yield recording;
                 }
             }

@@ -1,0 +1,172 @@
+// Answers "is the upgrade safe, and when will it end?" in words. Nothing here touches the page.
+
+import { clock, count, duration, millis, plural, some, sum } from "./format.js";
+import { isActive, p99Before, p99Now, paceOf } from "./pace.js";
+
+/** Moves avoid a disk from 95%, so this leaves time to act. */
+const FULL_SHARE = 0.9;
+
+export const diskShare = (node) => node.used_bytes / Math.max(1, node.used_bytes + node.free_bytes);
+
+export const isNearlyFull = (node) => diskShare(node) >= FULL_SHARE;
+
+export const inService = (cluster) => cluster.nodes.filter((node) => node.state !== "retired");
+
+/** `{level, answer, outlook, findings}`. A finding has a level, a title, advice and perhaps a link; the worst is first. */
+export function judge(known) {
+  const { cluster, recent, failure } = known;
+  if (failure) return inTheDark(known);
+  const waves = known.waves.filter(isActive);
+  const findings = [
+    ...ofStreams(cluster),
+    ...ofNodes(cluster),
+    ...ofRegistry(cluster),
+    ...waves.flatMap((wave) => [...ofWave(wave, recent)]),
+    ...ofAppends(waves, known),
+  ];
+  const subject = waves.length === 0 ? null : waves.every((wave) => wave.kind === "upgrade") ? "upgrade" : "move";
+  return {
+    level: findings[0]?.level ?? "good",
+    answer: findings.length > 0 ? `${findings[0].title}.` : subject ? `The ${subject} is safe.` : "All is well.",
+    outlook: outlook(waves, recent, findings.length > 0 ? `The ${subject}` : "It"),
+    findings,
+  };
+}
+
+/** Old figures must never be passed off as good news. */
+function inTheDark({ failure, recent }) {
+  const since = recent ? `What follows is from ${clock(recent.time, true)}.` : "";
+  const finding =
+    failure.status === 0
+      ? {
+          title: "This node does not answer",
+          advice: "The cluster may be well. Every node serves this console: try another.",
+        }
+      : {
+          title: "The cluster's state cannot be had",
+          advice: `The node says: ${failure.message}. If the registry has no majority, start its members. Appends, reads and failovers go on without it; new streams and waves wait.`,
+        };
+  return { level: "bad", answer: `${finding.title}.`, outlook: since, findings: [{ level: "bad", ...finding }] };
+}
+
+function outlook(waves, recent, subject) {
+  if (waves.length === 0) return "No wave is running.";
+  if (waves.every((wave) => wave.state === "paused")) return `${subject} is paused.`;
+  const paces = waves.filter((wave) => wave.state === "running").map((wave) => ({ wave, ...paceOf(wave, recent) }));
+  if (paces.some((pace) => pace.stalled || pace.wave.obstacle)) return `${subject} is held up.`;
+  if (paces.some((pace) => pace.secondsLeft === null)) return `${subject} is getting under way.`;
+  const seconds = Math.max(1, ...paces.map((pace) => pace.secondsLeft));
+  const at = seconds > 60 && seconds < 20 * 3600 ? `, at ${clock(recent.time + 1000 * seconds)}` : "";
+  return `${subject} ends in about ${duration(seconds)}${at}${paces.length < waves.length ? ", but for what is paused" : ""}.`;
+}
+
+function* ofStreams({ streams, nodes, grace_seconds }) {
+  const down = some(nodes.filter((node) => node.state === "down").map((node) => node.name));
+  const are = (n) => plural(n, "stream is", "streams are");
+  if (streams.lost > 0) {
+    yield {
+      level: "bad",
+      title: `${are(streams.lost)} lost`,
+      advice:
+        "Most of their nodes are retired. `streamlift stream recover NAME` shows what copies survive, and changes nothing.",
+      link: "#/streams/lost",
+    };
+  }
+  if (streams.waiting > 0) {
+    yield {
+      level: "bad",
+      title: `${are(streams.waiting)} unavailable`,
+      advice: `They wait for ${down}, and serve again when that is back. Retire a node only if its disk is gone for good: streams that have no majority without it are then lost.`,
+      link: "#/streams/waiting",
+    };
+  }
+  if (streams.degraded > 0) {
+    yield {
+      level: "warn",
+      title: `${are(streams.degraded)} short of a copy`,
+      advice: `They still serve. Repair starts by itself once a node has been down for ${duration(grace_seconds)}. Restart no other node until then.`,
+      link: "#/streams/degraded",
+    };
+  }
+}
+
+function* ofNodes(cluster) {
+  const kinds = [
+    [
+      (node) => node.state === "down",
+      "down",
+      "Start what has stopped, or read why in its log. For a machine that is gone for good, `streamlift node retire NAME`.",
+    ],
+    [
+      (node) => node.state === "up" && !node.proven,
+      "recovering from a crash",
+      "Such a node compares its copies with each of its peers. If that lasts, a peer is down: start it, or retire it.",
+    ],
+    [
+      (node) => node.state === "up" && isNearlyFull(node),
+      "nearly full",
+      "A node stops when its disk is full. Add nodes, then `streamlift rebalance`.",
+    ],
+  ];
+  for (const [test, words, advice] of kinds) {
+    const names = inService(cluster)
+      .filter(test)
+      .map((node) => node.name);
+    if (names.length === 1) yield { level: "warn", title: `${names[0]} is ${words}`, advice, link: "#/nodes" };
+    if (names.length > 1)
+      yield {
+        level: "warn",
+        title: `${count(names.length)} nodes are ${words}`,
+        advice: `${some(names)}. ${advice}`,
+        link: "#/nodes",
+      };
+  }
+}
+
+function* ofRegistry({ registry }) {
+  const down = registry.filter((member) => !member.up).map((member) => member.name);
+  if (down.length > 0) {
+    yield {
+      level: "warn",
+      title: `The registry is without ${some(down)}`,
+      advice: "Start what has stopped. If the registry loses its majority, new streams and waves wait.",
+    };
+  }
+}
+
+function* ofWave(wave, recent) {
+  const link = `#/streams/wave/${wave.id}`;
+  if (wave.state === "running" && wave.obstacle) {
+    yield { level: "warn", title: `Wave ${wave.id} cannot move every stream`, advice: `${wave.obstacle}.`, link };
+  } else if (paceOf(wave, recent).stalled) {
+    const copying = recent.nodes.some((node) => node.copied_bytes_per_second > 0);
+    const advice = copying
+      ? "Nodes are copying, so what is left may just be large. The list says what each stream waits for."
+      : "Nothing is being copied. The list says what each stream waits for.";
+    yield { level: "warn", title: `Wave ${wave.id} has finished no stream lately`, advice, link };
+  }
+}
+
+function* ofAppends(waves, { recent, history }) {
+  const running = waves.find((wave) => wave.state === "running");
+  const turnedAway = sum(recent.points.slice(-10), (point) => point.turned_away);
+  if (turnedAway > 0) {
+    yield {
+      level: "warn",
+      title: `${plural(turnedAway, "request was", "requests were")} turned away in the last 10 s`,
+      advice: `Nodes had no room, or no majority in time. Clients retry. Look for a slow node${running ? ", or pause the wave" : ""}.`,
+      link: "#/nodes",
+    };
+  }
+  const before = running ? p99Before(running, history) : null;
+  const now = p99Now(recent);
+  // Doubling from 1 ms to 2 is nothing that a person notices.
+  if (before !== null && now > 2 * before && now > before + 10) {
+    yield {
+      level: "warn",
+      title: `Append p99 has risen from ${millis(before)} to ${millis(now)}`,
+      advice: `Copying slows down by itself, to a floor. If that is not enough, pause the wave, which loses nothing, or use \`streamlift wave cap\`.`,
+      link: "#/nodes",
+    };
+  }
+}
