@@ -28,6 +28,7 @@
     <module>fault-run</module>
     <module>sim</module>
     <module>cli</module>
+    <module>dist</module>
     <module>system-tests</module>
   </modules>
 

@@ -16,6 +16,13 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>io.streamlift</groupId>
+      <artifactId>streamlift-dist</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <version>1.5.1</version>
@@ -30,6 +37,9 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <forkCount>0.125C</forkCount>
+          <systemPropertyVariables>
+            <streamlift.version>${project.version}</streamlift.version>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
     </plugins>

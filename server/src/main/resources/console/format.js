@@ -4,8 +4,9 @@ export const count = (n) => Math.round(n).toLocaleString("en-US");
 
 export const plural = (n, one, many = `${one}s`) => `${count(n)} ${n === 1 ? one : many}`;
 
-/** Rounds down, so that 100% means all. */
-export const percent = (share) => (share > 0 && share < 0.01 ? "<1%" : `${Math.floor(100 * share + 1e-9)}%`);
+/** Only none is 0%, and only all is 100%. */
+export const percent = (share) =>
+  share > 0 && share < 0.01 ? "<1%" : `${share < 1 ? Math.min(99, Math.round(100 * share)) : 100}%`;
 
 export const millis = (ms) => `${ms < 10 ? ms.toFixed(1) : count(ms)} ms`;
 

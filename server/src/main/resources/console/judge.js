@@ -6,6 +6,12 @@ import { isActive, p99Before, p99Now, paceOf } from "./pace.js";
 /** Moves avoid a disk from 95%, so this leaves time to act. */
 const FULL_SHARE = 0.9;
 
+/** As in the example alert. */
+const SLOW_MILLIS = 100;
+
+/** In ten seconds. The 99th percentile of fewer is just the slowest one. */
+const ENOUGH_APPENDS = 1000;
+
 export const diskShare = (node) => node.used_bytes / Math.max(1, node.used_bytes + node.free_bytes);
 
 export const isNearlyFull = (node) => diskShare(node) >= FULL_SHARE;
@@ -159,13 +165,21 @@ function* ofAppends(waves, { recent, history }) {
     };
   }
   const before = running ? p99Before(running, history) : null;
-  const now = p99Now(recent);
+  const now = sum(recent.points.slice(-10), (point) => point.appends) >= ENOUGH_APPENDS ? p99Now(recent) : 0;
   // Doubling from 1 ms to 2 is nothing that a person notices.
   if (before !== null && now > 2 * before && now > before + 10) {
     yield {
       level: "warn",
       title: `Append p99 has risen from ${millis(before)} to ${millis(now)}`,
-      advice: `Copying slows down by itself, to a floor. If that is not enough, pause the wave, which loses nothing, or use \`streamlift wave cap\`.`,
+      advice:
+        "Copying slows down by itself, to a floor. If that is not enough, pause the wave, which loses nothing, or use `streamlift wave cap`.",
+      link: "#/nodes",
+    };
+  } else if (now > SLOW_MILLIS) {
+    yield {
+      level: "warn",
+      title: `Append p99 is ${millis(now)}`,
+      advice: "Sort the nodes by p99. One slow node points to its disk; many, to too much load.",
       link: "#/nodes",
     };
   }

@@ -8,7 +8,6 @@ import { redraw } from "./watch.js";
 const ROWS_SHOWN = 12;
 const byName = new Intl.Collator("en", { numeric: true }).compare;
 
-/** Whatever the order, nodes in trouble come first. */
 const ORDERS = {
   Name: () => 0,
   Appends: (node) => node.appends_per_second,
@@ -20,15 +19,23 @@ export function nodeMap(known) {
   const zones = zonesOf(known);
   const all = zones.flatMap(([, nodes]) => nodes);
   const busiest = Math.max(1, ...all.map((node) => node.appends_per_second));
+  const scale = all.length > 300 ? "fine" : all.length > 24 ? "medium" : "coarse";
   const cell = (node) =>
-    h(`a.${node.level}`, {
-      href: `#/nodes/${encodeURIComponent(node.name)}`,
-      title: `${node.name}: ${node.condition}, ${count(node.appends_per_second)} appends/s`,
-      tabindex: -1,
-      style: `--load:${Math.round(22 + 78 * Math.sqrt(node.appends_per_second / busiest))}%`,
-    });
+    h(
+      `a.${node.level}`,
+      {
+        href: `#/nodes/${encodeURIComponent(node.name)}`,
+        title: `${node.name}: ${node.condition}, ${count(node.appends_per_second)} appends/s`,
+        tabindex: -1,
+        style: `--load:${Math.round(22 + 78 * Math.sqrt(node.appends_per_second / busiest))}%`,
+      },
+      scale === "coarse" && [
+        h("span", node.name),
+        h("span", node.level === "good" ? `${count(node.appends_per_second)}/s` : node.condition),
+      ],
+    );
   return h(
-    `div.map.${all.length > 300 ? "fine" : all.length > 30 ? "medium" : "coarse"}`,
+    `div.map.${scale}`,
     zones.map(([zone, nodes]) =>
       h("div.zone", h("div.heading", h("span", zone), h("span.note", summary(nodes))), h("div.cells", nodes.map(cell))),
     ),
@@ -48,12 +55,11 @@ export function nodesPage(filter) {
     action(event);
     redraw();
   };
-  const rank = (node) => ["bad", "warn"].reverse().indexOf(node.level);
 
   function zoneCard([zone, all]) {
     const nodes = all
-      .filter((node) => `${node.name} ${zone} ${node.address} ${node.condition}`.includes(filter.trim()))
-      .sort((a, b) => rank(b) - rank(a) || ORDERS[order](b) - ORDERS[order](a));
+      .filter((node) => `${node.name} ${node.zone} ${node.address} ${node.condition}`.includes(filter.trim()))
+      .sort((a, b) => ORDERS[order](b) - ORDERS[order](a));
     const shown = unfolded.has(zone) ? nodes : nodes.slice(0, ROWS_SHOWN);
     return (
       nodes.length > 0 &&
@@ -74,7 +80,9 @@ export function nodesPage(filter) {
   }
 
   function draw(known) {
-    const cards = zonesOf(known).map(zoneCard).filter(Boolean);
+    const zones = zonesOf(known);
+    const troubled = zones.flatMap(([, nodes]) => nodes).filter((node) => ["warn", "bad"].includes(node.level));
+    const cards = [["In need of a look", troubled], ...zones].map(zoneCard).filter(Boolean);
     const retired = known.cluster.nodes.length - inService(known.cluster).length;
     return [
       h(

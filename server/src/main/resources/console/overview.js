@@ -144,7 +144,7 @@ function streams({ streams, default_factor }) {
             "span",
             h(`i.swatch.factor-${factor}`),
             plural(Number(factor), "copy", "copies"),
-            Number(factor) === default_factor && h("span.note", " as created"),
+            Number(factor) === default_factor && h("span.note", " (default)"),
           ),
           h("strong", count(n)),
           h("span.note.share", percent(n / Math.max(1, streams.total))),

@@ -16,7 +16,7 @@ export function paceOf(wave, recent) {
   const rate = Math.max(0, last.upgraded[wave.id] - run[0].upgraded[wave.id]) / secondsSince(run[0]);
   const stalled = secondsSince(run.find((point) => point.upgraded[wave.id] >= last.upgraded[wave.id])) >= STALL_SECONDS;
   const remaining = wave.selected - wave.upgraded - wave.lost;
-  return { rate, stalled, secondsLeft: rate > 0 && !stalled ? remaining / rate : null };
+  return { rate, stalled, secondsLeft: rate > 0 && !stalled && !wave.obstacle ? remaining / rate : null };
 }
 
 /** The append p99 in a typical one of the last ten seconds, or null if there were no appends. */

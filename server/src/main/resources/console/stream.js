@@ -83,7 +83,7 @@ export function streamPage(name) {
       h(
         "div.stack",
         recordProblem && h("p.problem", `The record cannot be had: ${recordProblem.message}.`),
-        record && recordView(record),
+        record && recordView(record, events),
       ),
       card(
         "Newest events",
@@ -109,10 +109,10 @@ export function streamPage(name) {
   };
 }
 
-function recordView({ epoch, factor, why, replicas }) {
+function recordView({ epoch, factor, why, replicas }, [newest]) {
   const known = (value) => (value === undefined ? "–" : count(value));
   const syncing = replicas.filter((replica) => replica.role === "sync").length;
-  const ends = replicas.flatMap((replica) => replica.committed_end ?? []);
+  const ends = replicas.flatMap((replica) => replica.committed_end ?? []).concat(newest ? newest.position + 1 : []);
   const leader = replicas.find((replica) => replica.role === "leader");
   return [
     h(
@@ -130,7 +130,7 @@ function recordView({ epoch, factor, why, replicas }) {
       "Replicas",
       h("span.note", why),
       table(
-        ["Node", "Role", "State", ">Epoch", ">Committed to", ">Written to", "Waits for"],
+        ["Node", "Role", "State", ">Epoch", ">Committed to", ">Written to", ">Waits for"],
         replicas.map((replica) => [
           h("a", { href: `#/nodes/${encodeURIComponent(replica.node)}` }, replica.node),
           replica.role,

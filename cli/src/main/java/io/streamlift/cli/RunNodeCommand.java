@@ -32,7 +32,7 @@ final class RunNodeCommand implements Callable<Integer> {
     @Option(
             names = "--zone",
             paramLabel = "ZONE",
-            description = "Nodes that may fail together. Replicas go to different zones.")
+            description = "Nodes that may fail together. Replicas go to different zones. Default: one for all.")
     String zone = "default";
 
     @Option(names = "--data-dir", required = true, paramLabel = "DIR", description = "For this node alone.")
@@ -59,7 +59,7 @@ final class RunNodeCommand implements Callable<Integer> {
     @Option(
             names = "--http",
             paramLabel = "HOST:PORT",
-            description = "For the HTTP API. Default: the port after --listen.")
+            description = "For HTTP, gRPC, the console and metrics. Default: the port after --listen.")
     @Nullable
     String http;
 

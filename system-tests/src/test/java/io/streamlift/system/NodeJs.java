@@ -22,13 +22,17 @@ final class NodeJs {
 
     private NodeJs() {}
 
-    /** Skips the test on a machine without Node.js, unless that is continuous integration. */
-    static void install() throws IOException, InterruptedException {
+    /** Skips the test on a machine without the program, unless that is continuous integration. */
+    static void require(String program) {
         assumeTrue(
                 System.getenv("CI") != null
                         || Arrays.stream(System.getenv("PATH").split(":", -1))
-                                .anyMatch(dir -> Files.isExecutable(Path.of(dir, "npm"))),
-                "this test needs Node.js and npm");
+                                .anyMatch(dir -> Files.isExecutable(Path.of(dir, program))),
+                "this test needs " + program);
+    }
+
+    static void install() throws IOException, InterruptedException {
+        require("npm");
         // Test classes run in several processes at once.
         try (FileChannel turn = FileChannel.open(
                         Path.of("target", "npm.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);

@@ -80,7 +80,7 @@ public final class Runner implements AutoCloseable {
                                 cluster.processes().addresses(),
                                 cluster.processes().admin(),
                                 display)) {
-onlooker.started(cluster.processes());
+                    onlooker.started(cluster.processes());
                     Recording.Preload preload = runner.preload();
                     boolean cachesDropped = own.dropCaches() && cluster.dropCaches();
                     cluster.startProfiles();

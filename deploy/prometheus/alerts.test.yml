@@ -1,0 +1,44 @@
+# promtool test rules alerts.test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: A wave at work, a paused one, and a repair that is gaining raise nothing
+    interval: 1m
+    input_series:
+      - { series: streamlift_cluster_registry_up, values: 1x60 }
+      - { series: streamlift_cluster_streams_syncing, values: 50000x60 }
+      - { series: streamlift_cluster_streams_degraded, values: 800000-1000x60 }
+      - { series: 'streamlift_cluster_wave_running{wave="1"}', values: 1x60 }
+      - { series: 'streamlift_cluster_wave_upgraded_streams{wave="1"}', values: 0+1000x60 }
+      - { series: 'streamlift_cluster_wave_running{wave="2"}', values: 0x60 }
+      - { series: 'streamlift_cluster_wave_upgraded_streams{wave="2"}', values: 7x60 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 60m, exp_samples: [] }
+
+  - name: What is stuck is reported once, however many nodes say so
+    interval: 1m
+    input_series:
+      - { series: 'streamlift_cluster_registry_up{instance="a"}', values: 1x60 }
+      - { series: 'streamlift_cluster_registry_up{instance="b"}', values: 0x60 }
+      - { series: 'streamlift_cluster_streams_degraded{instance="a"}', values: 9x60 }
+      - { series: 'streamlift_cluster_streams_degraded{instance="c"}', values: 9x60 }
+      - { series: 'streamlift_cluster_wave_running{wave="1"}', values: 1x60 }
+      - { series: 'streamlift_cluster_wave_upgraded_streams{wave="1"}', values: 7x60 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 60m
+        exp_samples:
+          - { labels: '{alertname="StreamliftStreamsDegraded"}', value: 1 }
+          - { labels: '{alertname="StreamliftWaveStalled"}', value: 1 }
+
+  - name: Silence about the cluster is itself an alarm, and so are slow appends
+    input_series:
+      - { series: 'streamlift_append_duration_seconds_bucket{le="0.1"}', values: 0+90x40 }
+      - { series: 'streamlift_append_duration_seconds_bucket{le="0.5"}', values: 0+100x40 }
+      - { series: 'streamlift_append_duration_seconds_bucket{le="+Inf"}', values: 0+100x40 }
+    interval: 15s
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="StreamliftRegistryUnreachable"}', value: 1 }
+          - { labels: '{alertname="StreamliftAppendsSlow"}', value: 1 }

@@ -1,0 +1,460 @@
+openapi: 3.1.0
+info:
+  title: Streamlift
+  version: "1"
+  summary: An event stream store whose streams grow, live, from one node into a replicated quorum.
+  description: >-
+    Any node answers for any stream. A request about a stream is answered within 2 s, and one about waves or the
+    cluster within 8. An unknown field in a request is an error; answers may gain fields.
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+security:
+  - token: []
+  - {}
+tags:
+  - name: streams
+  - name: waves
+  - name: operations
+
+paths:
+  /v1/streams/{name}/events:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: append
+      tags: [streams]
+      summary: Append events, all or none. The first append creates the stream.
+      description: Needs the append right. Answered once a majority of the stream's nodes has flushed the events.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [events]
+              properties:
+                expected_position:
+                  $ref: "#/components/schemas/Count"
+                  description: The position that the first event must get, so 0 means that the stream is empty.
+                events: { type: array, minItems: 1, items: { $ref: "#/components/schemas/NewEvent" } }
+      responses:
+        "200":
+          description: Stored.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [first_position, next_position]
+                properties:
+                  first_position: { $ref: "#/components/schemas/Count" }
+                  next_position: { $ref: "#/components/schemas/Count" }
+        "409": { $ref: "#/components/responses/Error", description: Not stored. The stream is at next_position. }
+        "503": { $ref: "#/components/responses/Error", description: Not stored. Try again. }
+        "504": { $ref: "#/components/responses/Error", description: May be stored. Repeat it within two minutes with the same ids. }
+        default: { $ref: "#/components/responses/Error" }
+    get:
+      operationId: read
+      tags: [streams]
+      summary: Read events, or with "Accept text/event-stream" follow them live.
+      description: >-
+        Needs the read right. A read sees every append that was acknowledged before it began. It stops at about 4 MiB,
+        so only an empty answer means that there is no more. A tail creates the stream if there is none.
+      parameters:
+        - name: from
+          in: query
+          description: The first position, or "end". By default 0, or the end when going backward.
+          schema: { type: string, pattern: "^([0-9]+|end)$" }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, default: 1000 } }
+        - { name: direction, in: query, schema: { enum: [forward, backward], default: forward } }
+        - { name: Last-Event-ID, in: header, description: Resumes a tail after this position., schema: { type: integer } }
+      responses:
+        "200":
+          description: The events. Going backward, the newest is first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [events]
+                properties:
+                  events: { type: array, items: { $ref: "#/components/schemas/Event" } }
+            text/event-stream:
+              schema: { type: string, description: Each message's id is a position and its data an Event. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/streams/{name}:
+    parameters: [$ref: "#/components/parameters/Name"]
+    get:
+      operationId: describe
+      tags: [streams]
+      summary: Where a stream lives.
+      responses:
+        "200":
+          description: Its record in the registry.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [epoch, nodes, factor, next]
+                properties:
+                  epoch: { type: integer, description: Rises with every change to the record. }
+                  nodes: { $ref: "#/components/schemas/Names", description: The quorum and then any sync nodes. }
+                  factor: { $ref: "#/components/schemas/Factor" }
+                  next: { $ref: "#/components/schemas/Names", description: The quorum that it is moving to. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/streams/{name}/replicas:
+    parameters: [$ref: "#/components/parameters/Name"]
+    get:
+      operationId: replicas
+      tags: [operations]
+      summary: What each of a stream's nodes holds, and why it is or is not moving.
+      description: Needs the admin right on the stream.
+      responses:
+        "200":
+          description: The registry's word and the nodes'.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Diagnosis" } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/streams:
+    get:
+      operationId: listStreams
+      tags: [operations]
+      summary: Streams in some condition, or that a wave has yet to move, in name order.
+      description: Give either condition or wave. Needs the admin right on the whole cluster.
+      parameters:
+        - { name: condition, in: query, schema: { enum: [syncing, degraded, waiting, lost] } }
+        - { name: wave, in: query, schema: { type: integer } }
+        - { name: after, in: query, description: From the previous page., schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 200, default: 20 } }
+      responses:
+        "200":
+          description: One page, which may be empty without being the last.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [streams]
+                properties:
+                  streams: { type: array, items: { $ref: "#/components/schemas/Diagnosis" } }
+                  after: { type: string, description: Absent on the last page. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/waves:
+    post:
+      operationId: startWave
+      tags: [waves]
+      summary: Bring every stream with a prefix to a factor, while it goes on serving.
+      description: Needs the admin right on the prefix, as does everything else about a wave.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [prefix, factor]
+              properties:
+                prefix: { type: string, description: Empty for every stream. }
+                factor: { $ref: "#/components/schemas/Factor" }
+                onto: { $ref: "#/components/schemas/Names", description: The only nodes that the streams may end up on. }
+                cap_bytes_per_second: { $ref: "#/components/schemas/Count", description: For each node; 0 is no cap. }
+      responses: &wave
+        "200":
+          description: The wave as it now is.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Wave" } } }
+        default: { $ref: "#/components/responses/Error" }
+    get:
+      operationId: listWaves
+      tags: [waves]
+      summary: The waves that the caller may administer.
+      responses:
+        "200":
+          description: Oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [waves]
+                properties:
+                  waves: { type: array, items: { $ref: "#/components/schemas/Wave" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/waves/{id}:
+    parameters: [$ref: "#/components/parameters/Wave"]
+    get: { operationId: getWave, tags: [waves], summary: How far a wave has come., responses: *wave }
+
+  /v1/waves/{id}/pause:
+    parameters: [$ref: "#/components/parameters/Wave"]
+    post: { operationId: pauseWave, tags: [waves], summary: Begin no more moves. Those begun are finished., responses: *wave }
+
+  /v1/waves/{id}/resume:
+    parameters: [$ref: "#/components/parameters/Wave"]
+    post: { operationId: resumeWave, tags: [waves], summary: Go on after a pause., responses: *wave }
+
+  /v1/waves/{id}/cancel:
+    parameters: [$ref: "#/components/parameters/Wave"]
+    post: { operationId: cancelWave, tags: [waves], summary: End it for good. Each stream stays as far as it got., responses: *wave }
+
+  /v1/cluster:
+    get:
+      operationId: cluster
+      tags: [operations]
+      summary: Nodes, registry members, and streams by factor and condition.
+      responses:
+        "200":
+          description: As the registry sees it.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Cluster" } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/cluster/activity:
+    get:
+      operationId: activity
+      tags: [operations]
+      summary: Append latency and the progress of waves over time, and each node's load.
+      description: Needs the admin right on the whole cluster. The registry keeps it in memory only.
+      parameters:
+        - { name: seconds, in: query, schema: { type: integer, minimum: 1, maximum: 86400, default: 600 } }
+      responses:
+        "200":
+          description: In steps of 1 s for up to 12 minutes, of 10 s for up to 2 hours, and otherwise of 2 minutes.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Activity" } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /healthz:
+    get:
+      operationId: health
+      tags: [operations]
+      summary: Whether this node serves.
+      security: []
+      responses:
+        "200":
+          description: It does.
+          content: { application/json: { schema: { type: object, properties: { status: { const: serving } } } } }
+        "503": { $ref: "#/components/responses/Error", description: It is starting or stopping. }
+
+  /metrics:
+    get:
+      operationId: nodeMetrics
+      tags: [operations]
+      summary: This node's figures, for Prometheus.
+      responses: &metrics
+        "200": { description: The text format., content: { text/plain: {} } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /metrics/cluster:
+    get: { operationId: clusterMetrics, tags: [operations], summary: The registry's figures. Scrape only a few nodes., responses: *metrics }
+
+  /:
+    get:
+      operationId: console
+      tags: [operations]
+      summary: The console.
+      security: []
+      responses: { "200": { description: A page., content: { text/html: {} } } }
+
+  /console/{file}:
+    get:
+      operationId: consoleFile
+      tags: [operations]
+      summary: The console's own scripts and styles.
+      security: []
+      parameters: [{ name: file, in: path, required: true, schema: { type: string } }]
+      responses:
+        "200": { description: The file., content: { text/javascript: {}, text/css: {}, image/svg+xml: {} } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /openapi.yaml:
+    get:
+      operationId: openApi
+      tags: [operations]
+      summary: This description.
+      security: []
+      responses: { "200": { description: OpenAPI 3.1., content: { application/yaml: {} } } }
+
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer, description: From "streamlift token create". Needed only on a secured cluster. }
+
+  parameters:
+    Name:
+      name: name
+      in: path
+      required: true
+      description: 1 to 255 bytes of UTF-8 without control characters, percent-encoded, so that a slash is %2F.
+      schema: { type: string }
+    Wave: { name: id, in: path, required: true, schema: { type: integer } }
+
+  responses:
+    Error:
+      description: A code for programs, and a message for people.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error, message]
+            properties:
+              error:
+                enum:
+                  - malformed # 400
+                  - unauthenticated # 401
+                  - forbidden # 403
+                  - cross_site # 403
+                  - no_such_stream # 404
+                  - not_found # 404
+                  - method_not_allowed # 405
+                  - wrong_position # 409
+                  - lost # 410
+                  - too_large # 413
+                  - internal # 500
+                  - refused # 503
+                  - unknown # 504
+              message: { type: string }
+              next_position: { $ref: "#/components/schemas/Count", description: With wrong_position. }
+              ids: { type: array, items: { $ref: "#/components/schemas/Id" }, description: Of an append whose outcome is unknown. }
+
+  schemas:
+    Count: { type: integer, format: int64, minimum: 0 }
+    Factor: { type: integer, minimum: 1, maximum: 5 }
+    Id: { type: string, format: uuid }
+    Time: { type: string, format: date-time }
+    Names: { type: array, items: { type: string } }
+
+    NewEvent:
+      type: object
+      description: At most 1 MiB, and 4 MiB in one append. It has data or data_base64, and may have metadata likewise.
+      properties:
+        id: { $ref: "#/components/schemas/Id", description: Give one if you may send the event again. }
+        type: { type: string }
+        data: { description: Any JSON. Numbers keep their spelling. }
+        data_base64: { type: string, contentEncoding: base64 }
+        metadata: { description: Any JSON. }
+        metadata_base64: { type: string, contentEncoding: base64 }
+
+    Event:
+      type: object
+      required: [position, id, type, time]
+      properties:
+        position: { $ref: "#/components/schemas/Count" }
+        id: { $ref: "#/components/schemas/Id" }
+        type: { type: string }
+        time: { $ref: "#/components/schemas/Time", description: By the leader's clock. }
+        data: { description: If it is JSON. }
+        data_base64: { type: string, contentEncoding: base64, description: If it is not. }
+        metadata: { description: If there is any and it is JSON. }
+        metadata_base64: { type: string, contentEncoding: base64 }
+
+    Diagnosis:
+      type: object
+      required: [stream, epoch, factor, why, replicas]
+      properties:
+        stream: { type: string }
+        epoch: { type: integer }
+        factor: { $ref: "#/components/schemas/Factor" }
+        why: { type: string, description: What is being done for the stream or why nothing is. }
+        replicas:
+          type: array
+          items:
+            type: object
+            description: Only a node that answers gives more than the first three.
+            required: [node, role, state]
+            properties:
+              node: { type: string }
+              role: { enum: [leader, member, sync] }
+              state: { enum: [up, unreachable, down, retired] }
+              epoch: { type: integer }
+              committed_end: { $ref: "#/components/schemas/Count" }
+              end: { $ref: "#/components/schemas/Count" }
+              waits_for: { $ref: "#/components/schemas/Names", description: Who must vouch for this copy after a crash. }
+
+    Wave:
+      type: object
+      required: [id, state, selected, upgraded, lost, counted, obstacle, kind, prefix, selection, factor, onto, cap_bytes_per_second, started]
+      properties:
+        id: { type: integer }
+        state: { enum: [running, paused, cancelled, done] }
+        selected: { $ref: "#/components/schemas/Count" }
+        upgraded: { $ref: "#/components/schemas/Count" }
+        lost: { $ref: "#/components/schemas/Count", description: Selected streams that are lost and were left out. }
+        counted: { type: boolean, description: False while selected still rises. }
+        obstacle: { type: string, description: Why some streams are not moving; or empty. }
+        kind: { enum: [upgrade, drain, rebalance] }
+        prefix: { type: string }
+        selection: { type: string, description: All that selects its streams in words. }
+        factor: { type: integer, description: 0 if each stream keeps its own. }
+        onto: { $ref: "#/components/schemas/Names" }
+        cap_bytes_per_second: { $ref: "#/components/schemas/Count" }
+        started: { $ref: "#/components/schemas/Time" }
+        ended: { $ref: "#/components/schemas/Time" }
+
+    Cluster:
+      type: object
+      required: [cluster, default_factor, grace_seconds, streams, nodes, registry]
+      properties:
+        cluster: { $ref: "#/components/schemas/Id" }
+        default_factor: { $ref: "#/components/schemas/Factor" }
+        grace_seconds: { type: integer, description: How long a node may be down before repair starts. }
+        streams:
+          type: object
+          required: [total, by_factor, syncing, degraded, waiting, lost]
+          properties:
+            total: { $ref: "#/components/schemas/Count" }
+            by_factor: { type: object, additionalProperties: { $ref: "#/components/schemas/Count" } }
+            syncing: { $ref: "#/components/schemas/Count", description: Being copied to further nodes. No cause for alarm. }
+            degraded: { $ref: "#/components/schemas/Count", description: Serving with a member down. }
+            waiting: { $ref: "#/components/schemas/Count", description: Not serving until a node comes back. }
+            lost: { $ref: "#/components/schemas/Count", description: Their majority is retired. }
+        nodes:
+          type: array
+          description: Every node there has been. A retired one may share its name with its successor.
+          items:
+            type: object
+            required: [id, name, zone, address, http, state, draining, proven, replicas, leads, used_bytes, free_bytes]
+            properties:
+              id: { type: integer }
+              name: { type: string }
+              zone: { type: string }
+              address: { type: string }
+              http: { type: string }
+              state: { enum: [up, down, retired] }
+              draining: { type: boolean }
+              proven: { type: boolean, description: False from a crash until it has compared its copies with its peers. }
+              replicas: { $ref: "#/components/schemas/Count" }
+              leads: { $ref: "#/components/schemas/Count" }
+              used_bytes: { $ref: "#/components/schemas/Count" }
+              free_bytes: { $ref: "#/components/schemas/Count" }
+        registry:
+          type: array
+          items:
+            type: object
+            required: [name, address, leader, up]
+            properties:
+              name: { type: string }
+              address: { type: string }
+              leader: { type: boolean }
+              up: { type: boolean }
+
+    Activity:
+      type: object
+      required: [time, step_seconds, points, nodes]
+      properties:
+        time: { $ref: "#/components/schemas/Time", description: Now by the registry's clock. }
+        step_seconds: { type: integer }
+        points:
+          type: array
+          items:
+            type: object
+            required: [time, appends, turned_away, p50_ms, p99_ms, upgraded]
+            properties:
+              time: { $ref: "#/components/schemas/Time", description: The end of the step. }
+              appends: { $ref: "#/components/schemas/Count" }
+              turned_away: { $ref: "#/components/schemas/Count", description: Requests refused or timed out. }
+              p50_ms: { type: number }
+              p99_ms: { type: number, description: Measured at the leaders. 0 if there were no appends. }
+              upgraded: { type: object, description: By the id of each running wave., additionalProperties: { type: integer } }
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [id, appends_per_second, p99_ms, copied_bytes_per_second]
+            properties:
+              id: { type: integer }
+              appends_per_second: { $ref: "#/components/schemas/Count" }
+              p99_ms: { type: number }
+              copied_bytes_per_second: { $ref: "#/components/schemas/Count" }

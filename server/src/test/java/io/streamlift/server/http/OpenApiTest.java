@@ -1,0 +1,34 @@
+package io.streamlift.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.server.access.Gate;
+import io.streamlift.server.metrics.NodeMetrics;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+
+/** That real answers fit the description is checked on a real cluster, by {@code api.test.js} in the system tests. */
+class OpenApiTest {
+    @Test
+    void describesEveryRouteAndNoOther() {
+        JsonNode description = new YAMLMapper().readTree(((Reply.Whole) Pages.openApi()).body());
+        List<String> described = new ArrayList<>();
+        description
+                .get("paths")
+                .forEachEntry((path, item) -> item.propertyNames().stream()
+                        .filter(name -> !name.equals("parameters"))
+                        .forEach(method -> described.add(method.toUpperCase(Locale.ROOT) + " " + path)));
+
+        Routes routes = new Routes(Gate.open(), StreamliftClient::connect, () -> false, NodeMetrics::none);
+
+        assertThat(routes.table)
+                .as("the routes, which src/main/resources/openapi.yaml must describe")
+                .map(route -> route.method() + " " + route.template())
+                .containsExactlyInAnyOrderElementsOf(described);
+    }
+}

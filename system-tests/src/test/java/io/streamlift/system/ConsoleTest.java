@@ -1,0 +1,96 @@
+package io.streamlift.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.registry.Timeline;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+
+/** What an operator sees of a secured cluster: the console in a real browser, the metrics, and the described API. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ConsoleTest {
+    private final TestCluster cluster = new TestCluster("console", 4, true);
+
+    ConsoleTest() throws IOException {}
+
+    @AfterAll
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void theConsoleShowsAndSteersARealCluster() throws Exception {
+        NodeJs.require("chromium");
+        run("console/live.test.js");
+    }
+
+    @Test
+    void theConsoleJudgesAThousandNodes() throws Exception {
+        NodeJs.require("chromium");
+        run("console/large.test.js");
+    }
+
+    @Test
+    void everyAnswerFitsTheOpenApiDescription() throws Exception {
+        run("console/api.test.js");
+    }
+
+    @Test
+    void promtoolAcceptsTheMetricsAndTheAlerts() throws Exception {
+        NodeJs.require("promtool");
+        run("console/metrics.test.js");
+    }
+
+    @Test
+    void theConsolesFilesAreFormatted() throws Exception {
+        run("console/format.test.js");
+    }
+
+    @Test
+    void thePlottedPastOutlastsTheRegistrysLeader() throws Exception {
+        cluster.appendToEach(TestCluster.names("plotted/", 50));
+        TestCluster.eventually(
+                "the appends are plotted",
+                () -> busyPoints().stream().mapToLong(Timeline.Point::appends).sum() >= 50);
+        Timeline.Point seen = busyPoints().getLast();
+        LocalProcess leader = cluster.local.registryLeader().orElseThrow();
+
+        leader.kill();
+
+        assertThat(busyPoints()).contains(seen);
+        assertThat(seen.p99Micros()).isPositive();
+        cluster.local.start(List.of(leader));
+    }
+
+    private List<Timeline.Point> busyPoints() {
+        return cluster.client.admin().activity(600).join().points().stream()
+                .filter(point -> point.appends() > 0)
+                .toList();
+    }
+
+    private void run(String script) throws IOException, InterruptedException {
+        NodeJs.install();
+        Path dir = cluster.local.dir();
+        NodeJs.run(
+                script,
+                Map.of(
+                        "CLUSTER",
+                                Cli.run("cluster status --json --dir " + dir)
+                                        .json()
+                                        .toString(),
+                        "NODE_EXTRA_CA_CERTS", dir.resolve("certs/ca.pem").toString(),
+                        "ADMIN_TOKEN",
+                                Files.readString(dir.resolve("admin.token")).strip(),
+                        "READER_TOKEN",
+                                cluster.json("token create reader --read chat/")
+                                        .get("token")
+                                        .asString()));
+    }
+}

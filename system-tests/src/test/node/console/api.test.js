@@ -1,0 +1,104 @@
+// Calls every operation of the OpenAPI description on a real cluster, and holds each answer against it.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { READER_TOKEN, eventually, nodes, range, request, slowWave } from "./cluster.js";
+import { complaintsAbout, contentOf, description, misfit, operationOf } from "./description.js";
+
+const uncalled = new Set(
+  Object.entries(description.paths).flatMap(([template, item]) =>
+    Object.keys(item)
+      .filter((key) => key !== "parameters")
+      .map((method) => `${method.toUpperCase()} ${template}`),
+  ),
+);
+
+async function call(operation, { subject = "", query = {}, body, token, status = 200 } = {}) {
+  const [method, template] = operation.split(" ");
+  const { parameters = [], requestBody } = operationOf(method, template);
+  for (const name of Object.keys(query))
+    assert.ok(
+      parameters.some((parameter) => parameter.name === name),
+      name,
+    );
+  if (body && status === 200) assert.equal(misfit(requestBody.content["application/json"].schema, body), null);
+
+  const path = `${template.replace(/{.*}/, encodeURIComponent(subject))}?${new URLSearchParams(query)}`;
+  let answer = await request(method, path, body, token);
+  for (let tries = 1; answer.status >= 503 && tries < 30; tries++) answer = await request(method, path, body, token);
+  const text = await answer.text();
+  const type = answer.headers.get("content-type").split(";")[0];
+  assert.equal(answer.status, status, text);
+  assert.ok(type in contentOf(method, template, status), `${operation} answers with ${type}`);
+  if (status === 200) uncalled.delete(operation);
+  if (type !== "application/json") return text;
+  assert.equal(complaintsAbout(method, template, status, JSON.parse(text)), null);
+  return JSON.parse(text);
+}
+
+test("streams", async () => {
+  const subject = "described/1";
+  const events = [
+    { id: crypto.randomUUID(), type: "posted", metadata: { by: 1 }, data: { text: "hi" } },
+    { id: crypto.randomUUID(), metadata_base64: "AP8=", data_base64: "AP8=" },
+  ];
+  await call("GET /v1/streams/{name}/events", { subject, status: 404 });
+  await call("POST /v1/streams/{name}/events", { subject, body: { expected_position: 0, events } });
+  await call("POST /v1/streams/{name}/events", {
+    subject,
+    body: { expected_position: 0, events: [{ data: 1 }] },
+    status: 409,
+  });
+  await call("POST /v1/streams/{name}/events", { subject, body: {}, status: 400 });
+  await call("GET /v1/streams/{name}/events", { subject, query: { from: "end", limit: 5, direction: "backward" } });
+  await call("GET /v1/streams/{name}", { subject });
+  await call("GET /v1/streams/{name}/replicas", { subject });
+});
+
+test("waves, and the streams that they have yet to move", async () => {
+  const { id: subject } = await slowWave("described/slow/");
+  await call("POST /v1/waves/{id}/pause", { subject });
+  const first = await call("GET /v1/streams", { query: { wave: subject, limit: 2 } });
+  const second = await call("GET /v1/streams", { query: { wave: subject, limit: 2, after: first.after } });
+  assert.equal(new Set([...first.streams, ...second.streams].map((each) => each.stream)).size, 4);
+  assert.deepEqual(await call("GET /v1/streams", { query: { condition: "lost" } }), { streams: [] });
+  await call("POST /v1/waves/{id}/resume", { subject });
+  await eventually(
+    "the wave is plotted",
+    async () => subject in (await call("GET /v1/cluster/activity", { query: { seconds: 5 } })).points.at(-1).upgraded,
+  );
+  await call("POST /v1/waves/{id}/cancel", { subject });
+  await call("GET /v1/waves/{id}", { subject });
+  await call("POST /v1/waves", {
+    body: {
+      prefix: "described/none/",
+      factor: 2,
+      onto: range(0, 2).map((n) => nodes[n].name),
+      cap_bytes_per_second: 0,
+    },
+  });
+  await call("GET /v1/waves");
+});
+
+test("the cluster, and the node's own pages", async () => {
+  for (const path of ["/v1/cluster", "/healthz", "/metrics", "/metrics/cluster", "/", "/openapi.yaml"])
+    await call(`GET ${path}`);
+  await call("GET /console/{file}", { subject: "app.js" });
+});
+
+test("only an admin learns which streams there are and how they fare", async () => {
+  await call("GET /v1/streams", { query: { condition: "lost" }, token: READER_TOKEN, status: 403 });
+  await call("GET /v1/streams/{name}/replicas", { subject: "chat/1", token: READER_TOKEN, status: 403 });
+  await call("GET /v1/cluster/activity", { token: READER_TOKEN, status: 403 });
+});
+
+test("whatever is not described as open needs a token", async () => {
+  for (const [template, item] of Object.entries(description.paths)) {
+    for (const [method, { security }] of Object.entries(item).filter(([key]) => key !== "parameters")) {
+      const answer = await request(method.toUpperCase(), template.replace(/{.*}/, "app.js"), undefined, null);
+      await answer.arrayBuffer();
+      assert.equal(answer.status, security?.length === 0 ? 200 : 401, `${method} ${template}`);
+    }
+  }
+});
+
+test("no operation was left out", () => assert.deepEqual([...uncalled], []));
