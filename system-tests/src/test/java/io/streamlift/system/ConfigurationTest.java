@@ -1,5 +1,6 @@
 package io.streamlift.system;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.cli.Main;
@@ -81,7 +82,7 @@ class ConfigurationTest {
     private static String tableOf(String words) {
         CommandLine command = Main.commandLine();
         for (String word : words.split(" ", -1)) {
-            command = command.getSubcommands().get(word);
+            command = requireNonNull(command.getSubcommands().get(word));
         }
         List<String> lines = new ArrayList<>(List.of("| `streamlift " + words + "` | |", "|---|---|"));
         command.getCommandSpec().options().stream()
