@@ -66,7 +66,9 @@ export function verdict(known) {
       h("span.mark", { "aria-hidden": true }, level === "good" ? "✓" : "!"),
       h("span", answer, " ", h("span.outlook", outlook)),
     ),
-    findings.length === 0 ? h("p", reassurance(known.cluster)) : h("ul", findings.map(finding)),
+    findings.length === 0
+      ? h("p", reassurance(known.cluster))
+      : h(findings.length === 1 ? "div" : "ul", findings.map(finding)),
     others &&
       h(
         "p.buttons",
@@ -84,17 +86,14 @@ function reassurance({ streams }) {
 }
 
 /** Commands in the advice are between backticks. */
-function finding({ level, title, advice, link }) {
-  return h(
-    `li.${level}`,
-    h("strong", title),
-    h(
-      "span",
-      advice.split("`").map((part, index) => (index % 2 ? h("code", part) : part)),
-      " ",
-      link && h("a", { href: link }, link === "#/nodes" ? "See the nodes" : "See the streams"),
-    ),
-  );
+function finding({ level, title, advice, link }, _, all) {
+  const words = [
+    advice.split("`").map((part, index) => (index % 2 ? h("code", part) : part)),
+    " ",
+    link && h("a", { href: link }, link === "#/nodes" ? "See the nodes" : "See the streams"),
+  ];
+  // The headline has already named a finding that is alone.
+  return all.length === 1 ? h("p", words) : h(`li.${level}`, h("strong", title), h("span", words));
 }
 
 function figures({ cluster, recent, history }, active) {

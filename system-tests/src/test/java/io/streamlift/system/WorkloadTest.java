@@ -122,7 +122,7 @@ class WorkloadTest {
     @Test
     void theDemoLosesNothing() {
         assertThat(streamlift(0, "demo --streams 2000 --rate 200 --hot-rate 200 --seconds 2"))
-                .contains("deleted its disk", "events of 2,000 streams are still there");
+                .contains("console: http://127.0.0.1:", "deleted its disk", "events of 2,000 streams are still there");
     }
 
     @Test
