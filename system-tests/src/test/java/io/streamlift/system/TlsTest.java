@@ -28,6 +28,7 @@ import io.streamlift.protocol.wire.Frames;
 import io.streamlift.protocol.wire.Hello;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.wire.Call;
+import io.streamlift.registry.wire.Peer;
 import io.streamlift.server.net.Addresses;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -113,13 +114,18 @@ class TlsTest {
         try (Socket plain = connect(target)) {
             assertThat(greet(plain, hello).refusal()).contains("only TLS");
         }
-        try (Socket asNode = open(target, node);
-                Socket asMember = open(target, member)) {
-            greet(asNode, hello);
-            greet(asMember, hello);
-            assertThat(call(asNode, new Call.Locate(Hello.ANY_CLUSTER))).isNotEmpty();
-            assertThat(call(asMember, new Call.Probe())).isNotEmpty();
-            assertCutOff(() -> call(asNode, new Call.Probe()));
+        for (Call ofMembers : List.of(
+                new Call.Probe(),
+                new Call.Join(UUID.randomUUID(), Peer.fresh("x", "127.0.0.1:1"), false),
+                new Call.Raft("nobody@1", Call.Raft.Kind.READ, new byte[0]))) {
+            try (Socket asNode = open(target, node);
+                    Socket asMember = open(target, member)) {
+                greet(asNode, hello);
+                greet(asMember, hello);
+                assertThat(call(asNode, new Call.Locate(Hello.ANY_CLUSTER))).isNotEmpty();
+                assertThat(call(asMember, ofMembers)).isNotEmpty();
+                assertCutOff(() -> call(asNode, ofMembers));
+            }
         }
     }
 
