@@ -1,6 +1,7 @@
 package io.streamlift.compare;
 
 import io.streamlift.compare.kafka.Tuning;
+import java.util.List;
 import java.util.Map;
 
 /** A system, set up in one way. */
@@ -25,9 +26,13 @@ enum Contender {
         return this == KEYED || this == KEYED_FLUSH;
     }
 
-    Tuning tuning(Map<String, String> overrides) {
-        return this == STREAMLIFT
-                ? new Tuning(Map.of())
-                : Tuning.of(this == KAFKA_FLUSH || this == KEYED_FLUSH, isKeyed(), overrides);
+    Tuning tuning(Part part, Map<String, String> overrides) {
+        List<String> cases = switch (this) {
+            case STREAMLIFT, KAFKA -> List.of(part.label());
+            case KAFKA_FLUSH -> List.of(part.label(), "flush");
+            case KEYED -> List.of(part.label(), "keyed");
+            case KEYED_FLUSH -> List.of(part.label(), "flush", "keyed");
+        };
+        return this == STREAMLIFT ? new Tuning(Map.of()) : Tuning.of(cases, overrides);
     }
 }

@@ -110,7 +110,7 @@ public final class Main implements Callable<Integer> {
         List<Bout> bouts = new ArrayList<>();
         for (Part part : parts.isEmpty() ? List.of(Part.values()) : parts) {
             for (Contender contender : only.isEmpty() ? part.contenders() : only) {
-                bouts.add(new Bout(part, part.workload(streams), contender, contender.tuning(overrides)));
+                bouts.add(new Bout(part, part.workload(streams), contender, contender.tuning(part, overrides)));
             }
         }
         return bouts;

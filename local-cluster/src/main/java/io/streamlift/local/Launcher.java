@@ -106,8 +106,9 @@ final class Launcher {
                 "-XX:ActiveProcessorCount=" + processors,
                 "-Xmx" + heapMib + "m"));
         if (overrides.stream().noneMatch(flag -> flag.matches("-XX:\\+Use\\w+GC"))) {
-            // Left alone, the collector walks through gigabytes of fresh pages, and each fault stalls a loop.
-            flags.addAll(List.of("-XX:+UseZGC", "-XX:ZCollectionIntervalMinor=2"));
+            // Left alone, the collector walks through gigabytes of fresh pages, and each fault stalls a loop. And it
+            // keeps them for minutes after the load has gone. See journal/collectors.md.
+            flags.addAll(List.of("-XX:+UseZGC", "-XX:ZCollectionIntervalMinor=10", "-XX:ZUncommitDelay=20"));
         }
         flags.addAll(overrides);
         return flags;

@@ -53,7 +53,8 @@ public final class KafkaStore implements Store {
 
     private KafkaStore(Workload workload, boolean keyed, Tuning tuning, Path dir) {
         population = new Population(workload, 1);
-        partitions = new Partitions(keyed ? tuning.number("partitions") : workload.streams(), workload.nodes(), keyed);
+        partitions =
+                new Partitions(keyed ? tuning.number("keyed-partitions") : workload.streams(), workload.nodes(), keyed);
         byNumber = partitions.all();
         acknowledged = new AtomicIntegerArray(workload.streams());
         cluster = new KafkaCluster(dir, workload.nodes(), tuning);

@@ -9,29 +9,32 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** The settings in force for one case, by name. */
 public record Tuning(Map<String, String> settings) {
-    private static final String FLUSH = "flush.";
-    private static final String KEYED = "keyed.";
+    private static final Pattern CASE = Pattern.compile("^(flush|keyed|steady|many|change)\\.");
 
-    /** The overrides are named as in the file, and come after all of it. */
-    public static Tuning of(boolean flush, boolean keyed, Map<String, String> overrides) {
+    /**
+     * Takes the file's settings, then the overrides, which are named in the same way.
+     *
+     * @param cases those whose own settings apply, the later over the earlier
+     */
+    public static Tuning of(List<String> cases, Map<String, String> overrides) {
         Map<String, String> file = file();
         for (String name : overrides.keySet()) {
-            String plain = name.replaceFirst("^(flush|keyed)\\.", "");
-            if (!plain.matches("(broker|producer|topic)\\..+") && !file.containsKey(plain) && !file.containsKey(name)) {
+            String plain = CASE.matcher(name).replaceFirst("");
+            if (!plain.matches("(broker|producer|topic)\\..+") && !file.containsKey(plain)) {
                 throw new IllegalArgumentException("there is no setting " + name);
             }
         }
         Map<String, String> settings = new TreeMap<>();
         for (Map<String, String> source : List.of(file, overrides)) {
             settings.putAll(source);
-            settings.putAll(flush ? under(FLUSH, source) : Map.of());
-            settings.putAll(keyed ? under(KEYED, source) : Map.of());
+            cases.forEach(each -> settings.putAll(under(each + ".", source)));
         }
-        settings.keySet().removeIf(name -> name.startsWith(FLUSH) || name.startsWith(KEYED));
+        settings.keySet().removeIf(CASE.asPredicate());
         return new Tuning(settings);
     }
 
