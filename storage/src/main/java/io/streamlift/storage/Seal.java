@@ -4,10 +4,11 @@ import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 
 /**
- * A snapshot of one replica, which takes the place of its records in the journal. Storage keeps the arrays,
- * so they must never change.
+ * A snapshot of one replica, which takes the place of its records in the journal. Storage may keep the arrays, so they
+ * must never change.
  *
- * @param dropHistory whether to delete all the stream's chunks and ids first
+ * @param discardAbove first, the stream's chunks that end above this position are deleted: {@link #DROP_ALL}, {@link
+ *     #KEEP_ALL}, or a position after which the history is about to be written again, perhaps differently
  * @param truncateBelow chunks that end at or before this position, these included, are deleted; one that straddles it
  *     stays. Give it once, when it has risen, and 0 otherwise
  * @param chunks committed events to add. They normally continue the stream's history. To mend damage they may also
@@ -15,9 +16,7 @@ import java.util.List;
  * @param unsettled whether {@link ShardStorage#scanUnsettled} should list the replica
  */
 public record Seal(
-        StreamName stream,
-        byte[] state,
-        boolean dropHistory,
-        long truncateBelow,
-        List<Chunk> chunks,
-        boolean unsettled) {}
+        StreamName stream, byte[] state, long discardAbove, long truncateBelow, List<Chunk> chunks, boolean unsettled) {
+    public static final long DROP_ALL = 0;
+    public static final long KEEP_ALL = Long.MAX_VALUE;
+}

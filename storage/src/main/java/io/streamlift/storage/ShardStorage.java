@@ -53,10 +53,10 @@ public interface ShardStorage {
             Consumer<List<Chunk>> read);
 
     /**
-     * Fetches the ids of the sealed events below {@code toExclusive} whose time is {@code sinceMillis} or later, and
+     * Fetches the ids of the sealed events in a range whose time is {@code sinceMillis} or later, and
      * perhaps of some earlier ones, reading payloads only of small chunks. Gives null if they are damaged.
      */
-    void readIds(StreamName stream, long toExclusive, long sinceMillis, Consumer<@Nullable SealedIds> read);
+    void readIds(StreamName stream, long from, long toExclusive, long sinceMillis, Consumer<@Nullable SealedIds> read);
 
     /**
      * Checks a sealed range against its checksums, in the background and a piece at a time. Gives the first position

@@ -45,15 +45,15 @@ public final class Samples {
     }
 
     public static Seal adding(StreamName stream, List<Chunk> chunks) {
-        return new Seal(stream, stream.utf8(), false, 0, chunks, false);
+        return new Seal(stream, stream.utf8(), Seal.KEEP_ALL, 0, chunks, false);
     }
 
     public static Seal dropping(StreamName stream) {
-        return new Seal(stream, new byte[] {0}, true, 0, List.of(), false);
+        return new Seal(stream, new byte[] {0}, Seal.DROP_ALL, 0, List.of(), false);
     }
 
     public static Seal truncating(StreamName stream, long below) {
-        return new Seal(stream, stream.utf8(), false, below, List.of(), false);
+        return new Seal(stream, stream.utf8(), Seal.KEEP_ALL, below, List.of(), false);
     }
 
     public static Identity identity(int boot) {

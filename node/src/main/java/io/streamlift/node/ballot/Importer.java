@@ -21,7 +21,7 @@ import java.util.Map;
  *
  * <p>Pieces are <i>staged</i>: stored as chunks beyond the end of the log, which does not know of them yet. Only when
  * they are durable does one small change in the journal move the log past them. A crash in between leaves chunks that
- * nothing reads; they hold committed events, so whatever is later stored over them is the same.
+ * nothing reads; the log discards them before it stores its own events in their place.
  *
  * <p>A staged piece is acknowledged at once, which opens the leader's window, but as holding only what is durable.
  */

@@ -140,7 +140,7 @@ final class Appends {
         Object attempt = new Object();
         idsLoading = attempt;
         shard.stats.count(Stat.IDS_LOADED);
-        shard.storage.readIds(replica.stream(), sealedEnd, since, stored -> {
+        shard.storage.readIds(replica.stream(), replica.log().floor(), sealedEnd, since, stored -> {
             if (!attempt.equals(idsLoading)) {
                 return;
             }

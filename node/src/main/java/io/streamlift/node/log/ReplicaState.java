@@ -31,6 +31,9 @@ public final class ReplicaState {
     /** Whether storage has been given any chunk. It may have some beyond the end of the log. */
     private boolean hasHistory;
 
+    /** How far chunks from a peer may reach beyond the log, or 0. */
+    private long stagedEnd;
+
     private boolean historyDropped;
     private long sealedFloor;
 
@@ -52,6 +55,7 @@ public final class ReplicaState {
             state.promiseIsOwn = in.bool();
             state.inSync = in.bool();
             state.hasHistory = in.bool();
+            state.stagedEnd = in.varlong();
             state.log = StreamLog.read(in, state.promised);
             state.sealedFloor = state.log.floor();
         }
@@ -69,6 +73,7 @@ public final class ReplicaState {
                 ? own
                 : Stream.concat(fetched.stream(), own.stream()).toList();
         hasHistory |= !chunks.isEmpty();
+        long discardAbove = chunksToDiscard(own, fetched);
         scratch.clear();
         summary().write(scratch);
         scratch.varint(version);
@@ -77,12 +82,30 @@ public final class ReplicaState {
         scratch.bool(promiseIsOwn);
         scratch.bool(inSync);
         scratch.bool(hasHistory);
+        scratch.varint(stagedEnd);
         log.write(scratch, promised);
         long truncateBelow = log.floor() > sealedFloor ? log.floor() : 0;
         sealedFloor = log.floor();
-        Seal seal = new Seal(stream, scratch.toByteArray(), historyDropped, truncateBelow, chunks, isUnsettled());
+        Seal seal = new Seal(stream, scratch.toByteArray(), discardAbove, truncateBelow, chunks, isUnsettled());
         historyDropped = false;
         return seal;
+    }
+
+    /**
+     * Chunks that were staged, and that the log never moved past, go when it writes its own in their place. Both are
+     * committed, but after a forced recovery they need not be the same.
+     */
+    private long chunksToDiscard(List<Chunk> own, List<Chunk> fetched) {
+        long above = historyDropped ? Seal.DROP_ALL : Seal.KEEP_ALL;
+        if (!own.isEmpty()) {
+            long first = own.getFirst().firstPosition();
+            above = stagedEnd > first ? Math.min(above, first) : above;
+            stagedEnd = 0;
+        }
+        if (!fetched.isEmpty() && fetched.getLast().endPosition() > log.last().position()) {
+            stagedEnd = Math.max(stagedEnd, fetched.getLast().endPosition());
+        }
+        return above;
     }
 
     /** Applies a change, and writes it as the journal holds it: with a version, so that replay can tell if it is new. */

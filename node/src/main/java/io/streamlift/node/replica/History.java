@@ -193,7 +193,7 @@ public final class History {
 
     /** Has a sealed position fetched again, if it cannot be read. */
     public void mendAt(Replica replica, long position) {
-        if (position < replica.log().memoryStart()) {
+        if (position >= replica.log().floor() && position < replica.log().memoryStart()) {
             sealedRuns(replica, position, position + 1, false, 1, true, _ -> {});
         }
     }

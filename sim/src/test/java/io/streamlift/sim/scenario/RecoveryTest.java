@@ -1,5 +1,6 @@
 package io.streamlift.sim.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +12,8 @@ import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The operator's order to go on with one copy of a lost stream, whatever that copy lacks. */
 class RecoveryTest {
@@ -128,6 +131,33 @@ class RecoveryTest {
 
         stream.recoverOn("d");
         stream.appendAndAwaitAck("instead");
+    }
+
+    /** Some of the delays fall after the staged history is durable, and before the log has moved past it. */
+    @ParameterizedTest
+    @ValueSource(ints = {300, 400, 500, 600, 700, 800, 900, 1000, 1100, 1200})
+    void historyThatWasOnlyStagedDoesNotReturnInPlaceOfNewEvents(int crashAfterMillis) {
+        SimNode b = cluster.node("b");
+        Traffic.fill(stream, 48);
+        cluster.runFor(ofSeconds(12));
+        b.disk().slowTo(ofMillis(100));
+        stream.moveTo("a", "b");
+        cluster.runUntil(() -> b.stats().getOrDefault("imported_bytes_total", 0L) > 0);
+        cluster.isolate("a");
+        cluster.runFor(ofMillis(crashAfterMillis));
+        b.crash();
+        b.disk().recover();
+        b.start();
+        giveUp("a");
+
+        stream.recoverOn("b");
+        for (int i = 0; i < 3; i++) {
+            stream.appendAndAwaitAck("y".repeat(2_000));
+            cluster.runFor(ofSeconds(15));
+        }
+
+        assertThat(stream.readAll().reversed().subList(0, 3)).containsOnly("y".repeat(2_000));
+        cluster.healAndVerify();
     }
 
     private void giveUp(String... names) {

@@ -106,9 +106,10 @@ final class Shard implements ShardStorage {
     }
 
     @Override
-    public void readIds(StreamName stream, long toExclusive, long sinceMillis, Consumer<@Nullable SealedIds> read) {
+    public void readIds(
+            StreamName stream, long from, long toExclusive, long sinceMillis, Consumer<@Nullable SealedIds> read) {
         workers.foreground().execute(() -> {
-            SealedIds ids = history.readIds(stream, toExclusive, sinceMillis);
+            SealedIds ids = history.readIds(stream, from, toExclusive, sinceMillis);
             loop.execute(() -> read.accept(ids));
         });
     }

@@ -1,7 +1,7 @@
 package io.streamlift.storage.sealed;
 
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.storage.Chunk;
+import io.streamlift.storage.table.Cut;
 import io.streamlift.storage.table.Entry;
 import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.NameFilter;
@@ -30,7 +30,7 @@ final class ChunkFinder {
     private final long searchBytes;
     private final List<Found> found = new ArrayList<>();
     private int nextLayer;
-    private long cut;
+    private Cut cut = Cut.NONE;
 
     /** It looks {@code searchBytes} beyond the obvious, since a chunk that mends a hole sorts after those it spans. */
     ChunkFinder(
@@ -77,7 +77,7 @@ final class ChunkFinder {
     /** Goes on to the next layer that has any chunks for this read, if there is one. */
     private boolean openNextLayer() {
         int buffers = layers.buffers().size();
-        while (nextLayer < buffers + layers.history().size() && cut < Long.MAX_VALUE) {
+        while (nextLayer < buffers + layers.history().size() && !cut.deletesAll()) {
             int layer = nextLayer++;
             List<Place> places = layer < buffers
                     ? placesIn(layers.buffers().get(layer))
@@ -95,17 +95,17 @@ final class ChunkFinder {
     }
 
     private List<Place> placesIn(SealBuffer buffer) {
-        Pending pending = buffer.get(stream);
-        if (pending == null) {
+        SealBuffer.Added added = buffer.added(stream);
+        if (added == null) {
             return List.of();
         }
         List<Place> places = new ArrayList<>();
-        for (Chunk chunk : pending.chunks()) {
-            if (chunk.endPosition() > Math.max(cut, from) && chunk.firstPosition() < toExclusive) {
-                places.add(new Place.Buffered(chunk));
+        for (Place chunk : added.chunks()) {
+            if (!cut.deletes(chunk.end()) && chunk.end() > from && chunk.first() < toExclusive) {
+                places.add(chunk);
             }
         }
-        cut = Math.max(cut, pending.cut());
+        cut = cut.and(added.cut());
         return places;
     }
 
@@ -115,8 +115,9 @@ final class ChunkFinder {
             return List.of();
         }
         List<Place> places = new ArrayList<>();
-        long floor = Math.max(cut, from);
-        RunCursor cursor = RunCursor.lookingUp(run, name, Kind.CHUNK, Math.max(floor + 1, backward ? toExclusive : 0));
+        long floor = Math.max(cut.upTo(), from);
+        RunCursor cursor = RunCursor.lookingUp(
+                run, name, Kind.CHUNK, Math.max(floor + 1, backward ? Math.min(toExclusive - 1, cut.above()) + 1 : 0));
         if (backward) {
             RunCursor down = cursor.copy();
             long budget = Math.max(1, maxBytes);
@@ -132,7 +133,9 @@ final class ChunkFinder {
         }
         long budget = backward ? 0 : maxBytes;
         long search = searchBytes;
-        for (Entry entry = cursor.entry(); entry != null && entry.is(name, Kind.CHUNK); entry = cursor.next()) {
+        for (Entry entry = cursor.entry();
+                entry != null && entry.is(name, Kind.CHUNK) && entry.end() <= cut.above();
+                entry = cursor.next()) {
             if (entry.first() < toExclusive) {
                 places.add(new Place.Stored(run, entry));
             }
@@ -142,7 +145,7 @@ final class ChunkFinder {
                 break;
             }
         }
-        cut = Math.max(cut, run.cutOf(name));
+        cut = cut.and(run.cutOf(name));
         return places;
     }
 

@@ -5,6 +5,7 @@ import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.table.Entry;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,15 @@ import org.jspecify.annotations.Nullable;
 final class ChunkFormat {
     private ChunkFormat() {}
 
+    static int length(Chunk chunk) {
+        return Integer.BYTES + chunk.label().length + chunk.events().sizeBytes();
+    }
+
+    static void put(Chunk chunk, ByteBuffer out) {
+        out.putInt(chunk.label().length).put(chunk.label()).put(chunk.events().bytes());
+    }
+
+    /** The same bytes, without copying them. */
     static byte[][] parts(Chunk chunk) {
         byte[] length = new byte[Integer.BYTES];
         Bytes.putInt(length, 0, chunk.label().length);
@@ -20,18 +30,20 @@ final class ChunkFormat {
 
     /** The entry's chunk, from a place in a buffer, or null if it is damaged. */
     static @Nullable Chunk decode(Entry entry, byte[] buffer, int at) {
-        if (entry.length() < Integer.BYTES || !entry.isIntact(buffer, at)) {
-            return null;
-        }
-        int labelLength = Bytes.getInt(buffer, at);
-        if (labelLength < 0 || labelLength >= entry.length() - Integer.BYTES) {
+        return entry.isIntact(buffer, at) ? parse(entry.first(), entry.end(), buffer, at, entry.length()) : null;
+    }
+
+    /** Null unless the bytes are a chunk with those positions. */
+    static @Nullable Chunk parse(long first, long end, byte[] buffer, int at, int length) {
+        int labelLength = length < Integer.BYTES ? -1 : Bytes.getInt(buffer, at);
+        if (labelLength < 0 || labelLength >= length - Integer.BYTES) {
             return null;
         }
         int eventsAt = at + Integer.BYTES + labelLength;
         try {
-            EventBlock events = EventBlock.decode(Arrays.copyOfRange(buffer, eventsAt, at + entry.length()));
-            return events.count() == entry.count()
-                    ? new Chunk(entry.first(), Arrays.copyOfRange(buffer, at + Integer.BYTES, eventsAt), events)
+            EventBlock events = EventBlock.decode(Arrays.copyOfRange(buffer, eventsAt, at + length));
+            return events.count() == end - first
+                    ? new Chunk(first, Arrays.copyOfRange(buffer, at + Integer.BYTES, eventsAt), events)
                     : null;
         } catch (MalformedException e) {
             return null;

@@ -36,8 +36,8 @@ public final class History {
     }
 
     /** As {@link ShardStorage#readIds}. Stored ids only save work: where they are missing, the chunks have them too. */
-    public @Nullable SealedIds readIds(StreamName stream, long toExclusive, long sinceMillis) {
-        return store.<@Nullable SealedIds>read(layers -> readIds(layers, stream, toExclusive, sinceMillis));
+    public @Nullable SealedIds readIds(StreamName stream, long from, long toExclusive, long sinceMillis) {
+        return store.<@Nullable SealedIds>read(layers -> readIds(layers, stream, from, toExclusive, sinceMillis));
     }
 
     /** Checks the next stretch of a range, and returns how far it is intact: to {@code from} if that is damaged. */
@@ -89,14 +89,15 @@ public final class History {
         return new Page(thorough, from, toExclusive, backward, maxBytes).read();
     }
 
-    private static @Nullable SealedIds readIds(Layers layers, StreamName stream, long toExclusive, long sinceMillis) {
+    private static @Nullable SealedIds readIds(
+            Layers layers, StreamName stream, long from, long toExclusive, long sinceMillis) {
         List<ChunkIds> newestFirst = new ArrayList<>();
-        ChunkFinder finder = new ChunkFinder(layers, stream, 0, toExclusive, true, STRETCH_BYTES, 0);
+        ChunkFinder finder = new ChunkFinder(layers, stream, from, toExclusive, true, STRETCH_BYTES, 0);
         long first = toExclusive;
-        while (first > 0 && (newestFirst.isEmpty() || newestFirst.getLast().firstTimeMillis() >= sinceMillis)) {
+        while (first > from && (newestFirst.isEmpty() || newestFirst.getLast().firstTimeMillis() >= sinceMillis)) {
             ChunkIds ids = idsAt(finder, stream, first - 1);
             if (ids == null) {
-                finder = new ChunkFinder(layers, stream, 0, first, true, SEARCH_BYTES, SEARCH_BYTES);
+                finder = new ChunkFinder(layers, stream, from, first, true, SEARCH_BYTES, SEARCH_BYTES);
                 ids = idsAt(finder, stream, first - 1);
             }
             if (ids == null) {
@@ -117,7 +118,7 @@ public final class History {
     private static @Nullable ChunkIds idsAt(ChunkFinder finder, StreamName stream, long position) {
         for (Place place; (place = finder.holding(position, false)) != null; finder.reject(place)) {
             ChunkIds ids = switch (place) {
-                case Place.Buffered(var chunk) -> ChunkIds.of(chunk);
+                case Place.Buffered buffered -> ChunkIds.of(buffered.chunk());
                 case Place.Stored(var run, var entry) -> storedIds(run, stream, entry);
             };
             if (ids != null) {

@@ -19,12 +19,11 @@ record Layers(List<SealBuffer> buffers, List<SortedRun> states, List<SortedRun> 
         return new Layers(List.of(), states, history);
     }
 
-    @Nullable
-    Pending pending(StreamName stream) {
+    SealBuffer.@Nullable Latest bufferedState(StreamName stream) {
         for (SealBuffer buffer : buffers) {
-            Pending pending = buffer.get(stream);
-            if (pending != null) {
-                return pending;
+            SealBuffer.Latest latest = buffer.latest(stream);
+            if (latest != null) {
+                return latest;
             }
         }
         return null;

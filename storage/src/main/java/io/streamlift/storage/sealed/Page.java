@@ -65,8 +65,8 @@ final class Page {
     private @Nullable Place fetch(List<Place> places) {
         for (int start = 0, end; start < places.size(); start = end) {
             end = start + 1;
-            if (places.get(start) instanceof Place.Buffered(var chunk)) {
-                take(chunk, chunk.events().sizeBytes());
+            if (places.get(start) instanceof Place.Buffered buffered) {
+                take(buffered.chunk(), buffered.sizeBytes());
                 continue;
             }
             int bytes = places.get(start).sizeBytes();

@@ -1,8 +1,13 @@
 package io.streamlift.storage.sealed;
 
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.table.Entry;
+import io.streamlift.storage.table.Kind;
+import io.streamlift.storage.table.RunWriter;
 import io.streamlift.storage.table.SortedRun;
+import java.util.Arrays;
 
 /** Where a chunk is. */
 sealed interface Place {
@@ -12,7 +17,15 @@ sealed interface Place {
 
     int sizeBytes();
 
-    record Buffered(Chunk chunk) implements Place {
+    /** In a buffer. */
+    sealed interface Buffered extends Place {
+        Chunk chunk();
+
+        void writeTo(RunWriter out, byte[] name);
+    }
+
+    /** As it was sealed. */
+    record Whole(Chunk chunk) implements Buffered {
         @Override
         public long first() {
             return chunk.firstPosition();
@@ -26,6 +39,24 @@ sealed interface Place {
         @Override
         public int sizeBytes() {
             return chunk.events().sizeBytes();
+        }
+
+        @Override
+        public void writeTo(RunWriter out, byte[] name) {
+            out.add(name, Kind.CHUNK, false, end(), chunk.events().count(), ChunkFormat.parts(chunk));
+        }
+    }
+
+    /** Already in the form in which it will be stored. */
+    record Copied(long first, long end, byte[] bytes, int at, int sizeBytes) implements Buffered {
+        @Override
+        public Chunk chunk() {
+            return requireNonNull(ChunkFormat.parse(first, end, bytes, at, sizeBytes));
+        }
+
+        @Override
+        public void writeTo(RunWriter out, byte[] name) {
+            out.add(name, Kind.CHUNK, false, end, (int) (end - first), Arrays.copyOfRange(bytes, at, at + sizeBytes));
         }
     }
 

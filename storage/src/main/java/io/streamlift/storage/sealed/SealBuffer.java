@@ -1,84 +1,76 @@
 package io.streamlift.storage.sealed;
 
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.storage.Chunk;
 import io.streamlift.storage.Seal;
+import io.streamlift.storage.table.Cut;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Seals that are not on disk yet. It copies nothing and keeps no order, since most buffers are sorted only once, when
- * they are spilled. One thread adds, and any number read.
+ * Seals that are not on disk yet. It keeps no order, since most buffers are sorted only once, when they are spilled.
+ * One thread adds, and any number read; none holds the lock for longer than one stream takes.
  */
 final class SealBuffer {
-    // What the objects around the bytes take of the heap.
-    private static final int STREAM_OVERHEAD_BYTES = 160;
-    private static final int CHUNK_OVERHEAD_BYTES = 128;
+    /** What the index takes for a stream, beside its name. */
+    private static final int STREAM_OVERHEAD_BYTES = 32;
 
-    /** Names that are put in order only when somebody asks. */
-    private static final class Listing {
-        private final NavigableSet<StreamName> sorted = new TreeSet<>();
-        private List<StreamName> unsorted = new ArrayList<>();
+    private static final Comparator<Place> RUN_ORDER =
+            Comparator.comparingLong(Place::end).thenComparingLong(place -> place.end() - place.first());
 
-        synchronized void add(StreamName name) {
-            unsorted.add(name);
-        }
+    /** A stream's last seal. */
+    record Latest(byte[] state, boolean unsettled) {}
 
-        @Nullable
-        StreamName after(@Nullable StreamName name) {
-            // A lock of its own, so that sealing never waits for the sorting.
-            synchronized (sorted) {
-                sorted.addAll(takeUnsorted());
-                return name != null ? sorted.higher(name) : sorted.isEmpty() ? null : sorted.first();
-            }
-        }
+    /**
+     * What a stream's seals do to its history.
+     *
+     * @param chunks in the order of a run
+     */
+    record Added(Cut cut, List<Place.Buffered> chunks) {}
 
-        private synchronized List<StreamName> takeUnsorted() {
-            List<StreamName> taken = unsorted;
-            unsorted = new ArrayList<>();
-            return taken;
-        }
-    }
-
-    private final Map<StreamName, Pending> streams;
+    private final NameIndex names;
+    private final SealLog log = new SealLog();
     private final Listing all = new Listing();
     private final Listing everUnsettled = new Listing();
+    /** For each name's number, its last seal in the log. */
+    private int[] newest;
+
+    private long indexBytes;
     private volatile long sizeBytes;
 
     SealBuffer(int expectedStreams) {
-        streams = new ConcurrentHashMap<>(expectedStreams);
+        names = new NameIndex(expectedStreams);
+        newest = new int[expectedStreams + 1];
     }
 
-    void add(List<Seal> seals) {
-        long size = sizeBytes;
-        for (Seal seal : seals) {
-            Pending before = streams.get(seal.stream());
-            streams.put(seal.stream(), Pending.of(seal, before));
-            if (before == null) {
-                all.add(seal.stream());
-            }
-            if (seal.unsettled() && (before == null || !before.unsettled())) {
-                everUnsettled.add(seal.stream());
-                size += Long.BYTES;
-            }
-            size += seal.state().length + (before == null ? STREAM_OVERHEAD_BYTES : -before.state().length);
-            for (Chunk chunk : seal.chunks()) {
-                size += CHUNK_OVERHEAD_BYTES + chunk.events().sizeBytes();
-            }
+    synchronized void add(Seal seal) {
+        int known = names.size();
+        int number = names.add(seal.stream());
+        if (number == known) {
+            newest = number < newest.length ? newest : Arrays.copyOf(newest, 2 * number);
+            newest[number] = SealLog.NONE;
+            all.add(number);
+            indexBytes += STREAM_OVERHEAD_BYTES + seal.stream().utf8().length;
         }
-        sizeBytes = size;
+        if (seal.unsettled() && (number == known || !log.isUnsettled(newest[number]))) {
+            everUnsettled.add(number);
+        }
+        newest[number] = log.add(seal, newest[number]);
+        sizeBytes = indexBytes + log.sizeBytes();
     }
 
-    @Nullable
-    Pending get(StreamName stream) {
-        return streams.get(stream);
+    synchronized @Nullable Latest latest(StreamName stream) {
+        int number = names.find(stream);
+        return number == NameIndex.ABSENT ? null : latest(number);
+    }
+
+    synchronized @Nullable Added added(StreamName stream) {
+        int number = names.find(stream);
+        return number == NameIndex.ABSENT ? null : added(number);
     }
 
     /** The next name; if {@code unsettledOnly}, the next that has been unsettled in this buffer, whether or not it still is. */
@@ -88,17 +80,60 @@ final class SealBuffer {
     }
 
     int streamCount() {
-        return streams.size();
+        return names.size();
     }
 
     long sizeBytes() {
         return sizeBytes;
     }
 
-    /** Everything in name order. Nothing may be added any more. */
-    Pending[] sorted() {
-        Pending[] sorted = streams.values().toArray(Pending[]::new);
-        Arrays.sort(sorted, Comparator.comparing(Pending::stream));
-        return sorted;
+    // The next four take no lock: once a buffer is closed, its spill may call them freely.
+
+    /** The streams' numbers, in name order. */
+    int[] sorted() {
+        return names.sorted();
+    }
+
+    byte[] name(int number) {
+        return names.name(number);
+    }
+
+    Latest latest(int number) {
+        return new Latest(log.state(newest[number]), log.isUnsettled(newest[number]));
+    }
+
+    Added added(int number) {
+        List<Place.Buffered> chunks = new ArrayList<>(2);
+        Cut cut = log.collectChunks(newest[number], chunks);
+        chunks.sort(RUN_ORDER);
+        return new Added(cut, chunks);
+    }
+
+    /** Names that are put in order only when somebody asks, under a lock that sealing never waits for. */
+    private final class Listing {
+        private final NavigableSet<StreamName> sorted = new TreeSet<>();
+
+        // Guarded by the buffer.
+        private int[] numbers = new int[16];
+        private int added;
+        private int taken;
+
+        void add(int number) {
+            numbers = added < numbers.length ? numbers : Arrays.copyOf(numbers, 2 * added);
+            numbers[added++] = number;
+        }
+
+        synchronized @Nullable StreamName after(@Nullable StreamName name) {
+            for (byte[] next; (next = take()) != null; ) {
+                sorted.add(StreamName.decode(next));
+            }
+            return name != null ? sorted.higher(name) : sorted.isEmpty() ? null : sorted.first();
+        }
+
+        private byte @Nullable [] take() {
+            synchronized (SealBuffer.this) {
+                return taken < added ? names.name(numbers[taken++]) : null;
+            }
+        }
     }
 }

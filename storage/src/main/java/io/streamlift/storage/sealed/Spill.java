@@ -1,7 +1,6 @@
 package io.streamlift.storage.sealed;
 
 import io.streamlift.protocol.Limits;
-import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.RunWriter;
@@ -57,13 +56,13 @@ public final class Spill {
 
     /** Is made in the first step, since sorting is too slow for whoever closes the buffer. */
     private final class Writing {
-        final Pending[] streams = buffer.sorted();
+        final int[] streams = buffer.sorted();
         final RunWriter states = new RunWriter(store.files(Tree.STATES), store.sizes(), 0);
         final RunWriter history = new RunWriter(store.files(Tree.HISTORY), store.sizes(), 0);
         private final Queue<Chunk> wantingIds = new ArrayDeque<>();
         private int nextStream;
         private byte[] name = {};
-        private List<Chunk> chunks = List.of();
+        private List<Place.Buffered> chunks = List.of();
         private int nextChunk;
 
         long storedBytes() {
@@ -90,21 +89,20 @@ public final class Spill {
             return true;
         }
 
-        private void begin(Pending pending) {
-            name = pending.stream().utf8();
-            states.add(name, Kind.STATE, pending.unsettled(), 0, 0, pending.state());
-            if (pending.cut() > 0) {
-                history.add(name, Kind.CUT, true, pending.cut(), 0);
-            }
-            chunks = pending.chunks();
+        private void begin(int stream) {
+            name = buffer.name(stream);
+            SealBuffer.Latest latest = buffer.latest(stream);
+            states.add(name, Kind.STATE, latest.unsettled(), 0, 0, latest.state());
+            SealBuffer.Added added = buffer.added(stream);
+            added.cut().writeTo(history, name);
+            chunks = added.chunks();
             nextChunk = 0;
         }
 
-        private void writeChunk(Chunk chunk) {
-            EventBlock events = chunk.events();
-            history.add(name, Kind.CHUNK, false, chunk.endPosition(), events.count(), ChunkFormat.parts(chunk));
-            if (events.sizeBytes() >= ChunkIds.WORTH_STORING_BYTES && events.lastTimeMillis() >= idsSinceMillis) {
-                wantingIds.add(chunk);
+        private void writeChunk(Place.Buffered place) {
+            place.writeTo(history, name);
+            if (place instanceof Place.Whole(var large) && large.events().lastTimeMillis() >= idsSinceMillis) {
+                wantingIds.add(large);
             }
         }
     }

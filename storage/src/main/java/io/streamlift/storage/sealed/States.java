@@ -39,8 +39,8 @@ public final class States {
             List<SealedState> states = new ArrayList<>();
             Names names = new Names(layers, after, false);
             for (StreamName stream; states.size() < limit && (stream = names.next()) != null; ) {
-                Pending pending = layers.pending(stream);
-                states.add(new SealedState(stream, pending != null ? pending.state() : names.storedState()));
+                SealBuffer.Latest buffered = layers.bufferedState(stream);
+                states.add(new SealedState(stream, buffered != null ? buffered.state() : names.storedState()));
             }
             return states;
         });
@@ -57,10 +57,10 @@ public final class States {
             Names names = new Names(layers, after, true);
             long settled = 0;
             for (StreamName stream; states.size() < limit && (stream = names.next()) != null; ) {
-                Pending pending = layers.pending(stream);
-                Entry entry = pending == null ? layers.storedState(stream.utf8()) : null;
-                if (pending != null && pending.unsettled()) {
-                    states.add(new SealedState(stream, pending.state()));
+                SealBuffer.Latest buffered = layers.bufferedState(stream);
+                Entry entry = buffered == null ? layers.storedState(stream.utf8()) : null;
+                if (buffered != null && buffered.unsettled()) {
+                    states.add(new SealedState(stream, buffered.state()));
                 } else if (entry != null && entry.isFlagged()) {
                     states.add(new SealedState(stream, intact(entry.value(), entry)));
                 } else if (entry != null) {
@@ -73,9 +73,9 @@ public final class States {
     }
 
     private static byte @Nullable [] load(Layers layers, StreamName stream) {
-        Pending pending = layers.pending(stream);
-        if (pending != null) {
-            return pending.state();
+        SealBuffer.Latest buffered = layers.bufferedState(stream);
+        if (buffered != null) {
+            return buffered.state();
         }
         Entry entry = layers.storedState(stream.utf8());
         return entry == null ? null : intact(entry.value(), entry);

@@ -65,6 +65,10 @@ public final class Entry {
         return kind() == kind && Arrays.equals(bytes, nameAt, kindAt, name, 0, name.length);
     }
 
+    public boolean isCutOf(byte[] name) {
+        return is(name, Kind.CUT_UP_TO) || is(name, Kind.CUT_ABOVE);
+    }
+
     public byte[] name() {
         return Arrays.copyOfRange(bytes, nameAt, kindAt);
     }

@@ -4,8 +4,9 @@ package io.streamlift.storage.table;
 public enum Kind {
     /** A replica's state. It has no positions, and is flagged if the replica is unsettled. */
     STATE,
-    /** Deletes what older runs hold of the stream that ends at or before its position. Always flagged; no value. */
-    CUT,
+    /** The two halves of a {@link Cut}, each with its position as its end. Always flagged, and with no value. */
+    CUT_UP_TO,
+    CUT_ABOVE,
     CHUNK,
     /** The ids of the chunk that has the same positions. */
     IDS

@@ -92,10 +92,16 @@ public final class SortedRun {
         return entry != null && entry.is(name, kind) ? entry : null;
     }
 
-    /** The position at or before which this run deletes the stream's older history; 0 for none. */
-    public long cutOf(byte[] name) {
-        Entry cut = anyFlagged ? find(name, Kind.CUT, 0) : null;
-        return cut == null ? 0 : cut.end();
+    /** What this run deletes of the stream's older history. */
+    public Cut cutOf(byte[] name) {
+        Cut cut = Cut.NONE;
+        if (anyFlagged) {
+            RunCursor cursor = RunCursor.lookingUp(this, name, Kind.CUT_UP_TO, 0);
+            for (Entry entry = cursor.entry(); entry != null && entry.isCutOf(name); entry = cursor.next()) {
+                cut = cut.and(entry);
+            }
+        }
+        return cut;
     }
 
     /** Whether any table that might hold names in this range, ends included, has flagged entries. */

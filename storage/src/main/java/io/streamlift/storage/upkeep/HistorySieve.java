@@ -4,6 +4,7 @@ import io.streamlift.storage.sealed.ChunkIds;
 import io.streamlift.storage.sealed.History;
 import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.Tree;
+import io.streamlift.storage.table.Cut;
 import io.streamlift.storage.table.Entry;
 import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.MergedCursor;
@@ -24,8 +25,8 @@ final class HistorySieve implements Sieve {
     private final boolean reachesOldest;
     private final long nowMillis;
     private final Findings findings;
-    /** For each input, the position at or before which the present stream's entries are deleted. */
-    private final long[] cuts;
+    /** For each input, what is deleted of the present stream. */
+    private final Cut[] cuts;
 
     private @Nullable Entry lastIntact;
 
@@ -40,7 +41,7 @@ final class HistorySieve implements Sieve {
         this.findings = findings;
         this.newerCuts = newerCuts;
         reachesOldest = store.runs(Tree.HISTORY).getLast().isVersionOf(inputs.getLast());
-        cuts = new long[inputs.size()];
+        cuts = new Cut[inputs.size()];
     }
 
     @Override
@@ -51,11 +52,11 @@ final class HistorySieve implements Sieve {
 
     @Override
     public void sift(byte[] name, Entry entry, MergedCursor cursor, RunWriter out) {
-        if (entry.kind() == Kind.CUT) {
+        if (entry.isCutOf(name)) {
             siftCuts(name, cursor, out);
             return;
         }
-        if (entry.end() > cuts[cursor.run()] && !repeatsLast(entry)) {
+        if (!cuts[cursor.run()].deletes(entry.end()) && !repeatsLast(entry)) {
             int at = cursor.fetch();
             byte[] buffer = cursor.buffer();
             if (entry.kind() == Kind.IDS
@@ -71,17 +72,17 @@ final class HistorySieve implements Sieve {
         cursor.next();
     }
 
-    /** A stream's cuts come first, in rising order. The highest is passed on, unless nothing older is left to cut. */
+    /** A stream's cuts come first. They are passed on as one, unless nothing older is left to cut. */
     private void siftCuts(byte[] name, MergedCursor cursor, RunWriter out) {
-        long highest = 0;
-        for (Entry cut = cursor.entry(); cut != null && cut.is(name, Kind.CUT); cut = cursor.next()) {
-            highest = cut.end();
+        Cut all = Cut.NONE;
+        for (Entry cut = cursor.entry(); cut != null && cut.isCutOf(name); cut = cursor.next()) {
+            all = all.and(cut);
             for (int older = cursor.run() + 1; older < cuts.length; older++) {
-                cuts[older] = Math.max(cuts[older], highest);
+                cuts[older] = cuts[older].and(cut);
             }
         }
         if (!reachesOldest) {
-            out.add(name, Kind.CUT, true, highest, 0);
+            all.writeTo(out, name);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.streamlift.storage.upkeep;
 
+import io.streamlift.storage.table.Cut;
 import io.streamlift.storage.table.NameFilter;
 import io.streamlift.storage.table.SortedRun;
 import io.streamlift.storage.table.Table;
@@ -22,12 +23,11 @@ final class NewerCuts {
         }
     }
 
-    /** The stream's entries that end at or before this are deleted. */
-    long of(byte[] name) {
-        long cut = 0;
+    Cut of(byte[] name) {
+        Cut cut = Cut.NONE;
         long hash = cutting.isEmpty() ? 0 : NameFilter.hash(name);
         for (SortedRun run : cutting) {
-            cut = Math.max(cut, run.mayHold(name, hash) ? run.cutOf(name) : 0);
+            cut = run.mayHold(name, hash) ? cut.and(run.cutOf(name)) : cut;
         }
         return cut;
     }

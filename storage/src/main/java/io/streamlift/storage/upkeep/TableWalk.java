@@ -2,7 +2,9 @@ package io.streamlift.storage.upkeep;
 
 import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.Tree;
+import io.streamlift.storage.table.Cut;
 import io.streamlift.storage.table.Entry;
+import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.MergedCursor;
 import io.streamlift.storage.table.SortedRun;
 import io.streamlift.storage.table.Table;
@@ -20,7 +22,7 @@ final class TableWalk {
     private final Table table;
     private final MergedCursor cursor;
     private byte[] name = {};
-    private long cut;
+    private Cut cut = Cut.NONE;
 
     /** The table must not be retired. */
     TableWalk(SealedStore store, Tree tree, Table table) {
@@ -48,7 +50,8 @@ final class TableWalk {
                 name = entry.name();
                 cut = cuts.of(name);
             }
-            work += visitor.visit(entry, cut == 0 || entry.end() > cut, cursor);
+            work += visitor.visit(
+                    entry, entry.kind() == Kind.STATE || entry.isCutOf(name) || !cut.deletes(entry.end()), cursor);
         }
         return true;
     }

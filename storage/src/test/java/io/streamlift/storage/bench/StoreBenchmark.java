@@ -122,7 +122,7 @@ public final class StoreBenchmark {
         ends[stream] += pattern.count();
         events += pattern.count();
         sealedBytes += state.length + pattern.sizeBytes();
-        return new Seal(names[stream], state, false, 0, List.of(chunk), false);
+        return new Seal(names[stream], state, Seal.KEEP_ALL, 0, List.of(chunk), false);
     }
 
     private void load(Bench bench) throws Exception {
@@ -177,7 +177,7 @@ public final class StoreBenchmark {
         long cpu = Bench.othersCpuNanos();
         for (int i = 0; i < calls; i++) {
             int stream = random.nextInt(STREAMS);
-            bench.call(CALL, () -> bench.shard.readIds(names[stream], ends[stream], 0, Objects::requireNonNull));
+            bench.call(CALL, () -> bench.shard.readIds(names[stream], 0, ends[stream], 0, Objects::requireNonNull));
         }
         bench.finish();
         System.out.printf("all ids of a stream: %.1f us each%n", (Bench.othersCpuNanos() - cpu) / 1e3 / calls);
@@ -198,7 +198,7 @@ public final class StoreBenchmark {
                     CALL,
                     () -> bench.shard.readHistory(names[i], 0, ends[i], false, 64 << 20, true, chunks -> {
                         check(ends[i] == 0 || chunks.getLast().endPosition() == ends[i], "a whole history");
-                        copied.add(new Seal(names[i], new byte[100], false, 0, chunks, false));
+                        copied.add(new Seal(names[i], new byte[100], Seal.KEEP_ALL, 0, chunks, false));
                     }));
         }
         bench.finish();

@@ -233,7 +233,8 @@ class DiskStorageTest {
     }
 
     private static Seal inline(StreamName stream, int bytes) {
-        return new Seal(stream, Samples.chunk(stream, 0, 1, bytes).events().bytes(), false, 0, List.of(), false);
+        return new Seal(
+                stream, Samples.chunk(stream, 0, 1, bytes).events().bytes(), Seal.KEEP_ALL, 0, List.of(), false);
     }
 
     private NodeStorage assertDamaged() throws IOException {

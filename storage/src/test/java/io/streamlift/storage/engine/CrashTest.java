@@ -67,7 +67,7 @@ class CrashTest {
             sealed = end;
             byte[] state = new byte[Integer.BYTES];
             Bytes.putInt(state, 0, end);
-            return new Seal(stream, state, false, 0, chunks, false);
+            return new Seal(stream, state, Seal.KEEP_ALL, 0, chunks, false);
         }
     }
 

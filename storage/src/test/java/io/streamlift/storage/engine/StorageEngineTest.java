@@ -178,9 +178,9 @@ class StorageEngineTest {
         ShardStorage shard = begin();
         List<Seal> seals = new ArrayList<>();
         for (String name : List.of("b", "a/1", "a", "é", "c")) {
-            seals.add(new Seal(StreamName.of(name), new byte[1], false, 0, List.of(), !name.equals("b")));
+            seals.add(new Seal(StreamName.of(name), new byte[1], Seal.KEEP_ALL, 0, List.of(), !name.equals("b")));
         }
-        seals.add(new Seal(StreamName.of("c"), new byte[1], false, 0, List.of(), false));
+        seals.add(new Seal(StreamName.of("c"), new byte[1], Seal.KEEP_ALL, 0, List.of(), false));
         shard.seal(seals, 0, () -> {});
         tasks.drain();
 

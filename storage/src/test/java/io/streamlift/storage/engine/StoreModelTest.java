@@ -139,9 +139,17 @@ class StoreModelTest {
             for (int i = random.nextInt(5); i >= 0; i--) {
                 StreamName stream = STREAMS.get(random.nextInt(1 + random.nextInt(STREAMS.size())));
                 Replica before = model.get(stream);
-                boolean drop = random.nextInt(25) == 0;
-                List<Chunk> kept = new ArrayList<>(drop || before == null ? List.of() : before.chunks());
-                long end = drop || before == null ? 0 : before.end();
+                List<Chunk> kept = new ArrayList<>(before == null ? List.of() : before.chunks());
+                long discardAbove = switch (random.nextInt(25)) {
+                    case 0 -> Seal.DROP_ALL;
+                    case 1, 2 ->
+                        kept.isEmpty()
+                                ? Seal.KEEP_ALL
+                                : kept.get(random.nextInt(kept.size())).firstPosition();
+                    default -> Seal.KEEP_ALL;
+                };
+                kept.removeIf(chunk -> chunk.endPosition() > discardAbove);
+                long end = before == null ? 0 : Math.min(before.end(), discardAbove);
                 List<Chunk> added = new ArrayList<>();
                 for (int chunks = random.nextInt(4); chunks > 0; chunks--) {
                     // Sizes differ from one time to the next, so a dropped chunk cannot pass for its successor.
@@ -155,7 +163,7 @@ class StoreModelTest {
                 long floor = random.nextInt(12) == 0 ? random.nextLong(end + 1) : 0;
                 kept.addAll(added);
                 kept.removeIf(chunk -> chunk.endPosition() <= floor);
-                seals.add(new Seal(stream, state, drop, floor, added, random.nextInt(4) == 0));
+                seals.add(new Seal(stream, state, discardAbove, floor, added, random.nextInt(4) == 0));
                 model.put(stream, new Replica(call, seals.getLast().unsettled(), end, kept));
             }
             models.add(model);
@@ -185,6 +193,7 @@ class StoreModelTest {
                                     describe(page(replica, from, to, backward)).equals(describe(chunks))));
             shard.readIds(
                     stream,
+                    0,
                     end,
                     0,
                     ids -> assertThat(possible(since, stream)).anyMatch(replica -> {

@@ -70,7 +70,7 @@ class EveryBitTest {
             List<Chunk> chunks = IntStream.range(from, from + EVENTS / 2)
                     .mapToObj(at -> Samples.chunk(stream, at, at + 1, DATA_BYTES))
                     .toList();
-            store.apply(List.of(new Seal(stream, new byte[] {(byte) from}, false, 0, chunks, true)), 0, 0);
+            store.apply(List.of(new Seal(stream, new byte[] {(byte) from}, Seal.KEEP_ALL, 0, chunks, true)), 0, 0);
         }
         store.spillNow(Samples.NOW_MILLIS);
     }

@@ -97,19 +97,19 @@ class HistoryTest {
         sealCutAt(0, 10, 20, 30);
         damage(0, 10);
         damage(20, 30);
-        assertIds(history.readIds(STREAM, 30, 0), 0, 30);
+        assertIds(history.readIds(STREAM, 0, 30, 0), 0, 30);
     }
 
     @Test
     void idsComeFromTheChunksWhenTheyAreSmallOrTheirIdsAreDamaged() {
         sealCutAt(0, 1, 3, 20, 21, 40);
-        assertIds(history.readIds(STREAM, 40, 0), 0, 40);
+        assertIds(history.readIds(STREAM, 0, 40, 0), 0, 40);
         damage(Kind.IDS, 3, 20);
-        assertIds(history.readIds(STREAM, 40, 0), 0, 40);
-        assertIds(history.readIds(STREAM, 30, 0), 0, 30);
+        assertIds(history.readIds(STREAM, 0, 40, 0), 0, 40);
+        assertIds(history.readIds(STREAM, 0, 30, 0), 0, 30);
 
         damage(1, 3);
-        assertThat(history.readIds(STREAM, 40, 0)).isNull();
+        assertThat(history.readIds(STREAM, 0, 40, 0)).isNull();
     }
 
     @Test
@@ -122,7 +122,7 @@ class HistoryTest {
                         Samples.chunk(STREAM, 50, 100, DATA_BYTES, old))));
         assertThat(stored(Kind.IDS)).isEmpty();
         sealCutAt(100, 110);
-        assertIds(history.readIds(STREAM, 110, old + 1), 50, 110);
+        assertIds(history.readIds(STREAM, 0, 110, old + 1), 50, 110);
     }
 
     @Test
@@ -134,7 +134,10 @@ class HistoryTest {
         assertThat(read(0, 40, false, ALL)).isEmpty();
         assertThat(read(0, 40, true, ALL)).isEqualTo("10-20 20-30 30-40");
 
-        seal(new Seal(STREAM, new byte[1], false, 45, List.of(Samples.chunk(STREAM, 40, 45, DATA_BYTES)), false));
+        assertIds(history.readIds(STREAM, 15, 40, 0), 10, 40);
+
+        seal(new Seal(
+                STREAM, new byte[1], Seal.KEEP_ALL, 45, List.of(Samples.chunk(STREAM, 40, 45, DATA_BYTES)), false));
         assertThat(read(0, 45, true, ALL)).isEmpty();
     }
 
@@ -144,7 +147,7 @@ class HistoryTest {
         seal(Samples.dropping(STREAM));
 
         assertThat(read(0, 20, true, ALL)).isEmpty();
-        assertThat(history.readIds(STREAM, 20, 0)).isNull();
+        assertThat(history.readIds(STREAM, 0, 20, 0)).isNull();
         assertThat(history.read(StreamName.of("a b"), 0, 50, false, ALL)).hasSize(1);
         assertThat(history.read(StreamName.of("A"), 0, 50, true, ALL)).hasSize(1);
     }
@@ -153,7 +156,13 @@ class HistoryTest {
     void sealsInOneBatchApplyInOrder() {
         seal(
                 Samples.adding(STREAM, List.of(Samples.chunk(STREAM, 0, 9, DATA_BYTES))),
-                new Seal(STREAM, new byte[1], true, 0, List.of(Samples.chunk(STREAM, 0, 4, DATA_BYTES)), false));
+                new Seal(
+                        STREAM,
+                        new byte[1],
+                        Seal.DROP_ALL,
+                        0,
+                        List.of(Samples.chunk(STREAM, 0, 4, DATA_BYTES)),
+                        false));
         assertThat(read(0, 9, false, ALL)).isEqualTo("0-4");
         assertThat(read(4, 9, false, ALL)).isEmpty();
     }
@@ -174,7 +183,7 @@ class HistoryTest {
                             chunks.getLast().endPosition());
             at = chunks.getFirst().firstPosition();
         }
-        assertIds(history.readIds(STREAM, end, 0), 0, end);
+        assertIds(history.readIds(STREAM, 0, end, 0), 0, end);
     }
 
     private static List<Chunk> consecutive(List<Chunk> chunks) {

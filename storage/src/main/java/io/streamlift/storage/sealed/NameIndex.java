@@ -1,0 +1,134 @@
+package io.streamlift.storage.sealed;
+
+import static io.streamlift.protocol.Invariants.check;
+
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.WireWriter;
+import java.util.Arrays;
+
+/**
+ * Numbers names in the order they first come. It is all primitive arrays: with an object for each name, sorting and
+ * collecting them cost more cache misses than the rest of a seal together. Not safe for several threads.
+ */
+final class NameIndex {
+    static final int ABSENT = -1;
+
+    /** Names are sorted by longs that hold some of their bytes above their number. */
+    private static final int NUMBER_BITS = 24;
+
+    private static final int SORT_BYTES = (Long.SIZE - NUMBER_BITS) / Byte.SIZE;
+
+    private final WireWriter names = new WireWriter();
+    /** Where each name starts, and then where the last ends. */
+    private int[] offsets;
+    /** Open addressing. A slot holds a name's hash above its number plus one, or 0. */
+    private long[] slots;
+
+    private int size;
+
+    NameIndex(int expected) {
+        offsets = new int[expected + 2];
+        slots = new long[4 * Integer.highestOneBit(expected + 1)];
+    }
+
+    int size() {
+        return size;
+    }
+
+    int find(StreamName name) {
+        return (int) slots[slotOf(name)] - 1;
+    }
+
+    /** The name's number, which is the former size if it is new. */
+    int add(StreamName name) {
+        int slot = slotOf(name);
+        if (slots[slot] != 0) {
+            return (int) slots[slot] - 1;
+        }
+        check(size < 1 << NUMBER_BITS, "a buffer is spilled long before its numbers run out");
+        names.raw(name.utf8(), 0, name.utf8().length);
+        size++;
+        if (size == offsets.length) {
+            offsets = Arrays.copyOf(offsets, 2 * size);
+        }
+        offsets[size] = names.size();
+        slots[slot] = (long) name.hashCode() << Integer.SIZE | size;
+        if (3 * size > 2 * slots.length) {
+            grow();
+        }
+        return size - 1;
+    }
+
+    byte[] name(int number) {
+        return Arrays.copyOfRange(names.array(), offsets[number], offsets[number + 1]);
+    }
+
+    /** The numbers, in the order of their names. */
+    int[] sorted() {
+        long[] keys = new long[size];
+        Arrays.setAll(keys, number -> number);
+        sort(keys, 0, size, 0);
+        int[] numbers = new int[size];
+        Arrays.setAll(numbers, i -> numberIn(keys[i]));
+        return numbers;
+    }
+
+    /** Sorts names that agree before {@code depth} by their next few bytes, and then those that agree in these too. */
+    private void sort(long[] keys, int from, int to, int depth) {
+        byte[] bytes = names.array();
+        for (int i = from; i < to; i++) {
+            int number = numberIn(keys[i]);
+            long part = 0;
+            // No name holds a 0, so padding with it puts a name before those that it begins.
+            for (int at = offsets[number] + depth, end = at + SORT_BYTES; at < end; at++) {
+                part = part << Byte.SIZE | (at < offsets[number + 1] ? bytes[at] & 0xff : 0);
+            }
+            keys[i] = (part << NUMBER_BITS | number) ^ Long.MIN_VALUE;
+        }
+        Arrays.sort(keys, from, to);
+        for (int start = from, end = from + 1; end <= to; end++) {
+            if (end == to || keys[end] >> NUMBER_BITS != keys[start] >> NUMBER_BITS) {
+                if (end - start > 1) {
+                    sort(keys, start, end, depth + SORT_BYTES);
+                }
+                start = end;
+            }
+        }
+    }
+
+    private static int numberIn(long key) {
+        return (int) key & ((1 << NUMBER_BITS) - 1);
+    }
+
+    /** Where the name is, or would go. */
+    private int slotOf(StreamName name) {
+        int mask = slots.length - 1;
+        int slot = name.hashCode() & mask;
+        while (slots[slot] != 0 && !holds(slots[slot], name)) {
+            slot = (slot + 1) & mask;
+        }
+        return slot;
+    }
+
+    private boolean holds(long slot, StreamName name) {
+        int number = (int) slot - 1;
+        return (int) (slot >>> Integer.SIZE) == name.hashCode()
+                && Arrays.equals(
+                        names.array(), offsets[number], offsets[number + 1], name.utf8(), 0, name.utf8().length);
+    }
+
+    private void grow() {
+        long[] larger = new long[2 * slots.length];
+        int mask = larger.length - 1;
+        for (long taken : slots) {
+            if (taken != 0) {
+                int slot = (int) (taken >>> Integer.SIZE) & mask;
+                while (larger[slot] != 0) {
+                    slot = (slot + 1) & mask;
+                }
+                larger[slot] = taken;
+            }
+        }
+        slots = larger;
+    }
+}
