@@ -91,6 +91,11 @@ final class SlowVolume implements Volume {
         }
 
         @Override
+        public void truncate(long size) {
+            file.truncate(size);
+        }
+
+        @Override
         public void close() {
             file.close();
         }

@@ -11,6 +11,7 @@ import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -138,7 +139,7 @@ class RecoveryTest {
     @ValueSource(ints = {300, 400, 500, 600, 700, 800, 900, 1000, 1100, 1200})
     void historyThatWasOnlyStagedDoesNotReturnInPlaceOfNewEvents(int crashAfterMillis) {
         SimNode b = cluster.node("b");
-        Traffic.fill(stream, 48);
+        Traffic.fill(stream, 32);
         cluster.runFor(ofSeconds(12));
         b.disk().slowTo(ofMillis(100));
         stream.moveTo("a", "b");
@@ -151,12 +152,14 @@ class RecoveryTest {
         giveUp("a");
 
         stream.recoverOn("b");
-        for (int i = 0; i < 3; i++) {
-            stream.appendAndAwaitAck("y".repeat(2_000));
-            cluster.runFor(ofSeconds(15));
+        // Enough, and slowly enough, for storage to merge them with what was staged.
+        String[] batch = Collections.nCopies(40, "y".repeat(1_000)).toArray(String[]::new);
+        for (int i = 0; i < 6; i++) {
+            stream.appendAndAwaitAck(batch);
+            cluster.runFor(ofSeconds(20));
         }
 
-        assertThat(stream.readAll().reversed().subList(0, 3)).containsOnly("y".repeat(2_000));
+        assertThat(stream.readAll().reversed().subList(0, 6 * batch.length)).containsOnly(batch[0]);
         cluster.healAndVerify();
     }
 

@@ -137,6 +137,11 @@ final class DiskFolder implements Folder {
         }
 
         @Override
+        public void truncate(long size) {
+            attempt("shorten", path, () -> channel.truncate(size));
+        }
+
+        @Override
         public void close() {
             attempt("close", path, () -> {
                 channel.close();

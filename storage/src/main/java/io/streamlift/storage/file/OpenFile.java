@@ -19,6 +19,9 @@ public interface OpenFile extends AutoCloseable {
 
     void flush();
 
+    /** Shortens a file whose content no longer matters. */
+    void truncate(long size);
+
     @Override
     void close();
 }

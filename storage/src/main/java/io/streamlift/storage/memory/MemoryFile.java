@@ -34,6 +34,11 @@ final class MemoryFile {
         System.arraycopy(source, 0, bytes, offset, length);
     }
 
+    void truncate(int size) {
+        bytes = Arrays.copyOf(bytes, size);
+        flush();
+    }
+
     void flush() {
         flushedSectors.clear();
         flushedSize = bytes.length;

@@ -137,6 +137,12 @@ public final class MemoryFolder implements Folder {
         }
 
         @Override
+        public void truncate(long size) {
+            change();
+            file.truncate(Math.toIntExact(size));
+        }
+
+        @Override
         public void close() {}
     }
 }

@@ -35,6 +35,15 @@ final class NameIndex {
         return size;
     }
 
+    /** Reads what adding the name will, so that a loop of these has its cache misses overlap. The result means nothing. */
+    int touch(StreamName name) {
+        return name.utf8()[0] + (int) slots[name.hashCode() & (slots.length - 1)];
+    }
+
+    int touch(int number) {
+        return names.array()[offsets[number]];
+    }
+
     int find(StreamName name) {
         return (int) slots[slotOf(name)] - 1;
     }

@@ -39,6 +39,9 @@ final class SealBuffer {
     /** For each name's number, its last seal in the log. */
     private int[] newest;
 
+    /** Only keeps the compiler from removing the reads that warm the cache. */
+    private int touched;
+
     private long indexBytes;
     private volatile long sizeBytes;
 
@@ -47,7 +50,16 @@ final class SealBuffer {
         newest = new int[expectedStreams + 1];
     }
 
-    synchronized void add(Seal seal) {
+    void add(List<Seal> seals) {
+        int sum = touched;
+        for (Seal seal : seals) {
+            sum += names.touch(seal.stream()) + seal.state().length;
+        }
+        touched = sum;
+        seals.forEach(this::add);
+    }
+
+    private synchronized void add(Seal seal) {
         int known = names.size();
         int number = names.add(seal.stream());
         if (number == known) {
@@ -87,11 +99,20 @@ final class SealBuffer {
         return sizeBytes;
     }
 
-    // The next four take no lock: once a buffer is closed, its spill may call them freely.
+    // The rest take no lock: once a buffer is closed, its spill may call them freely.
 
     /** The streams' numbers, in name order. */
     int[] sorted() {
         return names.sorted();
+    }
+
+    /** Brings some of the streams into the processor's cache together, which is much quicker than one by one. */
+    void warm(int[] numbers, int from, int count) {
+        int sum = touched;
+        for (int i = from; i < Math.min(numbers.length, from + count); i++) {
+            sum += names.touch(numbers[i]) + log.touch(newest[numbers[i]]);
+        }
+        touched = sum;
     }
 
     byte[] name(int number) {

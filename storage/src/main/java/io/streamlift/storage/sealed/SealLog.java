@@ -32,6 +32,8 @@ final class SealLog {
     private static final int STATE = STATE_LENGTH + Integer.BYTES;
     private static final int CUT_BYTES = 2 * Long.BYTES;
     private static final int CHUNK_HEADER_BYTES = Long.BYTES + 2 * Integer.BYTES;
+    private static final int CACHE_LINE_BYTES = 64;
+    private static final int TOUCHED_LINES = 7;
     private static final int UNSETTLED = 1;
     private static final int HAS_CUT = 2;
 
@@ -64,6 +66,16 @@ final class SealLog {
         seal.chunks().forEach(this::add);
         sizeBytes += open.position() - start;
         return (slabs.size() - 1) << OFFSET_BITS | start;
+    }
+
+    /** As {@link NameIndex#touch}, for the start of a seal. */
+    int touch(int seal) {
+        byte[] slab = slabOf(seal);
+        int sum = 0;
+        for (int line = 0; line < TOUCHED_LINES; line++) {
+            sum += slab[Math.min(offsetOf(seal) + line * CACHE_LINE_BYTES, slab.length - 1)];
+        }
+        return sum;
     }
 
     boolean isUnsettled(int seal) {

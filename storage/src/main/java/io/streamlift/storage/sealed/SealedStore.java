@@ -71,7 +71,7 @@ public final class SealedStore implements AutoCloseable {
 
     /** Makes seals visible, and notes how much of the journal they cover. See {@link Progress}. */
     public synchronized void apply(List<Seal> seals, long replayFrom, long journalEnd) {
-        seals.forEach(layers.buffers().getFirst()::add);
+        layers.buffers().getFirst().add(seals);
         progress = new Progress(progress.salt(), Math.max(progress.replayFrom(), replayFrom), journalEnd);
         long stateBytes = 0;
         long historyBytes = 0;

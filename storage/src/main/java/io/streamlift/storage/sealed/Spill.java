@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a closed buffer as a new run of each tree, a piece at a time, so that its caller can set the pace. */
 public final class Spill {
+    private static final int WARMED_STREAMS = 64;
+
     private final SealedStore store;
     private final SealBuffer buffer;
     private final Progress covers;
@@ -82,6 +84,9 @@ public final class Spill {
                         chunk.events().count(),
                         ChunkIds.encode(chunk));
             } else if (nextStream < streams.length) {
+                if (nextStream % WARMED_STREAMS == 0) {
+                    buffer.warm(streams, nextStream, WARMED_STREAMS);
+                }
                 begin(streams[nextStream++]);
             } else {
                 return false;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.file.Folder;
 import io.streamlift.storage.file.OpenFile;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -89,16 +90,29 @@ public final class TableFiles implements AutoCloseable {
         }
     }
 
-    /** Deletes one file that is no longer needed, and says whether there was one. */
-    public boolean deleteOne() {
+    /**
+     * Frees part of a file that is no longer needed, and says whether there was one. A file system that discards what
+     * is freed holds up other flushes meanwhile, so it must not be given much at once. One thread at a time.
+     */
+    public boolean deleteSome(long maxBytes) {
         String name;
         synchronized (this) {
-            name = doomed.poll();
+            name = doomed.peek();
         }
-        if (name != null) {
-            folder.delete(name);
+        if (name == null) {
+            return false;
         }
-        return name != null;
+        try (OpenFile file = folder.open(name)) {
+            if (file.size() > maxBytes) {
+                file.truncate(file.size() - maxBytes);
+                return true;
+            }
+        }
+        folder.delete(name);
+        synchronized (this) {
+            doomed.remove();
+        }
+        return true;
     }
 
     @Override
@@ -152,15 +166,24 @@ public final class TableFiles implements AutoCloseable {
         Handle handle = acquire(table);
         try {
             handle.file.read(offset, into, length);
+        } catch (UncheckedIOException e) {
+            requireLive(table);
+            throw e;
         } finally {
             release(handle);
+        }
+        // The file may have been shortened under the read.
+        requireLive(table);
+    }
+
+    private static void requireLive(Table table) {
+        if (table.isRetired()) {
+            throw new RetiredException(table);
         }
     }
 
     private synchronized Handle acquire(Table table) {
-        if (table.isRetired()) {
-            throw new RetiredException(table);
-        }
+        requireLive(table);
         Handle handle = open.get(table);
         if (handle == null) {
             handle = new Handle(openWhole(table));

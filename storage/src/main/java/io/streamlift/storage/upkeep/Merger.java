@@ -24,6 +24,9 @@ final class Merger {
     private static final double LEAD = 1.25;
     private static final int MAX_MERGES = 4;
 
+    /** How many pieces are freed for each that is written. */
+    private static final int DELETED_PIECES = 16;
+
     /** At this many times {@code growth} runs nothing rests, and at the second no more are let in. */
     private static final int HURRY = 12;
 
@@ -84,7 +87,8 @@ final class Merger {
     }
 
     private void step() {
-        boolean deleted = store.files(tree).deleteOne();
+        boolean deleted = store.files(tree)
+                .deleteSome((long) DELETED_PIECES * store.sizes().pieceBytes());
         if (jobs.isEmpty() && !deleted) {
             running = false;
             return;
