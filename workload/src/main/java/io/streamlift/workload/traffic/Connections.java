@@ -19,6 +19,9 @@ public final class Connections implements AutoCloseable {
     private static final int LEAST_CLIENTS = 4;
     private static final int MOST_SUBSCRIBER_CLIENTS = 20;
 
+    /** Half a second of a hot stream. With the default, its tails fall behind once a round trip takes 30 ms. */
+    private static final int TAIL_WINDOW_BYTES = 1 << 20;
+
     private final List<StreamliftClient> writers;
     private final List<StreamliftClient> subscribers;
     private final StreamliftClient operator;
@@ -34,7 +37,7 @@ public final class Connections implements AutoCloseable {
                 .withDeadline(Stage.PATIENCE)
                 .withMaxBytesInFlight(bytesInFlight);
         writers = connect(writerCount, options);
-        subscribers = connect(subscriberClients(workload), options);
+        subscribers = connect(subscriberClients(workload), options.withSubscriptionWindowBytes(TAIL_WINDOW_BYTES));
         operator = StreamliftClient.connect(options);
         try {
             all().map(StreamliftClient::view).toList().forEach(BlockingClient::await);

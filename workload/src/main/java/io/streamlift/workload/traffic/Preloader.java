@@ -22,7 +22,9 @@ import java.util.stream.IntStream;
 
 /** Writes the history of this runner's streams as ordinary conditional appends, large and many at once. */
 public final class Preloader {
+    /** Of all runners together, since every one of them is a creation that waits for the same registry. */
     private static final int STREAMS_IN_FLIGHT = 32_768;
+
     private static final int BATCH_BYTES = 512 << 10;
 
     /**
@@ -61,7 +63,8 @@ public final class Preloader {
     public void run() {
         IntStream order = IntStream.concat(
                 own().filter(population::isGiant), own().filter(stream -> !population.isGiant(stream)));
-        Pipeline.forEach(connections, order, STREAMS_IN_FLIGHT, this::firstBatchBytes, this::load);
+        Pipeline.forEach(
+                connections, order, Math.ceilDiv(STREAMS_IN_FLIGHT, share.of()), this::firstBatchBytes, this::load);
     }
 
     public long totalEvents() {
