@@ -2,7 +2,7 @@ package io.streamlift.registry.raft;
 
 import static java.util.Objects.requireNonNull;
 
-import io.streamlift.storage.kv.RocksStore;
+import io.streamlift.registry.kv.RocksStore;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

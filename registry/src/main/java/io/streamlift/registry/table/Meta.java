@@ -3,9 +3,9 @@ package io.streamlift.registry.table;
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
-import io.streamlift.storage.kv.Cursor;
-import io.streamlift.storage.kv.Family;
-import io.streamlift.storage.kv.KeyValueStore;
+import io.streamlift.registry.kv.Cursor;
+import io.streamlift.registry.kv.Family;
+import io.streamlift.registry.kv.KeyValueStore;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 

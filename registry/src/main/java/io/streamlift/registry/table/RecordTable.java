@@ -2,10 +2,10 @@ package io.streamlift.registry.table;
 
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.storage.kv.Batch;
-import io.streamlift.storage.kv.Cursor;
-import io.streamlift.storage.kv.Family;
-import io.streamlift.storage.kv.KeyValueStore;
+import io.streamlift.registry.kv.Batch;
+import io.streamlift.registry.kv.Cursor;
+import io.streamlift.registry.kv.Family;
+import io.streamlift.registry.kv.KeyValueStore;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

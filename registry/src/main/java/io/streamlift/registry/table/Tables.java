@@ -1,7 +1,7 @@
 package io.streamlift.registry.table;
 
-import io.streamlift.storage.kv.Family;
-import io.streamlift.storage.kv.KeyValueStore;
+import io.streamlift.registry.kv.Family;
+import io.streamlift.registry.kv.KeyValueStore;
 import java.util.List;
 
 /** All of the registry's tables, over one store. */

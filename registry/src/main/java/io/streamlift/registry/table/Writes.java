@@ -1,7 +1,7 @@
 package io.streamlift.registry.table;
 
-import io.streamlift.storage.kv.Batch;
-import io.streamlift.storage.kv.KeyValueStore;
+import io.streamlift.registry.kv.Batch;
+import io.streamlift.registry.kv.KeyValueStore;
 
 /** The changes of the command being applied. */
 final class Writes {

@@ -41,7 +41,7 @@ import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.protocol.registry.Witness;
 import io.streamlift.protocol.registry.WorkItem;
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.storage.memory.MemoryStore;
+import io.streamlift.registry.kv.MemoryStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;

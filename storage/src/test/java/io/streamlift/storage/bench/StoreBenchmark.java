@@ -56,7 +56,9 @@ public final class StoreBenchmark {
             AtomicBoolean probing = new AtomicBoolean(Boolean.parseBoolean(args[4]));
             var probed = prober.submit(() -> probe(bench.storage, probing));
             benchmark.seal(bench, Long.parseLong(args[1]), Long.parseLong(args[2]), Integer.parseInt(args[3]), probing);
-            System.out.println("journal beside it: " + Bench.percentiles(probed.get()));
+            if (Boolean.parseBoolean(args[4])) {
+                System.out.println("journal beside it: " + Bench.percentiles(probed.get()));
+            }
             benchmark.load(bench);
             benchmark.page(bench, "warm", 200_000);
             benchmark.ids(bench);

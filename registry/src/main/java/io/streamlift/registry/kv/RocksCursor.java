@@ -1,4 +1,4 @@
-package io.streamlift.storage.kv;
+package io.streamlift.registry.kv;
 
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
@@ -14,11 +14,9 @@ final class RocksCursor implements Cursor {
     private final @Nullable Slice upper;
     private final ReadOptions options;
     private final RocksIterator iterator;
-    private final boolean backward;
     private boolean started;
 
-    RocksCursor(RocksDB db, ColumnFamilyHandle family, byte[] from, byte @Nullable [] toExclusive, boolean backward) {
-        this.backward = backward;
+    RocksCursor(RocksDB db, ColumnFamilyHandle family, byte[] from, byte @Nullable [] toExclusive) {
         lower = new Slice(from);
         upper = toExclusive == null ? null : new Slice(toExclusive);
         options = new ReadOptions().setIterateLowerBound(lower);
@@ -32,15 +30,9 @@ final class RocksCursor implements Cursor {
     public boolean next() {
         if (!started) {
             started = true;
-            if (backward) {
-                iterator.seekToLast();
-            } else {
-                iterator.seekToFirst();
-            }
+            iterator.seekToFirst();
         } else if (!iterator.isValid()) {
             return false;
-        } else if (backward) {
-            iterator.prev();
         } else {
             iterator.next();
         }

@@ -1,4 +1,4 @@
-package io.streamlift.storage.kv;
+package io.streamlift.registry.kv;
 
 /** Walks a range of keys, starting before the first. It may or may not see writes made after it was opened. */
 public interface Cursor extends AutoCloseable {

@@ -1,4 +1,4 @@
-package io.streamlift.storage.kv;
+package io.streamlift.registry.kv;
 
 import java.util.ArrayList;
 import java.util.Arrays;

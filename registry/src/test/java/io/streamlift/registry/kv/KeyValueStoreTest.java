@@ -1,16 +1,13 @@
-package io.streamlift.storage.kv;
+package io.streamlift.registry.kv;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.streamlift.storage.memory.MemoryStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,30 +37,10 @@ class KeyValueStoreTest {
                 Family family = FAMILIES.get(random.nextInt(FAMILIES.size()));
                 byte[] from = key();
                 byte[] to = random.nextInt(5) == 0 ? null : key();
-                assertThat(rocks.multiGet(family, List.of(from))).containsExactly(memory.get(family, from));
+                assertThat(rocks.get(family, from)).isEqualTo(memory.get(family, from));
                 assertThat(list(rocks.forward(family, from, to))).isEqualTo(list(memory.forward(family, from, to)));
-                assertThat(list(rocks.backward(family, from, to))).isEqualTo(list(memory.backward(family, from, to)));
             }
         }
-    }
-
-    @Test
-    void aCrashInMemoryReturnsToSomeWriteSinceTheFlush() {
-        Set<Integer> outcomes = new HashSet<>();
-        MemoryStore store = new MemoryStore();
-        store.write(randomBatch());
-        store.flush();
-        List<String> stages = new ArrayList<>(List.of(contents(store)));
-        for (int i = 0; i < 5; i++) {
-            store.write(randomBatch());
-            stages.add(contents(store));
-        }
-        for (int i = 0; i < 100; i++) {
-            MemoryStore copy = store.copy();
-            copy.crash(random);
-            outcomes.add(stages.indexOf(contents(copy)));
-        }
-        assertThat(outcomes).containsExactlyInAnyOrder(0, 1, 2, 3, 4, 5);
     }
 
     @Test
@@ -76,7 +53,7 @@ class KeyValueStoreTest {
             store.write(randomBatch());
         }
         for (String name : List.of("live", "copy")) {
-            try (RocksStore store = RocksStore.openExisting(directory.resolve(name), FAMILIES, MEMORY_BYTES)) {
+            try (RocksStore store = RocksStore.open(directory.resolve(name), FAMILIES, MEMORY_BYTES)) {
                 assertThat(contents(store)).isEqualTo(expected);
             }
         }

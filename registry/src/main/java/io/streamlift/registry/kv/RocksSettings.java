@@ -1,24 +1,20 @@
-package io.streamlift.storage.kv;
+package io.streamlift.registry.kv;
 
-import io.streamlift.protocol.Limits;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
-import org.rocksdb.ChecksumType;
 import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
-import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Priority;
 import org.rocksdb.RateLimiter;
 
-/** RocksDB's options for one store, and the native objects behind them. journal/sealed-store.md has the reasons. */
+/** RocksDB's options for one store, and the native objects behind them. */
 final class RocksSettings implements AutoCloseable {
     private static final long MIB = 1 << 20;
     private static final int CORES = Math.min(4, Runtime.getRuntime().availableProcessors());
@@ -28,7 +24,6 @@ final class RocksSettings implements AutoCloseable {
     private static final long BACKGROUND_BYTES_PER_SECOND = 128 * MIB * CORES;
 
     private static final long REFILL_MICROS = 2_000;
-    private static final long SHORT_LIFE_SECONDS = 2 * Limits.ID_MEMORY_MILLIS / 1000;
 
     private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
     private final long memoryBytes;
@@ -40,16 +35,16 @@ final class RocksSettings implements AutoCloseable {
         cache = own(new LRUCache(memoryBytes / 2, 3, false, 0.5));
     }
 
-    DBOptions database(boolean create) {
+    DBOptions database() {
         Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
         return own(new DBOptions())
-                .setCreateIfMissing(create)
-                .setCreateMissingColumnFamilies(create)
+                .setCreateIfMissing(true)
+                .setCreateMissingColumnFamilies(true)
                 .setAtomicFlush(true)
                 .setAvoidFlushDuringShutdown(true)
                 .setAvoidUnnecessaryBlockingIO(true)
                 .setDbWriteBufferSize(memoryBytes / 3)
-                // Written out in small steps at a steady pace, or the journal's flush queues behind a whole file.
+                // Written out in small steps at a steady pace, or the Raft log's flush queues behind a whole file.
                 .setBytesPerSync(MIB / 4)
                 .setWritableFileMaxBufferSize(MIB / 4)
                 .setRateLimiter(own(new RateLimiter(
@@ -60,7 +55,6 @@ final class RocksSettings implements AutoCloseable {
                         true)))
                 .setMaxBackgroundJobs(1 + CORES)
                 .setMaxCompactionTriggerWakeupSeconds(60)
-                // Expiring whole files by age requires every file to stay open: about 16 for each GiB.
                 .setMaxOpenFiles(-1)
                 .setManifestPreallocationSize(0)
                 .setMaxLogFileSize(4 * MIB)
@@ -90,17 +84,6 @@ final class RocksSettings implements AutoCloseable {
                         .setMemtablePrefixBloomSizeRatio(0.02);
             }
             case SCANS -> options.setBottommostCompressionType(CompressionType.LZ4_COMPRESSION);
-            case UNCHECKED_BULK -> {
-                table.setChecksumType(ChecksumType.kNoChecksum)
-                        .setBlockSize(16 << 10)
-                        .setIndexType(IndexType.kTwoLevelIndexSearch);
-                options.setLevel0FileNumCompactionTrigger(8);
-            }
-            case SHORT_LIVED -> {
-                table.setFilterPolicy(own(new BloomFilter(10)));
-                // Whole files expire, so nothing is ever rewritten, or read in the background.
-                options.setCompactionStyle(CompactionStyle.FIFO).setNumLevels(1).setTtl(SHORT_LIFE_SECONDS);
-            }
         }
         return options.setTableFormatConfig(table);
     }

@@ -1,4 +1,4 @@
-package io.streamlift.storage.kv;
+package io.streamlift.registry.kv;
 
 import static java.util.Objects.requireNonNull;
 
@@ -15,25 +15,15 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.SizeApproximationFlag;
-import org.rocksdb.Slice;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /** A {@link KeyValueStore} on RocksDB. Any number of threads may use it at once. */
 public final class RocksStore implements KeyValueStore {
-    private enum Mode {
-        CREATE,
-        EXISTING,
-        READ_ONLY
-    }
-
     static {
         RocksDB.loadLibrary();
     }
@@ -43,16 +33,11 @@ public final class RocksStore implements KeyValueStore {
     private final List<ColumnFamilyHandle> allHandles;
     private final Map<Family, ColumnFamilyHandle> handles = new HashMap<>();
     private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
-    private final CompactRangeOptions compaction = new CompactRangeOptions();
 
     private RocksStore(RocksSettings settings, RocksDB db, List<Family> families, List<ColumnFamilyHandle> allHandles) {
         this.settings = settings;
         this.db = db;
         this.allHandles = allHandles;
-        // Setting it allocates the flag, which a running compaction must already be watching.
-        compaction.setCanceled(false);
-        // Or a file of deletions that was moved to the last level whole would stay there with what it deletes.
-        compaction.setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
         for (int i = 0; i < families.size(); i++) {
             handles.put(families.get(i), allHandles.get(i));
         }
@@ -69,20 +54,6 @@ public final class RocksStore implements KeyValueStore {
         } catch (IOException e) {
             throw new UncheckedIOException("cannot create " + directory + ": " + e, e);
         }
-        return open(directory, families, memoryBytes, Mode.CREATE);
-    }
-
-    /** Opens a store that must be there. Where {@link #open} would start afresh, this reports damage. */
-    public static RocksStore openExisting(Path directory, List<Family> families, long memoryBytes) {
-        return open(directory, families, memoryBytes, Mode.EXISTING);
-    }
-
-    /** Opens an existing store without changing any of its files. */
-    public static RocksStore openReadOnly(Path directory, List<Family> families, long memoryBytes) {
-        return open(directory, families, memoryBytes, Mode.READ_ONLY);
-    }
-
-    private static RocksStore open(Path directory, List<Family> families, long memoryBytes, Mode mode) {
         RocksSettings settings = new RocksSettings(memoryBytes);
         List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
         for (Family family : families) {
@@ -92,16 +63,14 @@ public final class RocksStore implements KeyValueStore {
         // RocksDB insists on this family. It stays empty.
         descriptors.add(
                 new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, settings.family(Family.Tuning.SCANS)));
-        DBOptions options = settings.database(mode == Mode.CREATE);
+        DBOptions options = settings.database();
         List<ColumnFamilyHandle> handles = new ArrayList<>();
         try {
-            RocksDB db = mode == Mode.READ_ONLY
-                    ? RocksDB.openReadOnly(options, directory.toString(), descriptors, handles)
-                    : RocksDB.open(options, directory.toString(), descriptors, handles);
+            RocksDB db = RocksDB.open(options, directory.toString(), descriptors, handles);
             return new RocksStore(settings, db, families, handles);
         } catch (RocksDBException e) {
             settings.close();
-            throw mode == Mode.CREATE ? RocksErrors.translate("open", e) : RocksErrors.translateReopening(e);
+            throw RocksErrors.translate("open", e);
         }
     }
 
@@ -114,24 +83,9 @@ public final class RocksStore implements KeyValueStore {
         }
     }
 
-    /** One read for each key: the binding's own multi-get gives null for a damaged value, as if it were absent. */
-    @Override
-    public List<byte @Nullable []> multiGet(Family family, List<byte[]> keys) {
-        List<byte @Nullable []> values = new ArrayList<>(keys.size());
-        for (byte[] key : keys) {
-            values.add(get(family, key));
-        }
-        return values;
-    }
-
     @Override
     public Cursor forward(Family family, byte[] from, byte @Nullable [] toExclusive) {
-        return new RocksCursor(db, handle(family), from, toExclusive, false);
-    }
-
-    @Override
-    public Cursor backward(Family family, byte[] from, byte @Nullable [] toExclusive) {
-        return new RocksCursor(db, handle(family), from, toExclusive, true);
+        return new RocksCursor(db, handle(family), from, toExclusive);
     }
 
     @Override
@@ -160,43 +114,6 @@ public final class RocksStore implements KeyValueStore {
         }
     }
 
-    @Override
-    public long approximateBytes(Family family) {
-        try {
-            return db.getLongProperty(handle(family), "rocksdb.live-sst-files-size");
-        } catch (RocksDBException e) {
-            throw RocksErrors.translate("measure", e);
-        }
-    }
-
-    @Override
-    public long approximateBytes(Family family, byte[] from, byte[] toExclusive) {
-        try (Slice start = new Slice(from);
-                Slice limit = new Slice(toExclusive)) {
-            return db.getApproximateSizes(
-                            handle(family),
-                            List.of(new Range(start, limit)),
-                            SizeApproximationFlag.INCLUDE_FILES,
-                            SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
-        }
-    }
-
-    @Override
-    public void compact(Family family) {
-        try {
-            db.compactRange(handle(family), null, null, compaction);
-        } catch (RocksDBException e) {
-            if (!compaction.canceled()) {
-                throw RocksErrors.translate("compact", e);
-            }
-        }
-    }
-
-    @Override
-    public void cancelCompaction() {
-        compaction.setCanceled(true);
-    }
-
     /** Flushes, then makes a new directory that opens as a copy of the store. Its large files are hard links. */
     public void checkpoint(Path directory) {
         flush();
@@ -212,7 +129,6 @@ public final class RocksStore implements KeyValueStore {
         allHandles.forEach(ColumnFamilyHandle::close);
         db.close();
         unlogged.close();
-        compaction.close();
         settings.close();
     }
 
