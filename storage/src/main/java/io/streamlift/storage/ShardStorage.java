@@ -26,8 +26,8 @@ public interface ShardStorage {
     void seal(List<Seal> seals, long sealedBatches, Runnable applied);
 
     /**
-     * Calls back once every seal that this shard has made so far would survive a power cut, which takes a few hundred
-     * milliseconds. This is for seals that hold what was never journalled. Calls that wait together share the work.
+     * Calls back once every seal that this shard has made so far would survive a power cut, which takes about half a
+     * second. This is for seals that hold what was never journalled. Calls that wait together share the work.
      */
     void afterSealsDurable(Runnable durable);
 

@@ -136,7 +136,7 @@ class RecoveryTest {
 
     /** Some of the delays fall after the staged history is durable, and before the log has moved past it. */
     @ParameterizedTest
-    @ValueSource(ints = {300, 400, 500, 600, 700, 800, 900, 1000, 1100, 1200})
+    @ValueSource(ints = {500, 550, 600, 650, 700, 750, 800, 850, 900, 950, 1000})
     void historyThatWasOnlyStagedDoesNotReturnInPlaceOfNewEvents(int crashAfterMillis) {
         SimNode b = cluster.node("b");
         Traffic.fill(stream, 32);

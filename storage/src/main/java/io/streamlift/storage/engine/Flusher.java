@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Flusher {
     private static final long REST_MILLIS = 8;
-    private static final long AWAITED_REST_MILLIS = 1;
+    private static final long AWAITED_REST_MILLIS = 3;
 
     /** How long those who want their seals durable are left to gather, since every spill makes a run. */
-    private static final long GATHER_MILLIS = 100;
+    private static final long GATHER_MILLIS = 400;
 
     /** A spill should end before the next buffer is this full. */
     private static final double FINISH_BY_FULLNESS = 0.6;
@@ -27,7 +27,7 @@ final class Flusher {
     interface Listener {
         void bufferEmptied();
 
-        void spilled();
+        void spilled(boolean awaited);
 
         boolean isCrowded();
     }
@@ -121,7 +121,6 @@ final class Flusher {
     private void step(Spill spill) {
         if (spill.step()) {
             journal.release(spill.covers().replayFrom());
-            listener.spilled();
             finished(spill.covers());
         } else {
             lane.after(restMillis(spill), () -> step(spill));
@@ -138,6 +137,7 @@ final class Flusher {
     private synchronized void finished(Progress covered) {
         flushed = covered;
         spilling = false;
+        listener.spilled(!awaitingThis.isEmpty());
         awaitingThis.forEach(Runnable::run);
         awaitingThis.clear();
         watchForQuiet();

@@ -26,8 +26,8 @@ final class Running implements Flusher.Listener {
     }
 
     @Override
-    public void spilled() {
-        upkeep.spilled();
+    public void spilled(boolean awaited) {
+        upkeep.spilled(awaited);
     }
 
     @Override

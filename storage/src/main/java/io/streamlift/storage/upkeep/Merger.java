@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A merge goes a little faster than data arrives, so it ends before the next of its size is due, and the disk sees a
  * steady trickle instead of bursts. With no arrivals it rests after every piece. Several run at once, so that a long
  * one does not let small runs pile up.
+ *
+ * <p>Merges can be {@link #holdBack held back}, until there are so many runs that reads would suffer.
  */
 final class Merger {
     private static final long REST_MILLIS = 16;
@@ -27,12 +29,33 @@ final class Merger {
     /** How many pieces are freed for each that is written. */
     private static final int DELETED_PIECES = 16;
 
-    /** At this many times {@code growth} runs nothing rests, and at the second no more are let in. */
+    // Multiples of growth. At that many runs: merges are no longer held back; nothing rests; no more are let in.
+    private static final int OVERDUE = 8;
     private static final int HURRY = 12;
-
     private static final int CROWDED = 16;
 
-    private record Job(Merge merge, long sealedAtStart, long cutsAtStart) {}
+    private final class Job {
+        final Merge merge;
+        final long cutsAtStart = store.spillsWithCuts();
+        private double sealedAtStart = store.bytesSealed(tree);
+
+        Job(Merge merge) {
+            this.merge = merge;
+        }
+
+        boolean mayStep() {
+            return merge.isRewrite() || !isHeldBack();
+        }
+
+        boolean isBehind() {
+            return merge.passedBytes() < LEAD * (store.bytesSealed(tree) - sealedAtStart) || hasRuns(HURRY);
+        }
+
+        /** So that it does not make up in one burst for the time that it was held back. */
+        void forgiveDelay() {
+            sealedAtStart = store.bytesSealed(tree) - merge.passedBytes() / LEAD;
+        }
+    }
 
     /** Is told, on the lane, whenever a merge ends. */
     interface Listener {
@@ -50,6 +73,7 @@ final class Merger {
     private final Set<Table> toRewrite = new LinkedHashSet<>();
     private boolean wantsOneRun;
     private boolean running;
+    private int holds;
 
     Merger(SealedStore store, Tree tree, Lane lane, InstantSource clock, Findings findings, Listener listener) {
         this.store = store;
@@ -62,16 +86,30 @@ final class Merger {
 
     /** Callable from any thread. A crowded tree always has a merge running, or about to. */
     boolean isCrowded() {
-        return store.runs(tree).size() >= CROWDED * store.sizes().growth();
+        return hasRuns(CROWDED);
     }
 
     /** Starts whatever is due. */
     void consider() {
+        if (isHeldBack()) {
+            jobs.forEach(Job::forgiveDelay);
+        }
         plan();
         if (!running) {
             running = true;
             lane.execute(this::step);
         }
+    }
+
+    /** Leaves the disk to others for a while. Rewriting goes on, since that is what gives space back. */
+    void holdBack(long millis) {
+        holds++;
+        lane.after(millis, () -> {
+            if (--holds == 0) {
+                jobs.forEach(Job::forgiveDelay);
+                consider();
+            }
+        });
     }
 
     /** Merges all the runs, as soon as none is in use. */
@@ -89,26 +127,30 @@ final class Merger {
     private void step() {
         boolean deleted = store.files(tree)
                 .deleteSome((long) DELETED_PIECES * store.sizes().pieceBytes());
-        if (jobs.isEmpty() && !deleted) {
+        List<Job> ready = jobs.stream().filter(Job::mayStep).toList();
+        if (ready.isEmpty() && !deleted) {
             running = false;
             return;
         }
-        if (!jobs.isEmpty()) {
-            Job job = jobs.stream().filter(this::isBehind).findFirst().orElse(jobs.getFirst());
+        if (!ready.isEmpty()) {
+            Job job = ready.stream().filter(Job::isBehind).findFirst().orElse(ready.getFirst());
             jobs.remove(job);
-            if (job.merge().step()) {
+            if (job.merge.step()) {
                 plan();
-                listener.merged(store.spillsWithCuts() != job.cutsAtStart());
+                listener.merged(store.spillsWithCuts() != job.cutsAtStart);
             } else {
                 jobs.add(job);
             }
         }
-        lane.after(jobs.stream().anyMatch(this::isBehind) ? 0 : REST_MILLIS, this::step);
+        lane.after(jobs.stream().anyMatch(job -> job.mayStep() && job.isBehind()) ? 0 : REST_MILLIS, this::step);
     }
 
-    private boolean isBehind(Job job) {
-        return job.merge().passedBytes() < LEAD * (store.bytesSealed(tree) - job.sealedAtStart())
-                || store.runs(tree).size() >= HURRY * store.sizes().growth();
+    private boolean isHeldBack() {
+        return holds > 0 && !hasRuns(OVERDUE);
+    }
+
+    private boolean hasRuns(int timesGrowth) {
+        return store.runs(tree).size() >= timesGrowth * store.sizes().growth();
     }
 
     private void plan() {
@@ -118,11 +160,13 @@ final class Merger {
                 start(store.runs(tree), null);
             }
         }
-        for (List<SortedRun> chosen = choose(); jobs.size() < MAX_MERGES && !chosen.isEmpty(); chosen = choose()) {
+        for (List<SortedRun> chosen = choose();
+                !isHeldBack() && jobs.size() < MAX_MERGES && !chosen.isEmpty();
+                chosen = choose()) {
             start(chosen, null);
         }
         toRewrite.removeIf(Table::isRetired);
-        if (!toRewrite.isEmpty() && jobs.stream().noneMatch(job -> job.merge().isRewrite())) {
+        if (!toRewrite.isEmpty() && jobs.stream().noneMatch(job -> job.merge.isRewrite())) {
             planRewrite();
         }
     }
@@ -154,12 +198,10 @@ final class Merger {
     }
 
     private boolean isInUse(SortedRun run) {
-        return jobs.stream().anyMatch(job -> job.merge().uses(run));
+        return jobs.stream().anyMatch(job -> job.merge.uses(run));
     }
 
     private void start(List<SortedRun> inputs, @Nullable Table onlyTable) {
-        long cuts = store.spillsWithCuts();
-        jobs.add(new Job(
-                new Merge(store, tree, inputs, onlyTable, clock.millis(), findings), store.bytesSealed(tree), cuts));
+        jobs.add(new Job(new Merge(store, tree, inputs, onlyTable, clock.millis(), findings)));
     }
 }

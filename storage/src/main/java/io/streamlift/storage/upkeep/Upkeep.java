@@ -21,6 +21,7 @@ public final class Upkeep {
     private final Scrubber stateScrubber;
     private final Scrubber historyScrubber;
     private final Runnable afterMerge;
+    private final long afterImportMillis;
 
     /**
      * Does nothing until it is told of a spill.
@@ -36,6 +37,7 @@ public final class Upkeep {
             InstantSource clock,
             Runnable afterMerge) {
         this.afterMerge = afterMerge;
+        afterImportMillis = times.reclaimMillis() / 3;
         stateLane = new Lane(executor, scheduler);
         historyLane = new Lane(executor, scheduler);
         findings = new Findings(store, historyLane, times.firstScrubMillis());
@@ -47,13 +49,21 @@ public final class Upkeep {
         historyScrubber = new Scrubber(store, Tree.HISTORY, historyMerger, findings, historyLane, times);
     }
 
-    /** Says that there are new runs. */
-    public void spilled() {
+    /**
+     * Says that there are new runs.
+     *
+     * @param imported whether they hold history that is being copied in. That comes in bursts, during which the disk is
+     *     scarce, and in long stretches of one stream, which reads gain little from merging
+     */
+    public void spilled(boolean imported) {
         stateLane.execute(() -> {
             stateMerger.consider();
             tidier.consider();
         });
         historyLane.execute(() -> {
+            if (imported) {
+                historyMerger.holdBack(afterImportMillis);
+            }
             historyMerger.consider();
             reclaimer.consider(false);
         });

@@ -3,7 +3,8 @@ package io.streamlift.storage.upkeep;
 /**
  * How eagerly the store is kept up.
  *
- * @param reclaimMillis how long deletions are left to gather before their space is taken back
+ * @param reclaimMillis how long deletions are left to gather before their space is taken back. Merges wait a
+ *     third as long after an import
  * @param firstScrubMillis from a start until scrubbing goes on, and the longest between reports of the same damage
  * @param nextScrubMillis from the end of one scrub to the next
  */

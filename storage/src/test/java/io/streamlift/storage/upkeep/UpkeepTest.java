@@ -38,6 +38,7 @@ class UpkeepTest {
     private final List<DamagedRange> reports = new ArrayList<>();
     private final SealedStore store;
     private final Upkeep upkeep;
+    private boolean importing;
     private long nowMillis = Samples.NOW_MILLIS;
 
     UpkeepTest() {
@@ -61,6 +62,22 @@ class UpkeepTest {
                 .hasSize(2 + tables(Tree.STATES).size() + tables(Tree.HISTORY).size());
         assertThat(new History(store).read(StreamName.of("s3"), 0, 200, false, Integer.MAX_VALUE))
                 .hasSize(200);
+    }
+
+    @Test
+    void historyIsNotMergedDuringAnImportUnlessThatGoesOnForLong() {
+        importing = true;
+        for (int round = 0; round < 200; round++) {
+            addToTenStreams(round);
+            tasks.runFor(100);
+            assertThat(upkeep.isCrowded()).isFalse();
+            if (round == 19) {
+                assertThat(store.runs(Tree.HISTORY)).hasSize(20);
+            }
+        }
+
+        tasks.idle();
+        assertThat(store.runs(Tree.HISTORY)).hasSizeLessThan(15);
     }
 
     @Test
@@ -186,7 +203,7 @@ class UpkeepTest {
     private void seal(Seal... seals) {
         store.apply(List.of(seals), 0, 0);
         store.spillNow(nowMillis);
-        upkeep.spilled();
+        upkeep.spilled(importing);
     }
 
     private static List<Chunk> chunks(int from, int to) {
