@@ -66,12 +66,15 @@ final class Jobs {
             pull();
         }
 
+        /** The next pass must know of a target that was given up a moment ago, or it would choose it again. */
         void pause() {
             asking = true;
-            home.host.schedule(PAUSE_MILLIS, () -> {
-                asking = false;
-                pull();
-            });
+            home.host.schedule(
+                    PAUSE_MILLIS,
+                    () -> gatherAvoided(() -> {
+                        asking = false;
+                        pull();
+                    }));
         }
     }
 
@@ -99,7 +102,7 @@ final class Jobs {
         }
         limit(jobs.stream().filter(job -> job.kind() == Job.Kind.WAVE).toList());
         if (!jobs.isEmpty()) {
-            gatherAvoided();
+            gatherAvoided(() -> {});
         }
         for (Job job : jobs) {
             if (!pullers.containsKey(job.id())) {
@@ -110,14 +113,17 @@ final class Jobs {
         }
     }
 
-    private void gatherAvoided() {
+    private void gatherAvoided(Runnable then) {
         NodeList[] byShard = new NodeList[shards.count()];
         shards.ask(
                 (shard, done) -> {
                     byShard[shard.context().index] = shard.context().setbacks.avoided();
                     done.run();
                 },
-                () -> avoided = Arrays.stream(byShard).reduce(NodeList.EMPTY, NodeList::union));
+                () -> {
+                    avoided = Arrays.stream(byShard).reduce(NodeList.EMPTY, NodeList::union);
+                    then.run();
+                });
     }
 
     /** Waves share one budget, so the strictest limits apply to all. */
