@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -47,6 +48,31 @@ class SocketsTest {
             }
 
             assertThat(wrong.get()).isEmpty();
+        }
+    }
+
+    @Test
+    void aBatchKeepsItsPlaceAmongTheCallersAppends() throws Exception {
+        List<Long> arrived = new CopyOnWriteArrayList<>();
+        try (FakeNode node = new FakeNode(() -> request -> {
+                    arrived.add(((Request.Append) request).expected());
+                    return echoExpectedPosition(request);
+                });
+                StreamliftClient client = StreamliftClient.connect(node.address())) {
+            CompletableFuture<Void> lastIsMade = new CompletableFuture<>();
+            List<CompletableFuture<AppendResult>> results = new CopyOnWriteArrayList<>();
+            results.add(client.append("s", 0, ONE_EVENT));
+            CompletableFuture<Void> batch = client.batch(() -> {
+                lastIsMade.join();
+                results.add(client.append("s", 1, ONE_EVENT));
+                results.add(client.append("s", 2, ONE_EVENT));
+            });
+            results.add(client.append("s", 3, ONE_EVENT));
+            lastIsMade.complete(null);
+            batch.get();
+
+            assertThat(results).extracting(CompletableFuture::join).hasOnlyElementsOfType(AppendResult.Appended.class);
+            assertThat(arrived).containsExactly(0L, 1L, 2L, 3L);
         }
     }
 
