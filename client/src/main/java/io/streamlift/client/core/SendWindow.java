@@ -9,13 +9,14 @@ import java.util.Arrays;
  * the queue in the client, where waiting costs the cluster nothing. At the node, a request that waits too long is timed
  * out and tried at the other members, which is how overload used to feed on itself (journal/client-overload.md).
  *
- * <p>Two rules keep a few stuck streams from holding up the node's others. An attempt takes up room for a second
- * at most, and trouble counts only if it is spread over many streams.
+ * <p>Three rules keep stuck streams from holding up the node's others. An attempt takes up room for a second at most.
+ * Trouble counts only if it is spread over many streams. And a light load is never held back: it is not what overloads
+ * a node, and its trouble is more likely that of streams that wait for the registry.
  */
 final class SendWindow {
     static final int MOST = 8_192;
 
-    /** Small, because a node of one core may have a hundred clients. */
+    /** The least size, and what may be sent in each tick whatever is outstanding. */
     static final int LEAST = 32;
 
     /**
@@ -40,6 +41,7 @@ final class SendWindow {
     /** A refusal keeps its room until the next tick. It is so quick that nothing else would slow the asking. */
     private int takenByRefusals;
 
+    private int sentThisTick;
     private int size = MOST;
     private long tick;
 
@@ -55,11 +57,12 @@ final class SendWindow {
     private int mostTaken;
 
     boolean hasRoom() {
-        return taken + takenByRefusals < size;
+        return taken + takenByRefusals < size || sentThisTick < LEAST;
     }
 
     void sent(Call call) {
         call.sentTick = tick;
+        sentThisTick += call.weight();
         take(call, call.weight());
         mostTaken = Math.max(mostTaken, taken + takenByRefusals);
     }
@@ -92,6 +95,7 @@ final class SendWindow {
         taken -= takenByTick[oldest];
         takenByTick[oldest] = 0;
         takenByRefusals = 0;
+        sentThisTick = 0;
         if (answers == 0) {
             return false;
         }

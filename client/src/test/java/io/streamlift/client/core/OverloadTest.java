@@ -87,6 +87,26 @@ class OverloadTest {
     }
 
     @Test
+    void streamsThatWaitForTheRegistryDoNotHoldUpALightLoad() {
+        cluster.node(1).script = request -> {
+            if (((Request.Append) request).stream().equals(ScriptedCluster.STREAM)) {
+                return List.of(new Response.Appended(request.id(), 0, 1));
+            }
+            atNode.add(new Arrival(cluster.nowMillis(), request));
+            return List.of();
+        };
+        flushMillis = 1_000;
+        for (int round = 0; round < 200; round++) {
+            offer(12, 1);
+            List<Response> settled = cluster.startAppend(ScriptedCluster.STREAM, Request.ANY_POSITION);
+            offer(0, 30);
+            assertThat(settled).hasSize(1);
+        }
+
+        assertThat(cluster.client.counters().get("overloaded_nodes_total")).isPositive();
+    }
+
+    @Test
     void aNodeThatIsOnlySlowIsGivenAllItsLoad() {
         offer(2, 100);
         flushMillis = 500;
