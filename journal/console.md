@@ -28,7 +28,8 @@ no average says so. The 45 buckets are round numbers, so that Prometheus gets th
 | Each member, adding up 1,000 such nodes | 0.3 to 0.5 ms a second |
 
 **What it cannot see.** The clock starts when a shard takes the append up. Waiting in a socket, the network, and a client's retries are
-not in it. So the page also counts requests that were turned away, and an append that times out is in the histogram.
+not in it. So the page also counts requests that were turned away, and an append that times out is in the histogram. In one small demo on a
+machine with several times more work than cores, the page showed a p99 of 37 ms before the wave and 218 ms in it, where the clients measured about 45 and 400 to 500.
 
 ## Smaller choices
 

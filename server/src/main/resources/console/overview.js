@@ -34,11 +34,7 @@ export function overview(known) {
             "div.waves",
             active.map((wave) => activeWave(wave, known.recent)),
           ),
-          h(
-            "div.heading",
-            h("h2", active.length > 0 ? "Progress and append latency" : "Append latency"),
-            h("div.choices", ranges),
-          ),
+          h("div.heading", h("h2", "Waves and append latency"), h("div.choices", ranges)),
           chart(known),
         ),
         endedWaves(known.waves),

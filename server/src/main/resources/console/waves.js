@@ -59,7 +59,7 @@ export function endedWaves(waves) {
     .slice(0, ENDED_SHOWN)
     .map((wave) => [
       `Wave ${wave.id}`,
-      goalOf(wave),
+      h("span.prose", goalOf(wave)),
       badge(LEVELS[wave.state], wave.state),
       `${count(wave.upgraded)} of ${count(wave.selected)}${wave.lost > 0 ? `, ${count(wave.lost)} lost` : ""}`,
       duration((Date.parse(wave.ended) - Date.parse(wave.started)) / 1000),
