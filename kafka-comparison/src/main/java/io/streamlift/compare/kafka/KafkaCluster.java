@@ -23,6 +23,7 @@ final class KafkaCluster implements AutoCloseable {
     private static final int CONTROLLERS = 3;
     private static final int FIRST_CONTROLLER_ID = 100;
     private static final int LOG_LINES_SHOWN = 15;
+    private static final int PARTITION_DEPTH = 3;
 
     private final Path dir;
     private final Tuning tuning;
@@ -123,6 +124,13 @@ final class KafkaCluster implements AutoCloseable {
         reaper.close();
         processes.forEach(Process::destroyForcibly);
         processes.forEach(process -> process.onExit().join());
+        // Each partition is a directory, and removing one can wait milliseconds for the disk.
+        try (Stream<Path> paths = Files.walk(dir, PARTITION_DEPTH)) {
+            paths.filter(path -> path.getNameCount() == dir.getNameCount() + PARTITION_DEPTH).toList().parallelStream()
+                    .forEach(FileTrees::delete);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         FileTrees.delete(dir);
     }
 
