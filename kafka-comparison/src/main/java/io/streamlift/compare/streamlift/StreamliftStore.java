@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Each lane has a client of its own. */
 public final class StreamliftStore implements Store {
-    /** As long as Kafka's producer keeps trying. */
-    private static final Duration DEADLINE = Duration.ofMinutes(2);
+    /** The longest there can be. Kafka's producer keeps trying for two minutes. */
+    private static final Duration DEADLINE = Duration.ofSeconds(90);
 
     private static final int BYTES_IN_FLIGHT = 128 << 20;
     private static final int READERS = 256;
