@@ -26,7 +26,7 @@ so that both ends are told.
 | `STREAMLIFT_SERVER_JAVA_OPTS='-XX:+UseG1GC -XX:MaxGCPauseMillis=10'` | 28, 57, 25 ms | 2,148 |
 
 They do say that the collector is not what 9 cores were spent on at 20,000 appends/s. A comparison of one loop a node with five was given up, as the machine was by then at
-a load of 128. Neither that nor the collector on one core has been measured.
+a load of 128. That has not been measured. [collectors.md](collectors.md) has the collectors on one core.
 
 **Processes that must not outlive a run.** A shutdown hook misses kill -9, and a child that watches its parent misses it while paused. A small shell holds a pipe from the
 JVM and kills the cluster when it closes; `LocalClusterTest` does both at once.

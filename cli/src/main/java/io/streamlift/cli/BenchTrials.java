@@ -88,7 +88,7 @@ final class BenchTrials {
         List<Integer> replicas;
 
         @Option(names = "--rest", paramLabel = "S", description = "Seconds to wait after loading." + DEFAULT)
-        int rest = 150;
+        int rest = 180;
 
         @Option(names = "--seconds", paramLabel = "S", description = "How long to watch each size." + DEFAULT)
         int seconds = 60;

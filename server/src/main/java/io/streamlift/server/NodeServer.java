@@ -100,6 +100,8 @@ public final class NodeServer {
         NodeSettings settings = new NodeSettings(
                 options.name(), options.zone(), options.advertised(), options.advertisedHttp(), heapBytes / 3);
         node = new Node(settings, storage.storage(), hosts, UUID::randomUUID, new Outcome());
+        Ebb ebb = new Ebb(() -> node.stats().snapshot().getOrDefault("cached_replicas", 0L), Ebb::collectInBackground);
+        acceptor.repeat(Ebb.CHECK_MILLIS, ebb::check);
         kurrent = new KurrentApi(options.advertisedHttp(), new GrpcDoorkeeper(gate), this::ownClient, this::isServing);
         http = new HttpApi(
                 Addresses.resolve(options.http()), gate, this::ownClient, this::isServing, this::stats, kurrent::adopt);

@@ -1,0 +1,42 @@
+# The collector, on one core and at rest
+
+**Problem.** A node may have one core, where a concurrent collector's work comes out of the loop's time, and one that stops the world might be no worse. And an idle node should
+need 512 MiB and 2% of a core. `bin/streamlift bench idle --small --replicas 200000` showed 902 MiB and 3.0%, with 54 MiB of the heap in use.
+
+All figures but those of the small machines were taken on a busy machine, at a load of 70 to 160 on 20 cores. Runs one after another could not be compared there, so each node of
+**one** cluster got different flags. They are single runs.
+
+## Five collectors on one core
+
+`bin/streamlift bench one-core --depth 0.05` at commit `f559cd8`: each node pinned to a core, with a heap of 1.6 GiB, 1,790 appends/s and 43,000 tails. Shares of the core and memory are
+for the 40 s before the wave. Pauses are in ms, as median and longest.
+
+| | all | the collector's threads | resident MiB | pauses before | in the wave's first two minutes |
+|---|---|---|---|---|---|
+| **ZGC**, young collections every 2 s | 43.1% | 3.3% | 1,151 | 0.0, 0.1 | 0.0, 0.1 |
+| Shenandoah, generational | 47.7% | 4.8% | 2,124 | 0.2, 0.7 | 0.2, 6.8 |
+| G1, `MaxGCPauseMillis=10` | 38.1% | 1.8% | 1,013 | 13.8, 18.9 | 20.8, 153 |
+| Serial, `-Xmn32m` | 36.0% | 1.3% | 1,008 | 11.1, 29.5 | 14.5, 128 |
+| Parallel, `-Xmn32m` | 38.0% | 1.3% | 980 | 11.0, 23.0 | 14.5, 103 |
+
+**ZGC stays.** The three that stop the world save 5 to 7 points of the core, less from their own threads than from cheaper code in the loop. But they stand still for 0.8 to 1.5% of the time before the wave
+has even begun, so their pause is the p99. Later in that run, with the machine swamped, Serial and Parallel each stopped for 2.6 s, which peers take for death. Shenandoah costs more of both than ZGC.
+
+Virtual machines with one core, under the same load at an earlier commit, agreed: G1's median pause was 36 to 43 ms, and Serial's 16 to 48. There, young collections every 10 s instead of 2 cut ZGC from
+3-4% of the core to 1%, for 0.2 GB more memory, so the timer is now 10 s.
+
+**The compiler** takes more than any collector while a wave is young: 30 to 40% of the node's time for half a minute. Two remedies failed on those machines. Without C2 the loop costs half as much again. With
+its threads at low priority, the loop stays 40% dearer for minutes.
+
+## At rest
+
+1. **ZGC keeps free memory for five minutes.** With `ZUncommitDelay=20` and the slower timer, a node with 200,000 replicas fell to 334 MiB and 1.6%. (Storage had been replaced meanwhile, and may have its part in that.)
+2. I took that for the answer, but 800,000 replicas gave 968 MiB, 150 s after loading. The collector's log showed 526 MiB in use and only young collections: the evicted replicas were dead in the old generation, and nothing
+   gave it cause to look. On the next node a full collection went from 460 MiB to 118.
+3. `ZCollectionIntervalMajor=60` cured it: 335 MiB. But that collection took over half a second of the core, and a busy node would pay it every minute for nothing.
+4. So `Ebb` asks for one whenever the number of cached replicas has fallen to a quarter of its peak. With 800,000 replicas, the worst node then had at most 502 MiB and took 1.8% of a core in the fourth minute of its rest. 1,600,000 has not been run with it.
+
+`TrimNativeHeapInterval` gave back about 100 MiB more. It is left off, since the target does not need it and its effect on a busy loop was not measured. Of the idle processor time, about 0.5% of a core is ZGC's
+director, which wakes a hundred times a second, and 1% the node's own ticks and heartbeats.
+
+**Not measured:** the collectors on many cores, and whether giving memory back slows the start of a wave, which must then touch fresh pages.
