@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>io.streamlift</groupId>
+      <artifactId>streamlift-registry</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.streamlift</groupId>
       <artifactId>streamlift-local-cluster</artifactId>
       <version>${project.version}</version>
     </dependency>

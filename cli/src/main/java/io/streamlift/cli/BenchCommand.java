@@ -31,7 +31,8 @@ import picocli.CommandLine.Option;
             BenchTrials.OfRestart.class,
             BenchTrials.OfIdle.class,
             BenchTrials.OfOneCore.class,
-            BenchTrials.OfFollowers.class
+            BenchTrials.OfFollowers.class,
+            BenchRegistryCommand.class
         })
 final class BenchCommand implements Callable<Integer> {
     private static final int HOT_RATE = 4000;

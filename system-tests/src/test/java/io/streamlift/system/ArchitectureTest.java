@@ -52,7 +52,7 @@ class ArchitectureTest {
         mayUse("sim", "protocol", "client", "storage", "registry", "node");
         mayUse("authority", "protocol");
         mayUse("local", "protocol", "client", "authority");
-        mayUse("workload", "protocol", "client", "local");
+        mayUse("workload", "protocol", "client", "local", "registry\\.link");
         mayUse("faults", "protocol", "client", "local");
     }
 
