@@ -140,6 +140,10 @@ final class Members {
         }
     }
 
+    void close() {
+        List.copyOf(connections.values()).forEach(Connection::close);
+    }
+
     private void locate(String address) {
         Connection connection = connections.get(address);
         if (connection == null || !connection.isReady() || !asked.add(connection)) {

@@ -1,10 +1,6 @@
 package io.streamlift.registry.link;
 
 import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
@@ -43,9 +39,9 @@ public final class RegistryLink implements AutoCloseable {
         }
     }
 
-    private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
-            1, new DefaultThreadFactory("registry-link", true), NioIoHandler.newFactory());
-    private final EventLoop loop = group.next();
+    private final LinkThreads threads;
+    private final boolean ownsThreads;
+    private final EventLoop loop;
     private final List<String> seeds;
     private final Members members;
 
@@ -63,11 +59,19 @@ public final class RegistryLink implements AutoCloseable {
 
     /** As a node with this certificate, or in the clear if it is null. */
     public RegistryLink(List<String> addresses, @Nullable Tls tls) {
+        this(addresses, tls, null);
+    }
+
+    /** As above, on threads that many links share, or on one of its own if they are null. */
+    public RegistryLink(List<String> addresses, @Nullable Tls tls, @Nullable LinkThreads shared) {
         if (addresses.isEmpty()) {
             throw new IllegalArgumentException("give the address of at least one registry member");
         }
         addresses.forEach(Addresses::parse);
         seeds = List.copyOf(addresses);
+        ownsThreads = shared == null;
+        threads = shared == null ? new LinkThreads(1) : shared;
+        loop = threads.next();
         members = new Members(loop, RegistryTls.calling(tls), seeds, this::dispatch);
     }
 
@@ -89,12 +93,15 @@ public final class RegistryLink implements AutoCloseable {
 
     @Override
     public void close() {
-        if (!group.isShuttingDown()) {
+        if (!loop.isShuttingDown()) {
             loop.execute(() -> {
                 closed = true;
                 List.copyOf(open).forEach(question -> giveUp(question, "the link to the registry is closed"));
+                members.close();
             });
-            var _ = group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+            if (ownsThreads) {
+                threads.close();
+            }
         }
     }
 
@@ -162,6 +169,9 @@ public final class RegistryLink implements AutoCloseable {
 
     private void onTimer() {
         timerSet = false;
+        if (closed) {
+            return;
+        }
         long now = System.nanoTime();
         for (Question late : open.stream()
                 .takeWhile(question -> now - question.askedNanos >= DEADLINE_NANOS)

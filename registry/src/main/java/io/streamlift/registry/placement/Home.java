@@ -2,6 +2,7 @@ package io.streamlift.registry.placement;
 
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.stream.StreamName;
 import java.util.Arrays;
 import java.util.List;
 
@@ -11,15 +12,21 @@ import java.util.List;
  */
 final class Home {
     /** The factor at which load is evened out. */
-    private static final int USUAL_FACTOR = 3;
+    static final int USUAL_FACTOR = 3;
 
+    private final int id;
     private final List<Integer> slots;
     private final NodeList[] variants = new NodeList[Ring.WINDOW];
     private final int[] uses = new int[Ring.WINDOW];
 
     Home(int id, List<Integer> slots, Placement placement) {
+        this.id = id;
         this.slots = slots;
         Arrays.setAll(variants, variant -> placement.grow(NodeList.of(id), Limits.MAX_FACTOR, NodeList.EMPTY, variant));
+    }
+
+    int id() {
+        return id;
     }
 
     List<Integer> slots() {
@@ -29,16 +36,17 @@ final class Home {
     /**
      * Takes the variant that has been used least and whose replicas have least so far, and adds to their counts. Equal
      * use alone is not enough: where zones differ in size, some nodes are in more windows than others. Nodes of the old
-     * row count as a little lighter, since keeping them moves no data.
+     * row count as a little lighter, since keeping them moves no data, and as weightless if the slot is heavy.
      */
-    NodeList takeRow(NodeList old, int weight, int[] replicas) {
+    NodeList takeRow(NodeList old, boolean heavy, int weight, int[] replicas) {
+        int discount = heavy ? StreamName.SLOTS : slots.size() / 16;
         int best = 0;
         int least = Integer.MAX_VALUE;
         for (int variant = 0; variant < variants.length; variant++) {
             int cost = uses[variant];
             for (int place = 1; place < Math.min(USUAL_FACTOR, variants[variant].size()); place++) {
                 int node = variants[variant].get(place);
-                cost += replicas[node] - (isUsual(node, old) ? slots.size() / 16 : 0);
+                cost += replicas[node] - (isUsual(node, old) ? discount : 0);
             }
             if (cost < least) {
                 least = cost;

@@ -21,15 +21,18 @@ import java.util.function.Predicate;
 public final class SlotTables {
     public static final List<NodeList> EMPTY = Collections.nCopies(StreamName.SLOTS, NodeList.EMPTY);
 
+    /** Shares are reckoned in these parts of a slot. */
+    private static final int PRECISION = 1024;
+
     private SlotTables() {}
 
     /** Gives each accepting node an equal share of the slots. Moves few homes, and keeps replicas where it can. */
     public static List<NodeList> spread(List<NodeList> old, Placement placement) {
-        return spread(old, placement, Heat.NONE);
+        return spread(old, placement, Heat.NONE, Bulk.NONE);
     }
 
-    /** As above, but hot slots are kept apart, and their nodes get fewer of the others. */
-    public static List<NodeList> spread(List<NodeList> old, Placement placement, Heat heat) {
+    /** As above, but hot slots are kept apart, and their nodes get fewer of the others, as do those with much on their disks. */
+    public static List<NodeList> spread(List<NodeList> old, Placement placement, Heat heat, Bulk bulk) {
         NodeList nodes = placement.accepting();
         if (nodes.isEmpty()) {
             return old;
@@ -39,9 +42,11 @@ public final class SlotTables {
         int[] replicas = new int[nodes.stream().max().orElseThrow() + 1];
         // More than a node's whole share could not be made up for.
         IntUnaryOperator extra = slot -> (int) Math.min(heat.extra(slot), StreamName.SLOTS / nodes.size());
-        dealHomes(old, nodes, heat).forEach((id, slots) -> {
+        dealHomes(old, nodes, heat, bulk).forEach((id, slots) -> {
             homes.add(new Home(id, slots, placement));
-            replicas[id] = slots.stream().mapToInt(extra::applyAsInt).sum();
+            // A node that is to have less counts as having the difference already.
+            long spared = Math.round((1 - bulk.share(id)) * (Home.USUAL_FACTOR - 1) * StreamName.SLOTS / nodes.size());
+            replicas[id] = slots.stream().mapToInt(extra::applyAsInt).sum() + (int) spared;
         });
         int rounds = homes.stream().mapToInt(home -> home.slots().size()).max().orElseThrow();
         // Homes take turns, so that each sees the load that its neighbours have placed so far.
@@ -49,7 +54,8 @@ public final class SlotTables {
             for (Home home : homes) {
                 if (round < home.slots().size()) {
                     int slot = home.slots().get(round);
-                    rows[slot] = home.takeRow(old.get(slot), 1 + extra.applyAsInt(slot), replicas);
+                    rows[slot] = home.takeRow(
+                            old.get(slot), bulk.weighsDown(slot, home.id()), 1 + extra.applyAsInt(slot), replicas);
                 }
             }
         }
@@ -84,6 +90,9 @@ public final class SlotTables {
 
     private static List<NodeList> rewrite(
             List<NodeList> old, Predicate<NodeList> affected, BiFunction<NodeList, Integer, NodeList> change) {
+        if (old.stream().noneMatch(affected)) {
+            return old;
+        }
         List<NodeList> rows = new ArrayList<>(old);
         for (int slot = 0; slot < rows.size(); slot++) {
             if (affected.test(rows.get(slot))) {
@@ -93,7 +102,7 @@ public final class SlotTables {
         return List.copyOf(rows);
     }
 
-    private static Map<Integer, List<Integer>> dealHomes(List<NodeList> old, NodeList nodes, Heat heat) {
+    private static Map<Integer, List<Integer>> dealHomes(List<NodeList> old, NodeList nodes, Heat heat, Bulk bulk) {
         Map<Integer, List<Integer>> slotsByHome = new LinkedHashMap<>();
         Map<Integer, Long> extras = new LinkedHashMap<>();
         for (int i = 0; i < nodes.size(); i++) {
@@ -107,9 +116,9 @@ public final class SlotTables {
             extras.merge(home, heat.extra(slot), Long::sum);
             dealt.set(slot);
         }
-        Map<Integer, Integer> quotas = quotas(extras);
+        Map<Integer, Integer> quotas = quotas(extras, bulk);
         Deque<Integer> homeless = new ArrayDeque<>();
-        for (int slot = dealt.nextClearBit(0); slot < StreamName.SLOTS; slot = dealt.nextClearBit(slot + 1)) {
+        for (int slot : bulk.slotsByWeight().filter(slot -> !dealt.get(slot)).toArray()) {
             int home = old.get(slot).first(_ -> true);
             List<Integer> slots = slotsByHome.get(home);
             if (slots != null && slots.size() < quotas.getOrDefault(home, 0)) {
@@ -135,11 +144,15 @@ public final class SlotTables {
     }
 
     /** Slots are also what evens out bytes, so heat changes a node's share by no more than about half. */
-    private static Map<Integer, Integer> quotas(Map<Integer, Long> extras) {
+    private static Map<Integer, Integer> quotas(Map<Integer, Long> extras, Bulk bulk) {
         long share = Math.ceilDiv(StreamName.SLOTS, extras.size());
         long meanExtra = extras.values().stream().mapToLong(Long::longValue).sum() / extras.size();
         Map<Integer, Long> wishes = new LinkedHashMap<>();
-        extras.forEach((home, extra) -> wishes.put(home, share + Math.clamp(meanExtra - extra, -share / 2, share / 2)));
+        extras.forEach((home, extra) -> wishes.put(
+                home,
+                Math.round(PRECISION
+                        * bulk.share(home)
+                        * (share + Math.clamp(meanExtra - extra, -share / 2, share / 2)))));
         long wished = wishes.values().stream().mapToLong(Long::longValue).sum();
         Map<Integer, Integer> quotas = new LinkedHashMap<>();
         wishes.forEach((home, wish) -> quotas.put(home, (int) (wish * StreamName.SLOTS / wished)));

@@ -12,9 +12,11 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers the requests of many nodes into few commands, since Ratis commits about as many large ones a second as small.
@@ -24,15 +26,26 @@ final class Proposer {
     /** Keeps one apply to a few milliseconds. */
     private static final int COMMAND_WEIGHT = 1024;
 
-    /** About a second of work. More would only be answered after its senders had given up. */
+    /** About a second of work. */
     private static final int QUEUED_WEIGHT = 128 * COMMAND_WEIGHT;
+
+    /** A sender gives up after three seconds and asks again, so a longer queue would hold nothing but repeats. */
+    private static final long LONGEST_WAIT_NANOS = 1_000_000_000;
 
     /** Enough to keep the log's flush and the state machine busy at once. */
     private static final int IN_FLIGHT = 3;
 
     private static final long SPACING_NANOS = 15_000_000;
 
-    private record Entry(RegistryRequest request, int weight, CompletableFuture<RegistryReply> reply) {}
+    /** While only heartbeats wait, as they do in a cluster at rest. Nobody is held up by those. */
+    private static final long IDLE_SPACING_NANOS = 50_000_000;
+
+    private record Entry(
+            RegistryRequest request, int weight, long queuedNanos, CompletableFuture<RegistryReply> reply) {
+        Entry(RegistryRequest request, int weight) {
+            this(request, weight, System.nanoTime(), new CompletableFuture<>());
+        }
+    }
 
     private final Function<List<RegistryRequest>, CompletableFuture<List<RegistryReply>>> commit;
     private final ScheduledExecutorService thread;
@@ -40,11 +53,18 @@ final class Proposer {
     /** Heartbeats and operators go first, so that a flood of changes makes no node look dead. */
     private final Deque<Entry> urgent = new ArrayDeque<>();
 
+    /** Someone's append waits for each of these, so they do not queue behind a wave. */
+    private final Deque<Entry> creations = new ArrayDeque<>();
+
     private final Deque<Entry> changes = new ArrayDeque<>();
     private int queuedWeight;
     private int inFlight;
-    private long dueNanos = System.nanoTime();
-    private boolean timerSet;
+    private long sentNanos = System.nanoTime() - IDLE_SPACING_NANOS;
+
+    /** Whether anything but heartbeats has come since the queues were last empty. */
+    private boolean awaited;
+
+    private @Nullable ScheduledFuture<?> timer;
 
     Proposer(
             Function<List<RegistryRequest>, CompletableFuture<List<RegistryReply>>> commit,
@@ -58,29 +78,48 @@ final class Proposer {
         List<Entry> parts = split(request);
         int weight = parts.stream().mapToInt(Entry::weight).sum();
         boolean bulk = request instanceof NodeRequest.Change;
+        boolean creates = request instanceof NodeRequest.Change change
+                && change.changes().stream().anyMatch(RecordChange.Create.class::isInstance);
+        boolean wake;
         synchronized (this) {
-            if (bulk ? queuedWeight > QUEUED_WEIGHT : urgent.size() > QUEUED_WEIGHT / 8) {
+            if (isFull(bulk, creates)) {
                 return CompletableFuture.completedFuture(new RegistryReply.Unavailable("the registry is overloaded"));
             }
+            boolean hastens = !awaited && !(request instanceof NodeRequest.Heartbeat);
+            boolean fills = queuedWeight < COMMAND_WEIGHT && queuedWeight + weight >= COMMAND_WEIGHT;
+            wake = queuedWeight == 0 || hastens || fills;
+            awaited |= hastens;
             queuedWeight += weight;
-            (bulk ? changes : urgent).addAll(parts);
+            (creates ? creations : bulk ? changes : urgent).addAll(parts);
         }
-        thread.execute(this::drain);
+        if (wake) {
+            thread.execute(this::drain);
+        }
         return parts.stream()
                 .map(Entry::reply)
                 .reduce((first, rest) -> first.thenCombine(rest, Proposer::merge))
                 .orElseThrow();
     }
 
+    /** A wave alone cannot take the room of creations. */
+    private boolean isFull(boolean bulk, boolean creates) {
+        if (!bulk) {
+            return urgent.size() > QUEUED_WEIGHT / 8;
+        }
+        Entry oldest = (creates ? creations : changes).peek();
+        return (oldest != null && System.nanoTime() - oldest.queuedNanos() > LONGEST_WAIT_NANOS)
+                || queuedWeight > (creates ? QUEUED_WEIGHT + QUEUED_WEIGHT / 4 : QUEUED_WEIGHT);
+    }
+
     /** Each change stands alone, so a long list may be spread over several commands. */
     private static List<Entry> split(RegistryRequest request) {
         if (!(request instanceof NodeRequest.Change(Witness sender, List<RecordChange> all)) || all.isEmpty()) {
-            return List.of(new Entry(request, 1, new CompletableFuture<>()));
+            return List.of(new Entry(request, 1));
         }
         List<Entry> parts = new ArrayList<>();
         for (int from = 0; from < all.size(); from += COMMAND_WEIGHT) {
             List<RecordChange> part = all.subList(from, Math.min(all.size(), from + COMMAND_WEIGHT));
-            parts.add(new Entry(new NodeRequest.Change(sender, part), part.size(), new CompletableFuture<>()));
+            parts.add(new Entry(new NodeRequest.Change(sender, part), part.size()));
         }
         return parts;
     }
@@ -95,13 +134,6 @@ final class Proposer {
                 : new RegistryReply.Unavailable("only some of the changes were applied");
     }
 
-    private void timeUp() {
-        synchronized (this) {
-            timerSet = false;
-        }
-        drain();
-    }
-
     private void drain() {
         for (List<Entry> batch = take(); !batch.isEmpty(); batch = take()) {
             submit(batch);
@@ -110,27 +142,38 @@ final class Proposer {
 
     private synchronized List<Entry> take() {
         long now = System.nanoTime();
-        if (queuedWeight < COMMAND_WEIGHT && now - dueNanos < 0) {
-            if (queuedWeight > 0 && !timerSet) {
-                timerSet = true;
-                var _ = thread.schedule(this::timeUp, dueNanos - now, TimeUnit.NANOSECONDS);
-            }
+        if (timer != null) {
+            timer.cancel(false);
+            timer = null;
+        }
+        if (queuedWeight == 0 || inFlight == IN_FLIGHT) {
+            return List.of();
+        }
+        long waitNanos = sentNanos + (awaited ? SPACING_NANOS : IDLE_SPACING_NANOS) - now;
+        if (queuedWeight < COMMAND_WEIGHT && waitNanos > 0) {
+            timer = thread.schedule(this::drain, waitNanos, TimeUnit.NANOSECONDS);
             return List.of();
         }
         List<Entry> batch = new ArrayList<>();
-        int weight = 0;
-        for (Deque<Entry> queue : List.of(urgent, changes)) {
-            while (inFlight < IN_FLIGHT && !queue.isEmpty() && weight < COMMAND_WEIGHT) {
-                weight += queue.element().weight();
-                batch.add(queue.remove());
-            }
-        }
+        int weight = fill(batch, urgent, 0, COMMAND_WEIGHT);
+        // Half is left for the wave, which a flood of creations must not stop either.
+        weight = fill(batch, creations, weight, COMMAND_WEIGHT / 2);
+        weight = fill(batch, changes, weight, COMMAND_WEIGHT);
+        weight = fill(batch, creations, weight, COMMAND_WEIGHT);
         queuedWeight -= weight;
-        if (!batch.isEmpty()) {
-            inFlight++;
-            dueNanos = now + SPACING_NANOS;
-        }
+        awaited &= queuedWeight > 0;
+        inFlight++;
+        sentNanos = now;
         return batch;
+    }
+
+    private static int fill(List<Entry> batch, Deque<Entry> from, int weightSoFar, int upTo) {
+        int weight = weightSoFar;
+        while (!from.isEmpty() && weight < upTo) {
+            weight += from.element().weight();
+            batch.add(from.remove());
+        }
+        return weight;
     }
 
     private void submit(List<Entry> batch) {

@@ -66,7 +66,7 @@ public final class RaftDivision implements AutoCloseable {
         this.machine = machine;
         founders = setup.founders();
         group = RaftGroupId.valueOf(setup.group());
-        transport = new Transport(carrier, setup.floor());
+        transport = new Transport(carrier, setup.floor(), machine);
         boolean founder = founders.stream().anyMatch(peer -> peer.id().equals(setup.id()));
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(setup.id()))
@@ -211,7 +211,8 @@ public final class RaftDivision implements AutoCloseable {
                 : transport
                         .send(leader, Call.Raft.Kind.READ, new byte[0])
                         .thenApply(reply -> ByteBuffer.wrap(reply).getLong());
-        return index.thenCompose(machine::whenApplied).orTimeout(READ_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        return index.thenCompose(committed -> machine.whenApplied(committed, READ_TIMEOUT_MILLIS))
+                .orTimeout(READ_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override

@@ -54,7 +54,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private final AtomicBoolean checkpointing = new AtomicBoolean();
     private final AtomicInteger snapshotHolds = new AtomicInteger();
 
-    /** Who waits for which index. Reads begin one at a time, and give up after a while. */
+    /** Who waits for which index. Reads and batches come one at a time, and give up after a while. */
     private final Queue<Reader> readers = new ConcurrentLinkedQueue<>();
 
     private long entriesSinceSnapshot;
@@ -78,11 +78,16 @@ final class RatisStateMachine extends BaseStateMachine {
         snapshotHolds.decrementAndGet();
     }
 
-    CompletableFuture<Void> whenApplied(long index) {
+    CompletableFuture<Void> whenApplied(long index, long timeoutMillis) {
+        if (index <= getLastAppliedTermIndex().getIndex()) {
+            return CompletableFuture.completedFuture(null);
+        }
         Reader reader = new Reader(index, new CompletableFuture<>());
         readers.add(reader);
         releaseReaders();
-        return reader.applied().orTimeout(1, TimeUnit.SECONDS).whenComplete((_, _) -> readers.remove(reader));
+        return reader.applied()
+                .orTimeout(timeoutMillis, TimeUnit.MILLISECONDS)
+                .whenComplete((_, _) -> readers.remove(reader));
     }
 
     private void releaseReaders() {

@@ -40,7 +40,13 @@ final class Transport implements RaftServerRpc {
     /** Each leader has two messages under way at most, and each follower one. */
     private static final int QUEUED_MESSAGES = 64;
 
+    /** A few tenths of a second of work. */
+    private static final int MAX_UNAPPLIED = 32;
+
+    private static final long HOLD_MILLIS = 30_000;
+
     private final Carrier carrier;
+    private final RatisStateMachine machine;
     private final Map<RaftPeerId, String> addresses = new ConcurrentHashMap<>();
 
     /** One thread, since Ratis writes to disk in these calls and they must keep their order. */
@@ -54,7 +60,8 @@ final class Transport implements RaftServerRpc {
 
     private volatile Floor floor;
 
-    Transport(Carrier carrier, Floor floor) {
+    Transport(Carrier carrier, Floor floor, RatisStateMachine machine) {
+        this.machine = machine;
         this.carrier = carrier;
         this.floor = floor;
     }
@@ -102,7 +109,10 @@ final class Transport implements RaftServerRpc {
             case APPEND -> {
                 AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(message.payload());
                 require(floor.allowsLeader(request.getLeaderTerm()), "the leader's term is over");
-                yield server.appendEntriesAsync(request).thenCompose(reply -> ifFlushed(division, reply));
+                yield server.appendEntriesAsync(request)
+                        .thenCompose(reply -> request.getEntriesCount() == 0
+                                ? CompletableFuture.completedFuture(reply)
+                                : acknowledge(division, reply));
             }
             case SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(message.payload());
@@ -113,12 +123,15 @@ final class Transport implements RaftServerRpc {
         };
     }
 
-    /** Ratis acknowledges entries that are sent a second time at once, even if their first write is still under way. */
-    private static CompletableFuture<AppendEntriesReplyProto> ifFlushed(
+    /** A follower whose log ran ahead of its state could be elected, and would then serve nobody until it had applied it all. */
+    private CompletableFuture<AppendEntriesReplyProto> acknowledge(
             RaftServer.Division division, AppendEntriesReplyProto reply) {
-        return reply.getMatchIndex() <= division.getRaftLog().getFlushIndex()
-                ? CompletableFuture.completedFuture(reply)
-                : CompletableFuture.failedFuture(new IOException("the entries are not on disk yet"));
+        // Ratis acknowledges entries that are sent a second time at once, even if their first write is still under way.
+        if (reply.getMatchIndex() > division.getRaftLog().getFlushIndex()) {
+            return CompletableFuture.failedFuture(new IOException("the entries are not on disk yet"));
+        }
+        return machine.whenApplied(reply.getFollowerCommit() - MAX_UNAPPLIED, HOLD_MILLIS)
+                .thenApply(_ -> reply);
     }
 
     @Override

@@ -26,6 +26,9 @@ final class Boots {
     /** Four missed heartbeats: how long a process must be silent before one that does not follow on from it may start. */
     private static final long SILENCE_MILLIS = 2_000;
 
+    /** A node's report of its traffic covers half a minute, so one in this many is enough to add up. */
+    private static final int GROWTH_BEATS = 60;
+
     private static final int MAX_LABEL_CHARS = 255;
 
     private final Tables tables;
@@ -143,6 +146,9 @@ final class Boots {
         witness(beat.disk());
         NodeEntry node = nodes.edit(id);
         if (beat.sequence() >= node.sequence && !node.farewell) {
+            if (beat.sequence() / GROWTH_BEATS > node.sequence / GROWTH_BEATS) {
+                node.growth = node.growth.plus(beat.traffic());
+            }
             node.sequence = beat.sequence();
             node.shunned = beat.shunned();
             node.farewell = beat.farewell();
@@ -181,9 +187,11 @@ final class Boots {
 
     /** Takes a statement that {@link #isCurrent}. A journal's position grows across boots too. */
     void witness(Witness disk) {
-        NodeEntry node = nodes.edit(disk.node());
-        node.witnessedBoot = disk.boot();
-        node.witnessedPosition = Math.max(node.witnessedPosition, disk.position());
+        NodeEntry node = nodes.get(disk.node());
+        if (node.witnessedBoot != disk.boot() || node.witnessedPosition < disk.position()) {
+            nodes.edit(disk.node()).witnessedBoot = disk.boot();
+            node.witnessedPosition = Math.max(node.witnessedPosition, disk.position());
+        }
     }
 
     private static Retired retired(NodeEntry node) {

@@ -46,6 +46,12 @@ final class RecordChanges {
         boots.requireCurrent(request.sender());
         boots.witness(request.sender());
         lastResort = null;
+        tables.records.readAhead(
+                request.sender().node(),
+                request.changes().stream()
+                        .filter(Plan.class::isInstance)
+                        .map(RecordChange::stream)
+                        .toList());
         List<StreamRecord> records = new ArrayList<>(request.changes().size());
         for (RecordChange change : request.changes()) {
             Row row = tables.records.current(change.stream());

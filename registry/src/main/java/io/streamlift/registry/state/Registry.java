@@ -210,7 +210,10 @@ public final class Registry {
                 activity.take(beat.disk(), beat.sequence(), beat.activity());
                 yield reply;
             }
-            case Change change -> changes.apply(change);
+            case Change change -> {
+                roster.dealOwedSlots();
+                yield changes.apply(change);
+            }
             case StartWave start -> waveCommands.start(start);
             case Drain drain -> waveCommands.drain(drain);
             case Rebalance rebalance -> waveCommands.rebalance(rebalance);

@@ -2,6 +2,8 @@ package io.streamlift.registry.state;
 
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.registry.placement.Bulk;
+import io.streamlift.registry.placement.Growth;
 import io.streamlift.registry.placement.Heat;
 import io.streamlift.registry.placement.Placement;
 import io.streamlift.registry.placement.SlotTables;
@@ -9,6 +11,7 @@ import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.work.Waves;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class Roster {
     /** Ten missed heartbeats: long enough for a node to find a new registry leader. */
     private static final long DOWN_AFTER_MILLIS = 5_000;
+
+    /** A deal takes 10 ms, so beyond this many nodes those that join together share one. */
+    private static final int DEALT_AT_ONCE = 32;
 
     private final Tables tables;
     private final NodeTable nodes;
@@ -28,6 +34,7 @@ final class Roster {
     }
 
     void tick() {
+        dealOwedSlots();
         long now = tables.globals.nowMillis;
         for (NodeEntry node : nodes.all()) {
             if (node.isUp() && now - node.heardMillis >= DOWN_AFTER_MILLIS) {
@@ -61,7 +68,19 @@ final class Roster {
             markRetired(predecessor.id());
             slots = SlotTables.succeed(slots, predecessor.id(), id);
         }
-        setSlots(tables.census.total() == 0 ? SlotTables.spread(slots, lasting()) : SlotTables.fill(slots, lasting()));
+        setSlots(SlotTables.fill(slots, lasting()));
+        tables.globals.slotsOwed = tables.census.total() == 0;
+        if (nodes.all().size() <= DEALT_AT_ONCE) {
+            dealOwedSlots();
+        }
+    }
+
+    /** Must come before the first stream is created. */
+    void dealOwedSlots() {
+        if (tables.globals.slotsOwed) {
+            tables.globals.slotsOwed = false;
+            setSlots(SlotTables.spread(nodes.slots(), lasting()));
+        }
     }
 
     void retire(int id) {
@@ -82,7 +101,19 @@ final class Roster {
                 .filter(NodeEntry::isUp)
                 .map(node -> node.traffic)
                 .toList());
-        setSlots(SlotTables.spread(nodes.slots(), nodes.placement(), heat));
+        setSlots(SlotTables.spread(nodes.slots(), nodes.placement(), heat, bulk()));
+    }
+
+    private Bulk bulk() {
+        long[] replicas = new long[nodes.all().size() + 1];
+        tables.census.forEach((shape, count) -> shape.quorum().stream().forEach(id -> replicas[id] += count));
+        return Bulk.of(
+                nodes.placement().accepting().stream()
+                        .mapToObj(
+                                id -> new Bulk.Disk(id, replicas[id], nodes.get(id).usedBytes, nodes.get(id).freeBytes))
+                        .toList(),
+                Arrays.stream(replicas).sum(),
+                Growth.sum(nodes.all().stream().map(node -> node.growth).toList()));
     }
 
     private void markRetired(int id) {

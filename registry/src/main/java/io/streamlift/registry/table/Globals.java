@@ -9,7 +9,7 @@ import java.util.UUID;
 
 /** The single row of settings, clocks and counters, written with every command. */
 public final class Globals {
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
 
     /** Named by the first command. */
     public UUID cluster = new UUID(0, 0);
@@ -31,6 +31,9 @@ public final class Globals {
 
     /** The lowest id of a wave that may still have a say over a stream. */
     public long oldestContender;
+
+    /** Whether nodes have joined an empty cluster that have yet to get their share of the slots. */
+    public boolean slotsOwed;
 
     /** Why the registry refuses everything, or empty. */
     public String failure = "";
@@ -61,6 +64,7 @@ public final class Globals {
         lastWaveId = in.varlong();
         wavesEnded = in.varlong();
         oldestContender = in.varlong();
+        slotsOwed = in.bool();
         failure = in.string();
         invitedMembers.addAll(in.list(WireReader::string));
     }
@@ -78,6 +82,7 @@ public final class Globals {
             out.varint(lastWaveId);
             out.varint(wavesEnded);
             out.varint(oldestContender);
+            out.bool(slotsOwed);
             out.string(failure);
             out.list(List.copyOf(invitedMembers), (name, to) -> to.string(name));
         });

@@ -32,6 +32,11 @@ final class Keys {
         return key;
     }
 
+    static int compareName(byte[] nodeKey, StreamName stream) {
+        byte[] name = stream.utf8();
+        return Arrays.compareUnsigned(nodeKey, Integer.BYTES, nodeKey.length, name, 0, name.length);
+    }
+
     static StreamName nameOfNodeKey(byte[] key) {
         return StreamName.decode(Arrays.copyOfRange(key, Integer.BYTES, key.length));
     }

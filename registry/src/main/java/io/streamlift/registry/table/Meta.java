@@ -21,7 +21,8 @@ public final class Meta {
         CENSUS,
         WAVE,
         WAVE_TALLY,
-        TOKEN
+        TOKEN,
+        PLANS
     }
 
     private final KeyValueStore store;

@@ -5,6 +5,7 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Traffic;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.registry.placement.Growth;
 import java.util.UUID;
 
 /** One node id. Change it only by way of {@link NodeTable#edit}, or the change is not stored. */
@@ -41,6 +42,7 @@ public final class NodeEntry {
     public long usedBytes;
     public long freeBytes;
     public Traffic traffic = Traffic.NONE;
+    public Growth growth = Growth.NONE;
 
     /** By {@link Globals#nowMillis}. */
     public long heardMillis;
@@ -91,6 +93,7 @@ public final class NodeEntry {
         node.usedBytes = in.varlong();
         node.freeBytes = in.varlong();
         node.traffic = Traffic.read(in);
+        node.growth = Growth.read(in);
         node.heardMillis = in.varlong();
         node.downMillis = in.varlong();
         return node;
@@ -114,6 +117,7 @@ public final class NodeEntry {
         out.varint(usedBytes);
         out.varint(freeBytes);
         traffic.write(out);
+        growth.write(out);
         out.varint(heardMillis);
         out.varint(downMillis);
     }

@@ -22,6 +22,11 @@ public final class RecordTable {
     /** The most rows that one scan reads, which keeps a scan to a few milliseconds. */
     public static final int SCAN_ROWS = 8192;
 
+    /** Opening a scan costs about two reads, and each row of it about an eighth of one. */
+    private static final int MIN_READ_AHEAD = 4;
+
+    private static final int ROWS_A_READ = 8;
+
     static final Family RECORDS = new Family("records", Family.Tuning.LOOKUPS);
     static final Family BY_NODE = new Family("by-node", Family.Tuning.SCANS);
 
@@ -33,7 +38,10 @@ public final class RecordTable {
 
     private final KeyValueStore store;
     private final Writes writes;
-    private final Map<StreamName, Row> unwritten = new HashMap<>();
+    private final MovingRows moving;
+
+    /** The rows that the command being applied has changed, or has read ahead. */
+    private final Map<StreamName, Row> inHand = new HashMap<>();
 
     /** Written node by node, since RocksDB inserts a key much faster right after its neighbour. */
     private final Map<Integer, List<Copy>> unwrittenCopies = new TreeMap<>();
@@ -41,25 +49,68 @@ public final class RecordTable {
     /** A row under one node, or null to remove it. */
     private record Copy(StreamName stream, byte @Nullable [] value) {}
 
-    RecordTable(KeyValueStore store, Writes writes) {
+    RecordTable(KeyValueStore store, Writes writes, Meta meta, int movingLimit) {
         this.store = store;
         this.writes = writes;
+        moving = new MovingRows(meta, movingLimit, this::inTables);
     }
 
-    /** The row as of the last finished command. Reads only the store, so it may run beside a command. */
+    /** The row as of the last finished command, or of the one being applied. It may run beside a command. */
     public Row stored(StreamName stream) {
-        byte[] bytes = store.get(RECORDS, stream.utf8());
-        return bytes == null ? Row.NONE : Row.decode(bytes);
+        Row row = moving.get(stream);
+        return row != null ? row : inTables(stream);
     }
 
     /** The row with the changes of the command being applied. */
     public Row current(StreamName stream) {
-        Row row = unwritten.get(stream);
+        Row row = inHand.get(stream);
         return row != null ? row : stored(stream);
     }
 
+    /**
+     * Says that the command is about to ask for these streams of a node. Those of a job lie close together among its copies,
+     * where one short scan costs a fraction of a read for each.
+     */
+    public void readAhead(int node, List<StreamName> streams) {
+        if (streams.size() < MIN_READ_AHEAD) {
+            return;
+        }
+        List<StreamName> wanted = streams.stream().sorted().toList();
+        try (Cursor cursor = store.forward(
+                BY_NODE,
+                Keys.ofNode(node, wanted.getFirst().utf8()),
+                Keys.ofNode(node, Keys.after(wanted.getLast())))) {
+            int next = 0;
+            for (int rows = 0; next < wanted.size() && rows < ROWS_A_READ * (next + 2) && cursor.next(); rows++) {
+                byte[] key = cursor.key();
+                for (int order;
+                        next < wanted.size() && (order = Keys.compareName(key, wanted.get(next))) >= 0;
+                        next++) {
+                    if (order == 0 && moving.get(wanted.get(next)) == null) {
+                        inHand.putIfAbsent(wanted.get(next), Row.decode(cursor.value()));
+                    }
+                }
+            }
+        }
+    }
+
     public void replace(StreamName stream, Row before, Row after) {
-        unwritten.put(stream, after);
+        inHand.put(stream, after);
+        if (after.record().isMoving()
+                && after.record().quorum().equals(before.record().quorum())) {
+            moving.put(stream, after);
+        } else {
+            write(stream, before, after);
+        }
+    }
+
+    private Row inTables(StreamName stream) {
+        byte[] bytes = store.get(RECORDS, stream.utf8());
+        return bytes == null ? Row.NONE : Row.decode(bytes);
+    }
+
+    private void write(StreamName stream, Row before, Row after) {
+        moving.replace(stream);
         byte[] value = after.encode();
         writes.batch().put(RECORDS, stream.utf8(), value);
         NodeList quorum = after.record().quorum();
@@ -90,11 +141,13 @@ public final class RecordTable {
         return scan(cursor, Keys::nameOfNodeKey, visitor);
     }
 
-    private static @Nullable StreamName scan(Cursor cursor, Function<byte[], StreamName> names, Visitor visitor) {
+    private @Nullable StreamName scan(Cursor cursor, Function<byte[], StreamName> names, Visitor visitor) {
         try (cursor) {
             for (int rows = 1; cursor.next(); rows++) {
                 StreamName stream = names.apply(cursor.key());
-                if (!visitor.visit(stream, Row.decode(cursor.value())) || rows == SCAN_ROWS) {
+                Row planned = moving.get(stream);
+                if (!visitor.visit(stream, planned != null ? planned : Row.decode(cursor.value()))
+                        || rows == SCAN_ROWS) {
                     return stream;
                 }
             }
@@ -107,6 +160,12 @@ public final class RecordTable {
     }
 
     void save() {
+        moving.save((stream, row) -> {
+            // Unless this very command has replaced the plan.
+            if (current(stream).equals(row)) {
+                write(stream, row, row);
+            }
+        });
         Batch batch = writes.batch();
         unwrittenCopies.forEach((node, copies) -> {
             for (Copy copy : copies) {
@@ -122,6 +181,7 @@ public final class RecordTable {
     }
 
     void committed() {
-        unwritten.clear();
+        moving.committed();
+        inHand.clear();
     }
 }

@@ -14,15 +14,22 @@ public record Row(StreamRecord record, long born, long wave) {
     public static final Row NONE = new Row(StreamRecord.NONE, 0, 0);
 
     static Row decode(byte[] bytes) {
-        WireReader in = new WireReader(bytes);
+        return read(new WireReader(bytes));
+    }
+
+    static Row read(WireReader in) {
         return new Row(StreamRecord.read(in), in.varlong(), in.varlong());
     }
 
     byte[] encode() {
         WireWriter out = new WireWriter(48);
+        write(out);
+        return out.toByteArray();
+    }
+
+    void write(WireWriter out) {
         record.write(out);
         out.varint(born);
         out.varint(wave);
-        return out.toByteArray();
     }
 }

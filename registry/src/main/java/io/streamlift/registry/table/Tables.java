@@ -27,7 +27,7 @@ public final class Tables {
         globals = new Globals(meta);
         nodes = new NodeTable(meta, globals);
         census = new Tally(meta, Meta.key(Meta.Kind.CENSUS, 0));
-        records = new RecordTable(store, writes);
+        records = new RecordTable(store, writes, meta, MovingRows.LIMIT);
         drops = new DropTable(store, writes, nodes);
         tokens = new TokenTable(meta);
     }

@@ -127,10 +127,12 @@ final class Course {
         for (int round = 0; round < FAILOVERS; round++) {
             LocalProcess leader = calmLeader();
             display.say("Killing the leader, " + leader + ".");
-            failover = Math.max(failover, timed(() -> {
-                leader.kill();
-                crowd.any().awaitCommit();
-            }));
+            // Not from the end of the process, which takes a while to give back its memory.
+            long killed = clock.now();
+            ProcessHandle.of(leader.pid().orElseThrow()).ifPresent(ProcessHandle::destroyForcibly);
+            crowd.any().awaitCommit();
+            failover = Math.max(failover, RunClock.seconds(clock.now() - killed));
+            leader.kill();
             rejoin = Math.max(rejoin, timed(() -> serve(List.of(leader))));
         }
         note("failover_worst_seconds", failover);

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.link.LinkThreads;
+import io.streamlift.registry.link.RegistryLink;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +28,7 @@ final class Crowd implements AutoCloseable {
     private static final long STRIDE = 2_147_483_659L;
 
     private final Map<Integer, PretendNode> byId = new ConcurrentHashMap<>();
+    private final LinkThreads threads = new LinkThreads(4);
     private final Ledger ledger;
     private final ClusterView view;
 
@@ -34,8 +37,11 @@ final class Crowd implements AutoCloseable {
         try (Tasks tasks = new Tasks(JOINING_AT_ONCE)) {
             IntStream.range(0, nodes)
                     .forEach(number -> tasks.run(() -> {
-                        PretendNode node =
-                                new PretendNode(registry, "pretend-" + number, "zone-" + number % ZONES, ledger);
+                        PretendNode node = new PretendNode(
+                                new RegistryLink(registry, null, threads),
+                                "pretend-" + number,
+                                "zone-" + number % ZONES,
+                                ledger);
                         byId.put(node.id(), node);
                     }));
         }
@@ -90,6 +96,7 @@ final class Crowd implements AutoCloseable {
     @Override
     public void close() {
         byId.values().forEach(PretendNode::close);
+        threads.close();
     }
 
     /** Runs a bounded number of tasks at a time. Closing waits for all, and throws if one failed. */

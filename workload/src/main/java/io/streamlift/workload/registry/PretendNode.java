@@ -56,28 +56,33 @@ final class PretendNode implements AutoCloseable {
     private final Ledger ledger;
     private final AtomicLong journalPosition = new AtomicLong();
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
-    private final Booted booted;
+    private final int id;
+    private final int boot;
     private volatile List<Job> jobs = List.of();
     private volatile long viewVersion;
     private volatile boolean working;
 
     /** Joins the cluster, and beats from then on. */
-    PretendNode(List<String> registry, String name, String zone, Ledger ledger) {
+    PretendNode(RegistryLink link, String name, String zone, Ledger ledger) {
         this.ledger = ledger;
-        link = new RegistryLink(registry);
-        booted = insist(
+        this.link = link;
+        Booted booted = insist(
                 new NodeRequest.Boot(
                         UUID.randomUUID(), UUID.randomUUID(), null, name, zone, name + ":1", "", 0, 0, false, 0),
                 Booted.class);
+        id = booted.node();
+        boot = booted.boot();
         viewVersion = booted.view().version();
         start(this::beat);
     }
 
     int id() {
-        return booted.node();
+        return id;
     }
 
+    /** The last nodes to join have their slots once any change has been asked for. */
     ClusterView currentView() {
+        create(List.of());
         return requireNonNull(insist(heartbeat(0, 0, 0), Pulse.class).view());
     }
 
@@ -122,9 +127,9 @@ final class PretendNode implements AutoCloseable {
         return expected.cast(reply);
     }
 
-    /** Returns once the registry has committed something. */
+    /** Returns once the registry has committed a heartbeat, which waits behind no other work. */
     void awaitCommit() {
-        insist(new NodeRequest.Change(disk(id()), List.of()), Records.class);
+        insist(heartbeat(0, viewVersion, 0), Pulse.class);
     }
 
     private RegistryReply ask(RegistryRequest request) {
@@ -229,7 +234,7 @@ final class PretendNode implements AutoCloseable {
 
     /** Every pretend node is in its first boot. */
     private Witness disk(int node) {
-        return new Witness(node, booted.boot(), journalPosition.get());
+        return new Witness(node, boot, journalPosition.get());
     }
 
     private void start(Runnable forEver) {

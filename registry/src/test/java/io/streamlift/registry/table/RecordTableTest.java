@@ -1,0 +1,87 @@
+package io.streamlift.registry.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.storage.memory.MemoryStore;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class RecordTableTest {
+    private static final int STREAMS = 60;
+    private static final int NODES = 3;
+
+    /** So few that plans are moved to the tables all the time. */
+    private static final int MOVING_LIMIT = 12;
+
+    private final MemoryStore store = new MemoryStore();
+    private final Writes writes = new Writes(store);
+    private final Map<StreamName, Row> expected = new TreeMap<>();
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    private RecordTable open() {
+        return new RecordTable(store, writes, new Meta(store, writes), MOVING_LIMIT);
+    }
+
+    @Test
+    void everyWayOfReadingSeesTheLatestRowWhereverItIsKeptAndAfterAnyRestart() {
+        RecordTable table = open();
+        for (int command = 0; command < 2_000; command++) {
+            for (int request = random.nextInt(3); request >= 0; request--) {
+                List<StreamName> streams = random.ints(random.nextInt(12), 0, STREAMS)
+                        .mapToObj(number -> StreamName.of("s" + number))
+                        .toList();
+                table.readAhead(anyNode(), streams);
+                for (StreamName stream : streams) {
+                    Row before = table.current(stream);
+                    assertThat(before).isEqualTo(expected.getOrDefault(stream, Row.NONE));
+                    Row after = new Row(successorOf(before.record()), 0, 0);
+                    table.replace(stream, before, after);
+                    expected.put(stream, after);
+                }
+            }
+            table.save();
+            writes.commit();
+            table.committed();
+            table = random.nextInt(10) == 0 ? open() : table;
+            assertHoldsExpected(table);
+        }
+    }
+
+    private StreamRecord successorOf(StreamRecord record) {
+        if (!record.exists()) {
+            return new StreamRecord(1, NodeList.of(anyNode()), NodeList.EMPTY);
+        }
+        return record.isMoving()
+                ? new StreamRecord(
+                        record.epoch() + 1, random.nextBoolean() ? record.next() : record.quorum(), NodeList.EMPTY)
+                : new StreamRecord(
+                        record.epoch() + 1,
+                        record.quorum(),
+                        NodeList.of(anyNode()).union(NodeList.of(anyNode())));
+    }
+
+    private int anyNode() {
+        return 1 + random.nextInt(NODES);
+    }
+
+    private void assertHoldsExpected(RecordTable table) {
+        expected.forEach((stream, row) -> assertThat(table.stored(stream)).isEqualTo(row));
+        Map<StreamName, Row> scanned = new TreeMap<>();
+        table.scan(NameRange.ALL, (stream, row) -> scanned.put(stream, row) == null);
+        assertThat(scanned).isEqualTo(expected);
+        for (int node = 1; node <= NODES; node++) {
+            int member = node;
+            Map<StreamName, Row> held = new TreeMap<>(expected);
+            held.values().removeIf(row -> !row.record().quorum().contains(member));
+            scanned.clear();
+            table.scanNode(node, NameRange.ALL, (stream, row) -> scanned.put(stream, row) == null);
+            assertThat(scanned).isEqualTo(held);
+        }
+    }
+}
