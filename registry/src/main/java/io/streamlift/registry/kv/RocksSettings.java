@@ -9,9 +9,7 @@ import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
-import org.rocksdb.Env;
 import org.rocksdb.LRUCache;
-import org.rocksdb.Priority;
 import org.rocksdb.RateLimiter;
 
 /** RocksDB's options for one store, and the native objects behind them. */
@@ -29,14 +27,14 @@ final class RocksSettings implements AutoCloseable {
     private final long memoryBytes;
     private final Cache cache;
 
-    /** Half of the memory caches blocks, indexes and filters; the other half holds writes that await a flush. */
+    /** Half of the memory caches blocks; the other half holds writes that await a flush. Filters and indexes come on top, at
+     * about two bytes a record: in the cache, one file's would push out another's. */
     RocksSettings(long memoryBytes) {
         this.memoryBytes = memoryBytes;
-        cache = own(new LRUCache(memoryBytes / 2, 3, false, 0.5));
+        cache = own(new LRUCache(memoryBytes / 2, 3));
     }
 
     DBOptions database() {
-        Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
         return own(new DBOptions())
                 .setCreateIfMissing(true)
                 .setCreateMissingColumnFamilies(true)
@@ -62,18 +60,14 @@ final class RocksSettings implements AutoCloseable {
     }
 
     ColumnFamilyOptions family(Family.Tuning tuning) {
-        BlockBasedTableConfig table = new BlockBasedTableConfig()
-                .setBlockCache(cache)
-                .setCacheIndexAndFilterBlocks(true)
-                .setCacheIndexAndFilterBlocksWithHighPriority(true)
-                .setPinL0FilterAndIndexBlocksInCache(true);
+        BlockBasedTableConfig table = new BlockBasedTableConfig().setBlockCache(cache);
         ColumnFamilyOptions options = own(new ColumnFamilyOptions())
                 .setWriteBufferSize(memoryBytes / 4)
                 // The rate limiter takes some seconds to rise to a burst.
                 .setMaxWriteBufferNumber(3)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setTargetFileSizeBase(64 * MIB)
-                // Compaction yields the processor to everything else, so give it slack before writes are held up.
+                // Every snapshot adds a file, so give compaction slack before writes are held up.
                 .setLevel0SlowdownWritesTrigger(40)
                 .setLevel0StopWritesTrigger(60);
         switch (tuning) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.storage.memory.MemoryStore;
+import io.streamlift.registry.kv.MemoryStore;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
