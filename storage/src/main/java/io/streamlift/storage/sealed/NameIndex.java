@@ -18,6 +18,17 @@ final class NameIndex {
 
     private static final int SORT_BYTES = (Long.SIZE - NUMBER_BITS) / Byte.SIZE;
 
+    /** The names so far. Adding more does not disturb it, so it may be read without a lock. */
+    record Snapshot(byte[] names, int[] offsets, int size) {
+        int compare(int number, byte[] name) {
+            return Arrays.compareUnsigned(names, offsets[number], offsets[number + 1], name, 0, name.length);
+        }
+
+        byte[] name(int number) {
+            return Arrays.copyOfRange(names, offsets[number], offsets[number + 1]);
+        }
+    }
+
     private final WireWriter names = new WireWriter();
     /** Where each name starts, and then where the last ends. */
     private int[] offsets;
@@ -68,8 +79,8 @@ final class NameIndex {
         return size - 1;
     }
 
-    byte[] name(int number) {
-        return Arrays.copyOfRange(names.array(), offsets[number], offsets[number + 1]);
+    Snapshot snapshot() {
+        return new Snapshot(names.array(), offsets, size);
     }
 
     /** The numbers, in the order of their names. */

@@ -34,10 +34,13 @@ final class SealBuffer {
 
     private final NameIndex names;
     private final SealLog log = new SealLog();
-    private final Listing all = new Listing();
-    private final Listing everUnsettled = new Listing();
     /** For each name's number, its last seal in the log. */
     private int[] newest;
+
+    /** The number of a name for each time that it became unsettled. */
+    private int[] unsettled = new int[16];
+
+    private int unsettledCount;
 
     /** Only keeps the compiler from removing the reads that warm the cache. */
     private int touched;
@@ -65,11 +68,11 @@ final class SealBuffer {
         if (number == known) {
             newest = number < newest.length ? newest : Arrays.copyOf(newest, 2 * number);
             newest[number] = SealLog.NONE;
-            all.add(number);
             indexBytes += STREAM_OVERHEAD_BYTES + seal.stream().utf8().length;
         }
         if (seal.unsettled() && (number == known || !log.isUnsettled(newest[number]))) {
-            everUnsettled.add(number);
+            unsettled = unsettledCount < unsettled.length ? unsettled : Arrays.copyOf(unsettled, 2 * unsettledCount);
+            unsettled[unsettledCount++] = number;
         }
         newest[number] = log.add(seal, newest[number]);
         sizeBytes = indexBytes + log.sizeBytes();
@@ -85,10 +88,31 @@ final class SealBuffer {
         return number == NameIndex.ABSENT ? null : added(number);
     }
 
-    /** The next name; if {@code unsettledOnly}, the next that has been unsettled in this buffer, whether or not it still is. */
-    @Nullable
-    StreamName after(@Nullable StreamName name, boolean unsettledOnly) {
-        return (unsettledOnly ? everUnsettled : all).after(name);
+    /**
+     * The least names after one; if {@code unsettledOnly}, of those that have been unsettled here, whether or not they
+     * still are. Looking at every name for every page is far cheaper than keeping them all in order.
+     */
+    List<StreamName> firstAfter(byte[] after, int limit, boolean unsettledOnly) {
+        NameIndex.Snapshot known;
+        int[] numbers;
+        int count;
+        synchronized (this) {
+            known = names.snapshot();
+            numbers = unsettled;
+            count = unsettledOnly ? unsettledCount : known.size();
+        }
+        NavigableSet<byte[]> least = new TreeSet<>(Arrays::compareUnsigned);
+        byte[] bound = null;
+        for (int i = 0; i < count; i++) {
+            int number = unsettledOnly ? numbers[i] : i;
+            if ((bound == null || known.compare(number, bound) < 0) && known.compare(number, after) > 0) {
+                least.add(known.name(number));
+                if (least.size() > limit) {
+                    bound = least.removeLast();
+                }
+            }
+        }
+        return least.stream().map(StreamName::decode).toList();
     }
 
     int streamCount() {
@@ -116,7 +140,7 @@ final class SealBuffer {
     }
 
     byte[] name(int number) {
-        return names.name(number);
+        return names.snapshot().name(number);
     }
 
     Latest latest(int number) {
@@ -128,33 +152,5 @@ final class SealBuffer {
         Cut cut = log.collectChunks(newest[number], chunks);
         chunks.sort(RUN_ORDER);
         return new Added(cut, chunks);
-    }
-
-    /** Names that are put in order only when somebody asks, under a lock that sealing never waits for. */
-    private final class Listing {
-        private final NavigableSet<StreamName> sorted = new TreeSet<>();
-
-        // Guarded by the buffer.
-        private int[] numbers = new int[16];
-        private int added;
-        private int taken;
-
-        void add(int number) {
-            numbers = added < numbers.length ? numbers : Arrays.copyOf(numbers, 2 * added);
-            numbers[added++] = number;
-        }
-
-        synchronized @Nullable StreamName after(@Nullable StreamName name) {
-            for (byte[] next; (next = take()) != null; ) {
-                sorted.add(StreamName.decode(next));
-            }
-            return name != null ? sorted.higher(name) : sorted.isEmpty() ? null : sorted.first();
-        }
-
-        private byte @Nullable [] take() {
-            synchronized (SealBuffer.this) {
-                return taken < added ? names.name(numbers[taken++]) : null;
-            }
-        }
     }
 }

@@ -7,9 +7,11 @@ import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.SealedState;
 import io.streamlift.storage.table.Entry;
 import io.streamlift.storage.table.MergedCursor;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +39,7 @@ public final class States {
     public List<SealedState> scan(@Nullable StreamName after, int limit) {
         return store.read(layers -> {
             List<SealedState> states = new ArrayList<>();
-            Names names = new Names(layers, after, false);
+            Names names = new Names(layers, after, limit, false);
             for (StreamName stream; states.size() < limit && (stream = names.next()) != null; ) {
                 SealBuffer.Latest buffered = layers.bufferedState(stream);
                 states.add(new SealedState(stream, buffered != null ? buffered.state() : names.storedState()));
@@ -54,7 +56,7 @@ public final class States {
     public List<SealedState> scanUnsettled(@Nullable StreamName after, int limit, LongConsumer outdated) {
         return store.read(layers -> {
             List<SealedState> states = new ArrayList<>();
-            Names names = new Names(layers, after, true);
+            Names names = new Names(layers, after, limit, true);
             long settled = 0;
             for (StreamName stream; states.size() < limit && (stream = names.next()) != null; ) {
                 SealBuffer.Latest buffered = layers.bufferedState(stream);
@@ -93,31 +95,36 @@ public final class States {
         private final Layers layers;
         private final boolean unsettledOnly;
         private final MergedCursor runs;
-        private @Nullable StreamName buffered;
-        private @Nullable StreamName last;
+        private final int batch;
+        /** The next names in the buffers. If it was filled to a whole batch, there may be more. */
+        private final Queue<StreamName> buffered = new ArrayDeque<>();
 
-        Names(Layers layers, @Nullable StreamName after, boolean unsettledOnly) {
+        private boolean moreBuffered = true;
+        private byte[] last;
+
+        Names(Layers layers, @Nullable StreamName after, int batch, boolean unsettledOnly) {
             this.layers = layers;
+            this.batch = batch;
             this.unsettledOnly = unsettledOnly;
-            last = after;
-            runs = new MergedCursor(
-                    layers.states(), after == null ? new byte[0] : after.utf8(), unsettledOnly, READ_AHEAD_BYTES);
-            buffered = nextBuffered();
+            last = after == null ? new byte[0] : after.utf8();
+            runs = new MergedCursor(layers.states(), last, unsettledOnly, READ_AHEAD_BYTES);
         }
 
         @Nullable
         StreamName next() {
             Entry entry = runs.entry();
-            while (last != null && entry != null && entry.compareName(last.utf8()) == 0) {
+            while (entry != null && entry.compareName(last) == 0) {
                 entry = runs.next();
             }
-            if (buffered != null && buffered.equals(last)) {
-                buffered = nextBuffered();
+            if (buffered.isEmpty() && moreBuffered) {
+                refill();
             }
-            last = entry == null || (buffered != null && entry.compareName(buffered.utf8()) >= 0)
-                    ? buffered
-                    : entry.stream();
-            return last;
+            boolean fromBuffer = entry == null
+                    || (!buffered.isEmpty()
+                            && entry.compareName(buffered.element().utf8()) >= 0);
+            StreamName next = fromBuffer ? buffered.poll() : requireNonNull(entry).stream();
+            last = next == null ? last : next.utf8();
+            return next;
         }
 
         /** The newest state of the last name, which no buffer has. */
@@ -131,13 +138,14 @@ public final class States {
                     entry);
         }
 
-        private @Nullable StreamName nextBuffered() {
-            StreamName least = null;
-            for (SealBuffer buffer : layers.buffers()) {
-                StreamName name = buffer.after(last, unsettledOnly);
-                least = least == null || (name != null && name.compareTo(least) < 0) ? name : least;
-            }
-            return least;
+        private void refill() {
+            layers.buffers().stream()
+                    .flatMap(buffer -> buffer.firstAfter(last, batch, unsettledOnly).stream())
+                    .distinct()
+                    .sorted()
+                    .limit(batch)
+                    .forEach(buffered::add);
+            moreBuffered = buffered.size() == batch;
         }
     }
 }
