@@ -34,6 +34,30 @@ dealing requests to the four clients one by one tends to wake a sleeping thread 
 With 300,000 tails, 20,000 appends/s and 60,000 deliveries/s the runner used 1.4 cores. Whether it can resolve a p99 of 1 ms on a quiet machine was not shown by
 these runs; its median lag was under 0.1 ms at low rates.
 
+## Turns, and no thread for a stream
+
+Measured against such a server again, with three nodes' sockets and 8 s a rate. The machine had a load average of 35 to 85, and the runner 20 of its cores. Three runs each,
+not all alternating. Latencies varied a hundredfold from run to run in both versions, so they show nothing and are left out.
+
+| | cores at 500,000/s | frames a second there | cores at 1,000,000/s | achieved of that | preloading a million streams |
+|---|---|---|---|---|---|
+| Each arrival handed over alone; a virtual thread for each stream | 1.7-2.6 | 8,000-35,000 | 2.6-3.4 | 931,000-1,000,000 | 5.8-15.4 s |
+| Arrivals handed over in turns; callbacks | 1.4-1.7 | 3,200-5,800 | 2.6-2.8 | 847,000-1,000,000 | 1.5-5.4 s |
+
+The gain is mostly the servers': a third to a fifth as many frames. It costs an append half a turn, 0.25 ms at 500,000/s, which the report counts. The quickest preload was before
+there was an allowance for each node. In the first version's profile, a third of all samples were the virtual threads of preloading and reading back.
+
+The runner used to wait when its clients were full. Under lasting overload it would then fall 30 s behind and stay there, sending only what was already too late to count. Now what
+does not fit fails at once.
+
+**Tried and dropped:** resting the subscribers' threads for 0.5 ms between turns. With 300,000 tails it cut wake-ups from 17,000 to 12,000 a second, and left the runner at 1.2 cores
+(one run each, busy machine). It may pay with many more nodes.
+
+## Timing a failover
+
+"From the fault to a stream's first acknowledgement" mostly measures when the stream was next written. So the clock starts when its first append was due, and the figure to quote
+covers only the streams written in the first second. The first version ignored answers until the killed process had ended, which took about a second, and so left out four streams in five.
+
 ## A figure that was dropped
 
 The report first gave each process's bytes written, from `/proc/PID/io`, and showed nodes writing 1 GB/s that held 400 MB in all. The kernel charges a whole

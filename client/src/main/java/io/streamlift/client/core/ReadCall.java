@@ -12,12 +12,19 @@ import java.util.function.Consumer;
 
 /** A read, which asks for page after page until it has enough or one comes back empty. */
 final class ReadCall extends StreamCall {
+    /**
+     * A stream that gains an event in every round trip never gives an empty page. So after this many a forward read asks
+     * where the stream ends, and stops there.
+     */
+    private static final int PAGES_BEFORE_ASKING_THE_END = 3;
+
     private final boolean backward;
     private final List<EventBlock> pages = new ArrayList<>(1);
     private long from;
     private int eventsWanted;
     private long bytesWanted;
     private long lowestPosition;
+    private boolean askingTheEnd;
 
     ReadCall(
             StreamName stream,
@@ -37,15 +44,18 @@ final class ReadCall extends StreamCall {
 
     @Override
     Request attempt(Link link, long id) {
+        if (askingTheEnd) {
+            return new Request.Read(id, stream, route.epoch(), insist, Request.END, 1, true);
+        }
         int limit = Math.min(eventsWanted, Limits.MAX_READ_EVENTS);
         return new Request.Read(id, stream, route.epoch(), insist, from, limit, backward);
     }
 
     @Override
     void answered(Response response, Link link, Dispatcher dispatcher) {
-        if (!(response instanceof Response.Page page) || !(adjoins(page) || skips(page))) {
+        if (!(response instanceof Response.Page page) || !(askingTheEnd || adjoins(page) || skips(page))) {
             failOn(response);
-        } else if (page.events().count() > 0 && adjoins(page) && take(page)) {
+        } else if (askingTheEnd ? takeEnd(page) : (page.events().count() > 0 && adjoins(page) && take(page))) {
             setbacks = 0;
             dispatcher.dispatch(this);
         } else {
@@ -75,6 +85,15 @@ final class ReadCall extends StreamCall {
         eventsWanted -= page.events().count();
         bytesWanted -= page.events().sizeBytes();
         from = page.firstPosition() + (backward ? -1 : page.events().count());
+        askingTheEnd = !backward && pages.size() == PAGES_BEFORE_ASKING_THE_END;
         return eventsWanted > 0 && bytesWanted > 0 && from >= 0;
+    }
+
+    /** Returns whether anything lies before the end that this page of the last event shows. */
+    private boolean takeEnd(Response.Page last) {
+        askingTheEnd = false;
+        eventsWanted = (int)
+                Math.min(eventsWanted, last.firstPosition() + last.events().count() - from);
+        return eventsWanted > 0;
     }
 }

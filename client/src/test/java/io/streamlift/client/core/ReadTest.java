@@ -34,6 +34,23 @@ class ReadTest {
     }
 
     @Test
+    void readsALongStreamToItsEnd() {
+        assertIs(read(0, 100, false, 10_000), 0, 10);
+    }
+
+    @Test
+    void doesNotChaseAStreamThatKeepsGrowing() {
+        cluster.node(1).answers(request -> {
+            long newest = cluster.seen.size() - 1L;
+            long from = ((Request.Read) request).from();
+            return new Response.Page(request.id(), from == Request.END ? newest : from, HISTORY.slice(0, 1));
+        });
+
+        assertThat(((Response.Page) read(0, 500, false, 1_000_000)).events().count())
+                .isEqualTo(4);
+    }
+
+    @Test
     void stopsAtTheBoundOnBytes() {
         assertIs(read(0, 100, false, 400), 0, 6);
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Goes through streams, thousands at a time, on the clients' own threads. A virtual thread for each was easier to read,
- * but its wake-ups held preloading to 65,000 streams a second against a server that did nothing.
+ * but its wake-ups were most of the cost of preloading (journal/workload-runner.md).
  */
 final class Pipeline {
     /** In place of the position of a next step. */
