@@ -25,6 +25,10 @@ client that logged every attempt, seed 36 showed it in its first episode:
 **Now** a leader's patience starts with its work. The client returns to a leader that another member names, and gives an outsider one attempt.
 `RegistryOffThePathTest` tells the story in the simulator. With the node and client of 52950a3, its first seed answers an append after 9.06 s.
 
+One-minute runs of seeds 36 and 37 on an oversubscribed machine then failed AVAILABILITY in other ways ([the client's new window](../client-overload.md),
+[a read that chased the tail](read-chases-the-tail.md)). After those changes it held in one run of each, though 37 broke P1, with a stream that ended inside an append.
+The 30-minute runs are still owed.
+
 **The first change treated only the third**, from the node's side: it redirects where it refused, and waits 50 ms once the registry has been silent.
 That is enough to pass the scenario. But it took a slow registry for a silent one, and sent creations away from their homes, which now has a test too.
 
