@@ -89,6 +89,11 @@ public final class Acceptor {
             return false;
         }
         shard.replicas.promise(replica, ballot);
+        int last = promised.node();
+        if (last != from && last != shard.self() && replica.record().lists(last) && shard.peers.isAlive(last)) {
+            // P7: the new leader may be unable to reach the last, which must end its tails.
+            answer(replica, last, new StreamMessage.Refusal(ballot));
+        }
         return true;
     }
 

@@ -170,7 +170,7 @@ public final class Term {
         member.round = Math.max(member.round, answeredRound);
         member.journalPosition = Math.max(member.journalPosition, sender.journalPosition());
         noteNeeds(member, needs);
-        if (!shipper.isSynced()) {
+        if (!shipper.isSynced() || member.node == replica.record().quorum().get(0)) {
             shard.pacer.observePeer(sender.strainPermille());
         }
         return shipper;

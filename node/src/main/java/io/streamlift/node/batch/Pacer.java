@@ -7,39 +7,56 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Admits copy work by bytes, at a rate set by feedback: it rises while this shard and the peers it copies to are at
- * ease, and is cut when they are strained. The floor ends every wave, however busy the node.
+ * Admits background work at a pace set by feedback: it rises while this shard and the peers it works on are at ease, and
+ * is cut when they are strained. The floor ends every wave, however busy the node.
+ *
+ * <p>There are two budgets, since a wave spends two things. Copying costs the disk, by the byte. Starting a move, or any
+ * other round of elections, costs the loops, and about the same for an empty stream as for a full one.
  */
 public final class Pacer {
-    private static final double FLOOR_BYTES_PER_SECOND = 4 << 20;
+    // What a pace of 1 allows.
+    private static final double BYTES_PER_SECOND = 32 << 20;
+    private static final double STARTS_PER_SECOND = 1_400;
 
-    private static final double START_BYTES_PER_SECOND = 16 << 20;
-    private static final double UNPACED_BYTES_PER_SECOND = 1L << 40;
+    private static final double FLOOR_PACE = 0.125;
+    private static final double FIRST_PACE = 0.25;
+    private static final double UNPACED = 1 << 15;
 
-    /** The rate is steady when this many appends in a thousand are slower than they should be. */
+    /** The pace is steady when this many appends in a thousand are slower than they should be. */
     private static final double TOLERATED_PERMILLE = 8;
 
     private static final double GAIN_PER_TICK = 0.05;
-    private static final double DEEPEST_CUT = 0.75;
+    private static final double DEEPEST_CUT = 0.8;
 
-    /** The most that may be saved up, as time at the present rate. Bursts are what appends notice. */
-    private static final double BURST_SECONDS = 0.002;
+    /** So that an operator's cap holds back a wave of empty streams too. */
+    private static final int START_BYTES = 4 << 10;
+
+    // The most that may be saved up. Bursts are what appends notice, but a lone copy must not lose what falls due
+    // while it waits for the disk.
+    private static final double BURST_BYTES = 256 << 10;
+    private static final double BURST_STARTS = 4;
+    private static final double BURST_SECONDS = 0.003;
+
+    /** With this many copies waiting for their next piece, more moves would only wait too. */
+    private static final int MAX_WAITING_COPIES = 256;
 
     private final Host host;
     private final Turn turn;
     private final Stats stats;
-    private final ArrayDeque<Runnable> urgent = new ArrayDeque<>();
+    private final Budget bytes = new Budget(BURST_BYTES, BURST_SECONDS);
+    private final Budget starts = new Budget(BURST_STARTS, BURST_SECONDS);
+
+    private final ArrayDeque<Runnable> urgentCopies = new ArrayDeque<>();
     private final ArrayDeque<Runnable> firstPieces = new ArrayDeque<>();
-    private final ArrayDeque<Runnable> copies = new ArrayDeque<>();
-    private final ArrayDeque<Runnable> starts = new ArrayDeque<>();
-    private double bytesPerSecond = START_BYTES_PER_SECOND;
+    private final ArrayDeque<Runnable> laterPieces = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> urgentStarts = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> otherStarts = new ArrayDeque<>();
+
+    private double pace = FIRST_PACE;
     private long capBytesPerSecond;
     private boolean paced = true;
-    private double budgetBytes;
     private long refilledNanos;
     private boolean scheduled;
-    private boolean startIsDue;
-    private long usedBytes;
     private boolean limited;
     private int worstPeerPermille;
 
@@ -53,20 +70,23 @@ public final class Pacer {
     /**
      * Runs one step of a copy when there is budget; the step then calls {@link #charge}. Each copy has at most one step
      * waiting and goes to the back for its next, so a giant holds up nobody. Most copies are one piece, so first pieces
-     * go ahead of new moves: otherwise moves would be opened faster than they could be finished.
+     * go ahead.
      */
     public void admitCopy(Runnable step, boolean isFirst, boolean isUrgent) {
-        admit(isUrgent ? urgent : isFirst ? firstPieces : copies, step);
+        admit(isUrgent ? urgentCopies : isFirst ? firstPieces : laterPieces, step);
     }
 
-    /** As {@link #admitCopy}, for the start of a move. Starts and copies take turns. */
+    /** Runs a step that sets off elections or rounds for one stream, when there is budget. */
     public void admitStart(Runnable step, boolean isUrgent) {
-        admit(isUrgent ? urgent : starts, step);
+        admit(isUrgent ? urgentStarts : otherStarts, step);
     }
 
-    public void charge(long bytes) {
-        budgetBytes -= bytes;
-        usedBytes += bytes;
+    public int waitingStarts() {
+        return urgentStarts.size() + otherStarts.size();
+    }
+
+    public void charge(long copiedBytes) {
+        bytes.spend((double) copiedBytes);
     }
 
     /** Takes the operator's limits. A cap of 0 is none. */
@@ -75,7 +95,7 @@ public final class Pacer {
         paced = byFeedback;
     }
 
-    /** Notes the {@link Strain} of a peer that is being copied to. */
+    /** Notes the {@link Strain} of a peer that is being given such work. */
     public void observePeer(int permille) {
         worstPeerPermille = Math.max(worstPeerPermille, permille);
     }
@@ -83,18 +103,21 @@ public final class Pacer {
     public void tick(long elapsedMillis, int ownPermille) {
         int permille = Math.max(ownPermille, worstPeerPermille);
         double factor = Math.max(DEEPEST_CUT, 1 + GAIN_PER_TICK * (1 - permille / TOLERATED_PERMILLE));
-        // The rate never runs far ahead of what is used, or a cut would take many ticks to bite.
-        double ceiling = Math.max(START_BYTES_PER_SECOND, 2e3 * usedBytes / elapsedMillis);
-        if (factor < 1 && usedBytes > 0) {
-            bytesPerSecond = Math.max(FLOOR_BYTES_PER_SECOND, Math.min(bytesPerSecond, ceiling) * factor);
+        double usedPace = Math.max(bytes.takeSpent() / BYTES_PER_SECOND, starts.takeSpent() / STARTS_PER_SECOND)
+                * 1e3
+                / elapsedMillis;
+        if (factor < 1 && usedPace > 0) {
+            pace = Math.max(FLOOR_PACE, pace * factor);
             stats.count(Stat.PACER_CUTS);
-        } else if (factor > 1 && limited && bytesPerSecond < ceiling) {
-            bytesPerSecond *= factor;
+        } else if (pace > 2 * usedPace) {
+            // The pace never stays far ahead of what is used, or a cut would take many ticks to bite.
+            pace = Math.max(Math.min(pace, FIRST_PACE), pace * (1 - GAIN_PER_TICK / 2));
+        } else if (limited) {
+            pace *= factor;
         }
-        usedBytes = 0;
         limited = false;
         worstPeerPermille = 0;
-        stats.set(Stat.COPY_BUDGET_BYTES_PER_SECOND, (long) rate());
+        stats.set(Stat.COPY_BUDGET_BYTES_PER_SECOND, (long) bytesPerSecond());
     }
 
     private void admit(ArrayDeque<Runnable> queue, Runnable step) {
@@ -107,33 +130,52 @@ public final class Pacer {
 
     private void drain() {
         long now = host.nanoTime();
-        budgetBytes = Math.min(rate() * BURST_SECONDS, budgetBytes + rate() * (now - refilledNanos) / 1e9);
+        bytes.refill(bytesPerSecond(), now - refilledNanos);
+        starts.refill(STARTS_PER_SECOND * pace(), now - refilledNanos);
         refilledNanos = now;
-        while (budgetBytes > 0) {
-            Runnable step = next();
-            if (step == null) {
-                scheduled = false;
-                return;
-            }
+        for (Runnable step = next(); step != null; step = next()) {
             step.run();
         }
-        limited = true;
-        host.schedule(Math.clamp((long) (-budgetBytes * 1000 / rate()), 1, 50), this::drain);
+        scheduled = waitingStarts() > 0 || waitingCopies() > 0;
+        if (scheduled) {
+            limited = true;
+            long forBytes = waitingCopies() > 0 || starts.isOpen() ? bytes.millisUntilOpen() : Long.MAX_VALUE;
+            long forStarts = waitingStarts() > 0 && !starts.isOpen() ? starts.millisUntilOpen() : Long.MAX_VALUE;
+            host.schedule(Math.clamp(Math.min(forBytes, forStarts), 1, 10), this::drain);
+        }
     }
 
     private @Nullable Runnable next() {
-        if (!urgent.isEmpty()) {
-            return urgent.poll();
+        if (starts.isOpen() && waitingStarts() > 0 && mayStart()) {
+            starts.spend(1);
+            bytes.spend(START_BYTES);
+            return urgentStarts.isEmpty() ? otherStarts.remove() : urgentStarts.remove();
         }
-        if (!firstPieces.isEmpty()) {
-            return firstPieces.poll();
+        if (!bytes.isOpen()) {
+            return null;
         }
-        startIsDue = !startIsDue;
-        return (startIsDue && !starts.isEmpty()) || copies.isEmpty() ? starts.poll() : copies.poll();
+        return !urgentCopies.isEmpty()
+                ? urgentCopies.poll()
+                : !firstPieces.isEmpty() ? firstPieces.poll() : laterPieces.poll();
     }
 
-    private double rate() {
-        double rate = paced ? bytesPerSecond : UNPACED_BYTES_PER_SECOND;
-        return capBytesPerSecond > 0 && urgent.isEmpty() ? Math.min(rate, (double) capBytesPerSecond) : rate;
+    /** Moves must not be opened faster than they can be finished, but one long copy must not keep them from opening. */
+    private boolean mayStart() {
+        int ahead = urgentStarts.isEmpty() ? waitingCopies() : urgentCopies.size();
+        return ahead < MAX_WAITING_COPIES && bytes.owes() < 2 * BURST_BYTES && (bytes.isOpen() || waitingCopies() > 0);
+    }
+
+    private int waitingCopies() {
+        return urgentCopies.size() + firstPieces.size() + laterPieces.size();
+    }
+
+    private double pace() {
+        return paced ? pace : UNPACED;
+    }
+
+    private double bytesPerSecond() {
+        double rate = BYTES_PER_SECOND * pace();
+        boolean capped = capBytesPerSecond > 0 && urgentCopies.isEmpty() && urgentStarts.isEmpty();
+        return capped ? Math.min(rate, (double) capBytesPerSecond) : rate;
     }
 }

@@ -57,7 +57,6 @@ public final class Peers {
     /** Advances by ticks, not by the clock, so that a node which was itself paused does not blame its peers. */
     private long awakeMillis;
 
-    private long troubledAt = -WATCH_MILLIS;
     private long returns;
     private boolean closed;
 
@@ -126,11 +125,6 @@ public final class Peers {
         return awakeMillis - peer(node).changedAt < millis && !membership.view().isRetired(node);
     }
 
-    /** Whether any peer is down, or has been lately. */
-    public boolean isTroubled() {
-        return awakeMillis - troubledAt < WATCH_MILLIS;
-    }
-
     /** How many times a peer has come back. */
     public long returns() {
         return returns;
@@ -189,9 +183,7 @@ public final class Peers {
     }
 
     private void probe(Peer peer) {
-        if (peer.down) {
-            troubledAt = awakeMillis;
-        } else if (peer.unansweredSince >= 0 && awakeMillis - peer.unansweredSince >= DOWN_AFTER_MILLIS) {
+        if (!peer.down && peer.unansweredSince >= 0 && awakeMillis - peer.unansweredSince >= DOWN_AFTER_MILLIS) {
             lose(peer);
         }
         if (awakeMillis - peer.pingedAt >= PING_MILLIS) {
@@ -207,7 +199,7 @@ public final class Peers {
         if (!peer.down) {
             peer.down = true;
             peer.changedAt = awakeMillis;
-            troubledAt = awakeMillis;
+
             stats.count(Stat.PEERS_LOST);
         }
     }

@@ -8,14 +8,19 @@ package io.streamlift.node.batch;
  */
 public final class Strain {
     /** What may be added to the usual wait. An append at factor 3 waits for this on more than one node. */
-    private static final double MARGIN_NANOS = 1_000_000;
+    private static final double MARGIN_NANOS = 1_500_000;
 
-    private static final double MARGIN_SHARE = 0.15;
+    private static final double MARGIN_SHARE = 0.2;
 
     /** With no appends to protect, only a disk that is really struggling counts. */
     private static final double UNWATCHED_NANOS = 50_000_000;
 
     private static final int MEMORY_TICKS = 20;
+
+    /** One tick says little, and a pacer hears the worst of many nodes: unsmoothed, there would always be one. */
+    private static final double SMOOTHING = 0.2;
+
+    private static final double MAX_TICK_PERMILLE = 200;
 
     /** Copying is cut to its floor in less than this, so strain that lasts longer has another cause, and is learnt. */
     private static final int LASTING_TICKS = 20;
@@ -25,7 +30,7 @@ public final class Strain {
     private int ticksSinceMove = MEMORY_TICKS;
     private int ticksSinceAppend = MEMORY_TICKS;
     private int strainedTicks;
-    private int permille;
+    private double permille;
 
     public void observeFlush(long nanos) {
         worstNanos = Math.max(worstNanos, nanos);
@@ -41,9 +46,9 @@ public final class Strain {
         ticksSinceAppend = 0;
     }
 
-    /** Roughly how many in a thousand of the last tick's appends waited longer than they should have. */
+    /** Roughly how many in a thousand of the latest appends waited longer than they should have. */
     public int permille() {
-        return permille;
+        return (int) Math.round(permille);
     }
 
     public void tick(long elapsedMillis) {
@@ -53,8 +58,9 @@ public final class Strain {
             allowed = Math.max(allowed, UNWATCHED_NANOS);
         }
         // A stall delays beyond the limit those who arrive during its excess.
-        permille = (int) Math.ceil(1000 * Math.clamp((worstNanos - allowed) / tickNanos, 0, 1));
-        strainedTicks = permille > 0 ? strainedTicks + 2 : Math.max(0, Math.min(strainedTicks, 2 * LASTING_TICKS) - 1);
+        double latest = Math.clamp(1000 * (worstNanos - allowed) / tickNanos, 0, MAX_TICK_PERMILLE);
+        permille += SMOOTHING * (latest - permille);
+        strainedTicks = latest > 0 ? strainedTicks + 2 : Math.max(0, Math.min(strainedTicks, 2 * LASTING_TICKS) - 1);
         if (worstNanos > 0 && (ticksSinceMove >= MEMORY_TICKS || strainedTicks > LASTING_TICKS)) {
             usualNanos *= 1 + 2 * (Math.clamp((worstNanos - usualNanos) / tickNanos, 0, 0.1) - 0.01);
         }

@@ -58,11 +58,12 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
 
     private long headway;
     private long headwayMillis;
+    private boolean handingBack;
     private boolean resigned;
 
     // Owned by Leaders.
     final Agenda.Entry onAgenda = new Agenda.Entry(this);
-    boolean patrolled;
+    NodeList patrolledIn = NodeList.EMPTY;
     boolean reviewed;
     long confirmedMillis;
 
@@ -211,6 +212,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
     @Override
     public void recordChanged(StreamRecord record) {
         move = null;
+        leaders.patrol.include(this);
         int preferred = record.quorum().get(0);
         boolean wasJoint = replica.state().promised().joint();
         if (!record.quorum().contains(shard.self())) {
@@ -249,9 +251,10 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
             election.tick();
         }
         boolean busy = !resigned && (term == null || term.tick());
-        if (resigned || giveUpIfStuck(now) || handBack()) {
-            return !resigned;
+        if (resigned || giveUpIfStuck(now)) {
+            return false;
         }
+        busy |= handBack();
         return (tails != null && tails.tick()) || busy || move != null || !appends.isEmpty() || !reads.isEmpty();
     }
 
@@ -279,16 +282,34 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         return true;
     }
 
-    /** Returns the stream to its preferred leader, where clients look first. Says whether that is done or imminent. */
+    /** Returns the stream to its preferred leader, where clients look first. Says whether it is too soon to. */
     private boolean handBack() {
         int preferred = replica.record().quorum().get(0);
-        if (term == null || move != null || !term.canSucceed(preferred)) {
+        if (!mayHandBack()) {
             return false;
         }
-        if (shard.peers.isSteady(preferred, STEADY_MILLIS)) {
-            handOver(preferred);
+        if (!shard.peers.isSteady(preferred, STEADY_MILLIS)) {
+            return true;
         }
-        return true;
+        if (!handingBack) {
+            // A node that returns is owed a third of its peers' streams, and is at its slowest.
+            handingBack = true;
+            shard.pacer.admitStart(
+                    () -> {
+                        handingBack = false;
+                        if (equals(replica.role()) && mayHandBack()) {
+                            handOver(replica.record().quorum().get(0));
+                        }
+                    },
+                    false);
+        }
+        return false;
+    }
+
+    private boolean mayHandBack() {
+        return term != null
+                && move == null
+                && term.canSucceed(replica.record().quorum().get(0));
     }
 
     /** Gives the stream up before the node stops. */
@@ -382,7 +403,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         }
         confirmedMillis = shard.nowMillis();
         tails.add(subscription);
-        leaders.patrol(this);
+        leaders.patrol.include(this);
     }
 
     private Keeper keeper() {

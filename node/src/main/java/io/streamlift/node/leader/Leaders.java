@@ -7,26 +7,20 @@ import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.cluster.NodeList;
-import io.streamlift.protocol.cluster.StreamRecord;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides, on demand, who leads each of a shard's streams, and gives time to those leaders that need it. */
 public final class Leaders {
-    private static final long CONFIRM_MILLIS = 60_000;
-    private static final long TROUBLED_CONFIRM_MILLIS = 3_000;
-    private static final int PATROL_TICKS = 300;
-    private static final int TROUBLED_PATROL_TICKS = 10;
-
     private final ShardContext shard;
     private final Agenda agenda = new Agenda();
     private final List<Leader> toReview = new ArrayList<>();
-    private final ArrayDeque<Leader> withTails = new ArrayDeque<>();
+    final Patrol patrol;
 
     public Leaders(ShardContext shard) {
         this.shard = shard;
+        patrol = new Patrol(shard);
     }
 
     /** The replica's leader role, if it has one in memory. */
@@ -141,31 +135,7 @@ public final class Leaders {
                 review(leader);
             }
         }
-        int ticksPerRound = shard.peers.isTroubled() ? TROUBLED_PATROL_TICKS : PATROL_TICKS;
-        for (int visits = Math.ceilDiv(withTails.size(), ticksPerRound); visits > 0; visits--) {
-            patrolNext();
-        }
-    }
-
-    /**
-     * P7: a leader that was deposed without hearing of it would leave its tails silent. A new leader tells every member
-     * it can reach, so this is a risk only around a bad link, and only then is the ballot confirmed often.
-     */
-    private void patrolNext() {
-        Leader leader = withTails.remove();
-        leader.patrolled = leader.hasTails();
-        if (!leader.patrolled) {
-            return;
-        }
-        withTails.add(leader);
-        StreamRecord record = leader.record();
-        long sinceMillis = shard.nowMillis() - leader.confirmedMillis;
-        boolean steady = record.quorum()
-                .all(node -> node == shard.self() || shard.peers.isSteady(node, Math.min(sinceMillis, CONFIRM_MILLIS)));
-        if (!record.quorum().majority(shard.peers::isAlive)
-                || (record.factor() > 1 && sinceMillis > (steady ? CONFIRM_MILLIS : TROUBLED_CONFIRM_MILLIS))) {
-            leader.confirm();
-        }
+        patrol.tick();
     }
 
     void keepTicking(Leader leader) {
@@ -193,13 +163,6 @@ public final class Leaders {
             leader.retireIfIdle();
         }
         toReview.clear();
-    }
-
-    void patrol(Leader leader) {
-        if (!leader.patrolled) {
-            leader.patrolled = true;
-            withTails.add(leader);
-        }
     }
 
     private boolean canReachMajority(Replica replica) {

@@ -6,11 +6,15 @@ import io.streamlift.node.log.Summary;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.SealedState;
 import java.util.List;
 
 /** Finds, among replicas that nobody is asking for, those that are behind, in doubt or half moved, and sees to them. */
 public final class Auditor {
+    /** Doubted replicas beyond this many are left for the sweep, which finds them once they are sealed. */
+    private static final int MAX_WAITING = 20_000;
+
     private final ShardContext shard;
     private final Leaders leaders;
 
@@ -44,8 +48,10 @@ public final class Auditor {
 
     private void compare(Summary other, Replica replica) {
         shard.replicas.learn(replica, other.record());
-        if (other.castsDoubtOn(replica.state().summary()) && shard.replicas.doubt(replica)) {
-            leaders.attend(replica, false);
+        if (other.castsDoubtOn(replica.state().summary())
+                && shard.replicas.doubt(replica)
+                && shard.pacer.waitingStarts() < MAX_WAITING) {
+            attend(replica.stream(), () -> {});
         }
     }
 
@@ -59,17 +65,14 @@ public final class Auditor {
         for (SealedState sealed : states) {
             StreamRecord record = Summary.of(sealed.stream(), sealed.state()).record();
             if (evenIfDegraded || record.isMoving() || record.quorum().all(shard.peers::isAlive)) {
-                shard.cache.with(sealed.stream(), replica -> {
-                    settle(replica);
-                    one.run();
-                });
+                shard.cache.with(sealed.stream(), replica -> settle(replica, one));
             } else {
                 one.run();
             }
         }
     }
 
-    private void settle(Replica replica) {
+    private void settle(Replica replica, Runnable done) {
         ReplicaState state = replica.state();
         if (!state.waitsFor().isEmpty() && shard.membership.needs(state).isEmpty()) {
             // Everyone it waited for has left the record, or been retired.
@@ -77,9 +80,25 @@ public final class Auditor {
         }
         if (state.record().isMoving()) {
             shard.refresh(replica.stream());
+        } // A sync node can only wait, and a leader in mid-move is at work already.
+        boolean inHand = !state.record().quorum().contains(shard.self())
+                || (state.record().isMoving() && Leaders.of(replica) != null);
+        if (state.isUnsettled() && !inHand) {
+            attend(replica.stream(), done);
+        } else {
+            done.run();
         }
-        if (state.isUnsettled()) {
-            leaders.attend(replica, false);
-        }
+    }
+
+    /** Restoring a copy goes ahead of waves, but not of clients. */
+    private void attend(StreamName stream, Runnable done) {
+        shard.pacer.admitStart(
+                () -> shard.cache.with(stream, replica -> {
+                    if (replica.state().isUnsettled()) {
+                        leaders.attend(replica, false);
+                    }
+                    done.run();
+                }),
+                true);
     }
 }

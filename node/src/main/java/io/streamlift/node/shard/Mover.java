@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class Mover {
     private static final int WINDOW = 1024;
 
-    /** What starting a move is charged, for the elections and registry changes that even an empty stream costs. */
-    private static final int START_BYTES = 4 << 10;
-
     /** A move that takes longer gives up its place, so that giants and stragglers hold up nobody. */
     private static final long PLACE_MILLIS = 5_000;
 
@@ -98,7 +95,7 @@ public final class Mover {
         awaitingPacer = false;
         Task task = queue.poll();
         if (task != null) {
-            shard.pacer.charge(START_BYTES);
+
             start(task);
             requestStart();
         }
