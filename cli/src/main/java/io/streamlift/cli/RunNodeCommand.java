@@ -5,6 +5,7 @@ import io.streamlift.protocol.tls.Tls;
 import io.streamlift.server.NodeOptions;
 import io.streamlift.server.NodeServer;
 import io.streamlift.server.net.Addresses;
+import io.streamlift.sim.rehearsal.Rehearsal;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -79,6 +80,11 @@ final class RunNodeCommand implements Callable<Integer> {
     @Nullable
     Path faultFile;
 
+    @Option(
+            names = "--no-warm-up",
+            description = "Save the few seconds of one core that it takes to prepare the JVM for a first wave.")
+    boolean noWarmUp;
+
     @Mixin
     ServerSecurity security;
 
@@ -107,6 +113,11 @@ final class RunNodeCommand implements Callable<Integer> {
                 tls,
                 faultFile));
         server.start();
+        if (!noWarmUp) {
+            // It shares nothing with the node but code, so the node does not wait for it, and would outlive its
+            // failure.
+            Thread.ofPlatform().name("warm-up").daemon().start(Rehearsal::play);
+        }
         Listening.untilSignalled(server::stop);
         return 0;
     }

@@ -71,6 +71,10 @@ final class Launcher {
     private List<String> nodeArguments(Layout.Entry entry, Path home) {
         List<String> arguments = new ArrayList<>(List.of("node", "run", "--zone", entry.zone()));
         arguments.addAll(List.of("--loops", Integer.toString(loops())));
+        // Nodes that are crowded together, or sized by a test, would spend more on warming up than on their work.
+        if (options.loops() != 0 || cores() < 2 * options.nodes()) {
+            arguments.add("--no-warm-up");
+        }
         if (options.faults()) {
             arguments.addAll(List.of("--fault-file", home.resolve(Faults.FILE).toString()));
         }

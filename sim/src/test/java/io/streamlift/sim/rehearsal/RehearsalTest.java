@@ -1,0 +1,26 @@
+package io.streamlift.sim.rehearsal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RehearsalTest {
+    @Test
+    void itReachesWhatAWaveAndAFailoverNeed() {
+        Map<String, Long> reached = Rehearsal.play();
+
+        assertThat(List.of(
+                        "moves_promoted_total",
+                        "imported_bytes_total",
+                        "copies_dropped_total",
+                        "handovers_total",
+                        "peers_lost_total",
+                        "follower_mismatches_total",
+                        "appends_conflicted_total",
+                        "deliveries_total",
+                        "reads_total"))
+                .allSatisfy(name -> assertThat(reached.get(name)).as(name).isPositive());
+    }
+}
