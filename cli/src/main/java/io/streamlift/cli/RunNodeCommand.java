@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -116,7 +117,12 @@ final class RunNodeCommand implements Callable<Integer> {
         if (!noWarmUp) {
             // It shares nothing with the node but code, so the node does not wait for it, and would outlive its
             // failure.
-            Thread.ofPlatform().name("warm-up").daemon().start(Rehearsal::play);
+            Thread.ofPlatform()
+                    .name("warm-up")
+                    .daemon()
+                    .uncaughtExceptionHandler((_, cause) -> LoggerFactory.getLogger(Rehearsal.class)
+                            .warn("The warm-up failed. That is a bug, but costs this node only speed", cause))
+                    .start(Rehearsal::play);
         }
         Listening.untilSignalled(server::stop);
         return 0;

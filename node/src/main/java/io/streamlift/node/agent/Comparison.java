@@ -18,10 +18,14 @@ import java.util.Map;
 final class Comparison {
     private static final long RESEND_MILLIS = 1_000;
 
+    /** The peer reads its next pages while this node compares the last. */
+    private static final int MAX_PAGES_OPEN = 4;
+
     private static final class Cursor {
         PeerMessage.Compare question;
         long askedMillis = Long.MIN_VALUE / 2;
-        boolean comparing;
+        boolean atEnd;
+        int pagesOpen;
 
         Cursor(PeerMessage.Compare question) {
             this.question = question;
@@ -52,7 +56,7 @@ final class Comparison {
             Cursor cursor = requireNonNull(cursors.get(peer));
             if (home.membership.view().isRetired(peer)) {
                 finish(peer);
-            } else if (!cursor.comparing && home.nowMillis() - cursor.askedMillis >= RESEND_MILLIS) {
+            } else if (home.nowMillis() - cursor.askedMillis >= RESEND_MILLIS) {
                 ask(peer, cursor);
             }
         }
@@ -61,29 +65,33 @@ final class Comparison {
 
     void take(int peer, PeerMessage.Compared answer) {
         Cursor cursor = cursors.get(peer);
-        if (cursor == null || cursor.comparing || !cursor.question.equals(answer.question())) {
+        if (cursor == null || cursor.atEnd || !cursor.question.equals(answer.question())) {
             return;
         }
-        cursor.comparing = true;
+        cursor.pagesOpen++;
+        cursor.atEnd = answer.resumeAfter() == null;
+        cursor.question = new PeerMessage.Compare(home.membership.boot(), answer.resumeAfter());
+        ask(peer, cursor);
         shards.share(
                 answer.summaries(),
                 Summary::stream,
                 (shard, share, done) -> shard.auditor().compare(share, done),
                 () -> {
-                    cursor.comparing = false;
-                    if (answer.resumeAfter() == null) {
+                    if (cursor.pagesOpen-- == MAX_PAGES_OPEN) {
+                        ask(peer, cursor);
+                    }
+                    if (cursor.atEnd && cursor.pagesOpen == 0) {
                         home.stats.count(Stat.PEERS_COMPARED);
                         finish(peer);
-                    } else {
-                        cursor.question = new PeerMessage.Compare(home.membership.boot(), answer.resumeAfter());
-                        ask(peer, cursor);
                     }
                 });
     }
 
     private void ask(int peer, Cursor cursor) {
-        cursor.askedMillis = home.nowMillis();
-        home.peers.send(peer, cursor.question);
+        if (!cursor.atEnd && cursor.pagesOpen < MAX_PAGES_OPEN) {
+            cursor.askedMillis = home.nowMillis();
+            home.peers.send(peer, cursor.question);
+        }
     }
 
     private void finish(int peer) {

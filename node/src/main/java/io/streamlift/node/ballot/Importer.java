@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a sync node write long histories straight to storage, so that they are written once and never share a flush with
@@ -48,6 +49,11 @@ final class Importer {
         StreamMessage.Replicate latest;
         long latestTimeMillis;
 
+        /** How many pieces storage has yet to take, and the last probe behind them. */
+        int storing;
+
+        StreamMessage.@Nullable Replicate probe;
+
         Import(int leader, StreamMessage.Replicate first) {
             this.leader = leader;
             this.ballot = first.ballot();
@@ -74,10 +80,17 @@ final class Importer {
             // As good as lost, like any piece that finds the disk behind.
             shard.stats.count(Stat.PIECES_SHED);
         } else if (open != null && importing) {
-            if (open.waiting.isEmpty()
-                    && piece.after().equals(open.latest.piece().end())
-                    && isHistory(piece)) {
+            boolean follows = open.waiting.isEmpty()
+                    && piece.after().equals(open.latest.piece().end());
+            if (follows && isHistory(piece)) {
                 stage(open, replica, message);
+            } else if (follows && piece.runs().isEmpty()) {
+                // A stream that is being read sends these all the time, and pieces must not queue behind them.
+                if (open.storing == 0) {
+                    acknowledge(open, replica, message);
+                } else {
+                    open.probe = message;
+                }
             } else if (open.waiting.size() < MAX_WAITING) {
                 open.waiting.add(message);
             }
@@ -107,11 +120,19 @@ final class Importer {
         open.latestTimeMillis = chunks.getLast().events().lastTimeMillis();
         shard.strain.observeMove();
         shard.stats.add(Stat.IMPORTED_BYTES, message.piece().sizeBytes());
+        open.storing++;
+        open.probe = null;
         shard.sealer.store(replica, chunks, () -> {
-            if (isCurrent(open, replica)) {
-                follower.follow(replica, open.leader, probe(message, open.durable));
-            }
+            StreamMessage.Replicate probe = --open.storing == 0 ? open.probe : null;
+            acknowledge(open, replica, probe == null ? message : probe);
         });
+    }
+
+    /** Says that all up to the message has been taken in, which opens the leader's window. */
+    private void acknowledge(Import open, Replica replica, StreamMessage.Replicate message) {
+        if (isCurrent(open, replica)) {
+            follower.follow(replica, open.leader, probe(message, open.durable));
+        }
     }
 
     private void awaitDurable(Import open, StreamName stream) {

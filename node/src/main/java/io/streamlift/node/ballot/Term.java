@@ -265,7 +265,9 @@ public final class Term {
 
     /** Whether ending the term now, and resuming it when it is next wanted, would cost nobody anything. */
     public boolean isIdle() {
-        boolean idle = isQuiet() && own.held == committed && own.proofRound == 0;
+        boolean idle = isQuiet()
+                && own.held == committed
+                && shard.membership.needs(replica.state()).isEmpty();
         for (Shipper shipper : shippers) {
             idle = idle && shipper.isIdle();
         }

@@ -298,7 +298,7 @@ public final class StreamLog {
             long stretchEnd = step == null ? end.position() : step.fromPosition();
             Point to = step != null && at.position() >= stretchEnd
                     ? step.to()
-                    : new Point(at.ballot(), events.reach(at.position(), stretchEnd, Run.MERGED_BYTES));
+                    : new Point(at.ballot(), runEnd(at.position(), stretchEnd));
             check(to.isAfter(at), "both ends of a range are points of the log", at, end);
             Run run = new Run(to.ballot(), at.position(), events.copy(at.position(), to.position()));
             runs.add(run);
@@ -306,6 +306,18 @@ public final class StreamLog {
             at = to;
         }
         return runs;
+    }
+
+    /**
+     * Where a run that begins at one position ends, within a stretch of one ballot. An append is atomic, and a replica
+     * that took part of one could be elected and commit that part. So only what is committed is ever cut to size.
+     */
+    private long runEnd(long position, long stretchEnd) {
+        long sized = events.reach(position, stretchEnd, Run.MERGED_BYTES);
+        if (sized <= committedPosition || sized == stretchEnd) {
+            return sized;
+        }
+        return position < committedPosition ? committedPosition : stretchEnd;
     }
 
     /** Keeps a small stream's state from growing with every election. */

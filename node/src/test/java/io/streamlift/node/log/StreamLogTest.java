@@ -81,6 +81,21 @@ class StreamLogTest {
     }
 
     @Test
+    void noPieceEndsInsideAnAppendThatIsNotCommitted() {
+        lead(leader, 1, 50, 1000);
+        leader.commit(leader.last());
+        lead(leader, 1, 50, 1000);
+        lead(leader, 1, 50, 1000);
+
+        for (Point sent = Point.START; leader.last().isAfter(sent); ) {
+            sent = leader.pieceAfter(sent, 1).end();
+            assertThat(sent.position() <= 50 || sent.position() % 50 == 0)
+                    .as("a piece ends at %s", sent)
+                    .isTrue();
+        }
+    }
+
+    @Test
     void aMarkThatWasSealedAwayIsStillSent() {
         lead(leader, 1, 10, 200);
         leader.commit(leader.last());
