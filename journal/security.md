@@ -38,9 +38,9 @@ when Raft moved onto the registry's frames.
 
 ## What it costs
 
-Everything here ran on 20 cores with a load average between 80 and 450 from other work.
+Everything here ran on 20 cores with a load average between 40 and 450 from other work.
 
-**Comparing runs failed.** `workloads/tls-cost.json` on three nodes, the three kinds side by side, at 10,000 appends/s. The second round
+**Comparing runs failed at first.** `workloads/tls-cost.json` on three nodes, the three kinds side by side, at 10,000 appends/s. The second round
 drowned, plain included, and so did three earlier rounds at 30,000/s.
 
 | | plain | BoringSSL | the JDK's TLS |
@@ -49,6 +49,13 @@ drowned, plain included, and so did three earlier rounds at 30,000/s.
 | Append p99 | 101, 208 ms | 367, 279 ms | 532, 109 ms |
 
 The CPU figures lean the expected way. The p99 figures are the machine's: the same secured run, alone and a little later, gave 41 ms.
+
+Two later rounds, with the load average down to 40 and 75, were usable. Each cell is plain, then secured.
+
+| | CPU an append | p50 | p99 |
+|---|---|---|---|
+| 1,000/s | 1,919, 2,106 µs; 1,688, 1,721 µs | 5.3, 5.6 ms; 7.6, 8.2 ms | 15.1, 15.1 ms; 15.6, 17.5 ms |
+| 10,000/s | 233, 258 µs; 197, 214 µs | 7.5, 8.0 ms; 9.2, 9.6 ms | 14.2, 17.4 ms; 44.0, 47.9 ms |
 
 **A profile does not need a quiet machine as much.** Counting the nodes' samples that were inside TLS, and not in the socket below or our
 code above it, with the compiler's threads left out: 8 to 11% with BoringSSL, and 9 to 12% with the JDK once it was warm (up to 37% before).
