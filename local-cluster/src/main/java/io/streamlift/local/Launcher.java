@@ -16,7 +16,7 @@ final class Launcher {
     private static final Path SETSID = Path.of("/usr/bin/setsid");
     private static final int MAX_LOOPS = 8;
     private static final int MIN_HEAP_MIB = 384;
-    private static final int MAX_NODE_HEAP_MIB = 6144;
+    private static final int MAX_NODE_HEAP_MIB = 10_240;
     private static final int MAX_REGISTRY_HEAP_MIB = 1536;
 
     /** What bin/streamlift gives a node on a machine of 4 GiB. */
@@ -128,13 +128,15 @@ final class Launcher {
         return cores.get((layout.entries().indexOf(node) - options.registryMembers()) % cores.size());
     }
 
-    /** A quarter of the cores go to the registry and clients. Of the rest, half go to disks and collectors. */
+    /** A quarter of the cores go to the registry and clients, and two for each node to its disk and its JVM. */
     private int loops() {
 
         if (options.loops() != 0) {
             return options.loops();
         }
-        return options.small() ? 1 : Math.clamp(3L * cores() / (8L * options.nodes()), 1, MAX_LOOPS);
+        return options.small()
+                ? 1
+                : Math.clamp((3L * cores() / 4 - 2L * options.nodes()) / options.nodes(), 1, MAX_LOOPS);
     }
 
     private int nodeHeapMib() {

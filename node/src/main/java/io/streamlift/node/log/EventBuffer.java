@@ -14,6 +14,9 @@ import java.util.Objects;
 final class EventBuffer {
     private static final byte[] NONE = new byte[0];
 
+    /** Up to this size it has no spare room. Most replicas in memory hold a few events, and get another only rarely. */
+    private static final int SNUG_BYTES = 1536;
+
     /** The events from the front, and from the back the offset at which each starts. */
     private byte[] bytes = NONE;
 
@@ -41,7 +44,7 @@ final class EventBuffer {
     void add(EventBlock events) {
         int needed = sizeBytes + events.sizeBytes() + Integer.BYTES * (count + events.count());
         if (needed > bytes.length) {
-            moveTo(new byte[Math.max(needed, 2 * bytes.length)], 0);
+            moveTo(new byte[needed <= SNUG_BYTES ? needed : Math.max(needed, 2 * bytes.length)], 0);
         }
         System.arraycopy(events.bytes(), 0, bytes, sizeBytes, events.sizeBytes());
         for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset)) {

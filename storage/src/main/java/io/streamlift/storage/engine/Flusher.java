@@ -24,6 +24,9 @@ final class Flusher {
     /** A spill should end before the next buffer is this full. */
     private static final double FINISH_BY_FULLNESS = 0.6;
 
+    /** Once the next buffer is this much fuller than the spill is done, seals are about to wait for it. */
+    private static final double HURRY_LEAD = 0.1;
+
     interface Listener {
         void bufferEmptied();
 
@@ -119,7 +122,7 @@ final class Flusher {
     }
 
     private void step(Spill spill) {
-        if (spill.step()) {
+        if (spill.step(store.fullness() > spill.done() + HURRY_LEAD)) {
             journal.release(spill.covers().replayFrom());
             finished(spill.covers());
         } else {

@@ -32,10 +32,12 @@ public final class Spill {
     }
 
     /** Writes about one piece. Returns true once all is durable, and the runs have taken the buffer's place. */
-    public boolean step() {
+    public boolean step(boolean hurried) {
         if (writing == null) {
             writing = new Writing();
         }
+        writing.states.setHurried(hurried);
+        writing.history.setHurried(hurried);
         for (long limit = writing.storedBytes() + store.sizes().pieceBytes(); writing.storedBytes() < limit; ) {
             if (!writing.writeNext()) {
                 store.spilled(writing.states.finish(), writing.history.finish(), covers);
@@ -52,7 +54,7 @@ public final class Spill {
 
     void finish() {
         for (boolean finished = false; !finished; ) {
-            finished = step();
+            finished = step(true);
         }
     }
 

@@ -22,6 +22,7 @@ public final class RunWriter {
     private final CRC32C crc = new CRC32C();
     private final List<Table> finished = new ArrayList<>();
     private long finishedBytes;
+    private boolean hurried;
     private @Nullable TableWriter table;
 
     public RunWriter(TableFiles files, StoreSizes sizes, long expectedBytes) {
@@ -50,6 +51,11 @@ public final class RunWriter {
         writer.add(name, entry.kind(), entry.isFlagged(), entry.end(), entry.count(), entry.crc());
     }
 
+    /** A writer that has fallen behind flushes less often, at some cost to the journal's latency. */
+    public void setHurried(boolean hurried) {
+        this.hurried = hurried;
+    }
+
     /** Whether the next stream will begin a new table. */
     public boolean isTableFull() {
         return exceeds(1);
@@ -72,6 +78,7 @@ public final class RunWriter {
         if (table == null) {
             table = new TableWriter(files, sizes.sectionBytes(), piece, name);
         }
+        table.setHurried(hurried);
         return table;
     }
 

@@ -11,6 +11,9 @@ import java.util.Arrays;
 final class TableWriter {
     private static final byte[] GAP = new byte[TableInfo.GAP_BYTES];
 
+    /** A flush waits its turn at the disk, so one for each piece would hold a writer to about 100 MB/s. */
+    private static final int HURRIED_PIECES_PER_FLUSH = 16;
+
     private final TableFiles files;
     private final int sectionBytes;
     private final byte[] piece;
@@ -26,6 +29,8 @@ final class TableWriter {
     private int flaggedEntries;
     private long writtenBytes;
     private int inPiece;
+    private int unflushedPieces;
+    private boolean hurried;
     private int valueBytes;
 
     private byte[] lastName = {};
@@ -39,6 +44,10 @@ final class TableWriter {
         this.firstName = firstName;
         number = files.newNumber();
         file = files.draft(number);
+    }
+
+    void setHurried(boolean hurried) {
+        this.hurried = hurried;
     }
 
     /** Adds to the value of the next entry. */
@@ -111,6 +120,7 @@ final class TableWriter {
         if (inPiece > 0) {
             writePiece();
         }
+        flush();
         int headBytes = index.size() - headAt;
         int headCrc = Checksums.of(index.array(), headAt, headBytes);
         return files.publish(new TableInfo(
@@ -137,8 +147,17 @@ final class TableWriter {
 
     private void writePiece() {
         file.write(writtenBytes, piece, inPiece);
-        file.flush();
         writtenBytes += inPiece;
         inPiece = 0;
+        if (++unflushedPieces >= (hurried ? HURRIED_PIECES_PER_FLUSH : 1)) {
+            flush();
+        }
+    }
+
+    private void flush() {
+        if (unflushedPieces > 0) {
+            file.flush();
+            unflushedPieces = 0;
+        }
     }
 }

@@ -75,7 +75,8 @@ final class Merge {
     }
 
     /** Does about a piece's worth of work, and returns true if that was the last. */
-    boolean step() {
+    boolean step(boolean hurried) {
+        writer.setHurried(hurried);
         newerCuts = null;
         long work = 0;
         for (Entry entry; (entry = cursor.entry()) != null; ) {

@@ -29,7 +29,9 @@ final class Merger {
     /** How many pieces are freed for each that is written. */
     private static final int DELETED_PIECES = 16;
 
-    // Multiples of growth. At that many runs: merges are no longer held back; nothing rests; no more are let in.
+    // Multiples of growth. At that many runs: merges that are behind flush less often; they are no longer held back;
+    // nothing rests; no more are let in.
+    private static final int BEHIND = 4;
     private static final int OVERDUE = 8;
     private static final int HURRY = 12;
     private static final int CROWDED = 16;
@@ -135,7 +137,7 @@ final class Merger {
         if (!ready.isEmpty()) {
             Job job = ready.stream().filter(Job::isBehind).findFirst().orElse(ready.getFirst());
             jobs.remove(job);
-            if (job.merge.step()) {
+            if (job.merge.step(job.isBehind() && hasRuns(BEHIND))) {
                 plan();
                 listener.merged(store.spillsWithCuts() != job.cutsAtStart);
             } else {
