@@ -93,7 +93,7 @@ final class Shipper {
                 beginBacklog();
             }
             fetching = true;
-            if (sent.position() < backlogEnd && !term.waitsFor(member.node)) {
+            if (sent.position() < backlogEnd && !term.members().isIndispensable(member.node)) {
                 shard.pacer.admitCopy(() -> fetch(true), sent.position() == 0, term.isUrgent(member.node));
             } else {
                 fetch(false);
@@ -184,7 +184,7 @@ final class Shipper {
         sent = replica.log().commonPoint(mismatch.last(), mismatch.committed());
         unackedBytes = 0;
         windowBytes = 0;
-        if (!term.votes(member.node)) {
+        if (!term.members().votes(member.node)) {
             beginBacklog();
         }
         term.pumpSoon();

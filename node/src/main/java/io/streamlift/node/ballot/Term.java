@@ -10,10 +10,7 @@ import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.NodeList;
-import io.streamlift.protocol.registry.Witness;
 import io.streamlift.protocol.stream.EventBlock;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,10 +31,8 @@ public final class Term {
     private final Ballot ballot;
     private final Listener listener;
     final PieceReader pieces;
+    private final Members members;
     private final Progress own;
-    private final List<Progress> members = new ArrayList<>(3);
-    private final List<Shipper> shippers = new ArrayList<>(2);
-    private Voters voters;
     private long committed = Progress.BEFORE_MARK;
 
     private long wantedRound;
@@ -52,15 +47,12 @@ public final class Term {
         this.replica = replica;
         this.ballot = ballot;
         this.listener = listener;
-        voters = new Voters(replica.record(), ballot.joint());
+        members = new Members(shard, replica.record(), ballot.joint());
         pieces = new PieceReader(shard, replica);
-        own = new Progress(shard.self());
-        own.boot = shard.membership.boot();
-        own.round = Long.MAX_VALUE;
-        members.add(own);
-        for (int i = 0; i < voters.nodes().size(); i++) {
-            int node = voters.nodes().get(i);
-            if (node != shard.self() && voters.votes(node)) {
+        own = members.own;
+        for (int i = 0; i < members.voters.nodes().size(); i++) {
+            int node = members.voters.nodes().get(i);
+            if (node != shard.self() && members.votes(node)) {
                 addMember(node, replica.log().last());
             }
         }
@@ -91,7 +83,7 @@ public final class Term {
         Term term = new Term(shard, replica, replica.state().promised(), listener);
         term.committed = replica.log().committed().position();
         term.own.held = term.committed;
-        for (Shipper shipper : term.shippers) {
+        for (Shipper shipper : term.members.shippers) {
             shipper.member.held = replica.state().isInSync() ? term.committed : Progress.BEFORE_MARK;
         }
         return term;
@@ -159,7 +151,7 @@ public final class Term {
     }
 
     private @Nullable Shipper heard(Sender sender, Ballot answered, long answeredRound, NodeList needs) {
-        Shipper shipper = shipperTo(sender.node());
+        Shipper shipper = members.shipperTo(sender.node());
         if (shipper == null || !answered.equals(ballot) || sender.boot() < shipper.member.boot) {
             return null;
         }
@@ -178,7 +170,7 @@ public final class Term {
 
     /** An unproven member can only be proven by a round that begins after its restart, so by one begun now. */
     private void noteNeeds(Progress member, NodeList needs) {
-        voters.setNeeds(member.node, needs);
+        members.voters.setNeeds(member.node, needs);
         if (needs.isEmpty()) {
             member.proofRound = 0;
             member.vouched = false;
@@ -195,15 +187,17 @@ public final class Term {
         noteNeeds(own, shard.membership.needs(replica.state()));
         if (JointRule.admit(shard, replica, ballot)) {
             advanceCommit();
-            for (Progress member : members) {
+            for (Progress member : members.all) {
                 long candidate = Math.min(member.round, wantedRound);
-                if (candidate > confirmedRound && voters.carries(accepting(candidate))) {
+                if (candidate > confirmedRound && members.voters.carries(members.accepting(candidate))) {
                     confirmedRound = candidate;
                 }
                 prove(member);
             }
         }
-        if (replica.record().factor() > 1 && isQuiet() && holding(committed) == voters.maskOf(_ -> true)) {
+        if (replica.record().factor() > 1
+                && isQuiet()
+                && members.holding(committed) == members.voters.maskOf(_ -> true)) {
             shard.replicas.markInSync(replica);
         }
         listener.progressed();
@@ -212,8 +206,8 @@ public final class Term {
     /** P1. The leader need not be among the majority, so one slow flush here holds nobody up. */
     private void advanceCommit() {
         long before = committed;
-        for (Progress member : members) {
-            if (member.held > committed && !holdingCommits && voters.carries(holding(member.held))) {
+        for (Progress member : members.all) {
+            if (member.held > committed && !holdingCommits && members.voters.carries(members.holding(member.held))) {
                 committed = member.held;
             }
         }
@@ -227,10 +221,10 @@ public final class Term {
         if (member.proofRound == 0 || member.vouched || member.held < member.proofEnd) {
             return;
         }
-        int accepted = accepting(member.proofRound);
-        if (voters.vouchesFor(accepted, member.node) && voters.carries(accepted)) {
+        int accepted = members.accepting(member.proofRound);
+        if (members.voters.vouchesFor(accepted, member.node) && members.voters.carries(accepted)) {
             member.vouched = true;
-            Shipper shipper = shipperTo(member.node);
+            Shipper shipper = members.shipperTo(member.node);
             if (shipper == null) {
                 shard.replicas.prove(replica);
                 noteNeeds(own, NodeList.EMPTY);
@@ -245,11 +239,12 @@ public final class Term {
         noteNeeds(own, shard.membership.needs(replica.state()));
         boolean waiting = !isQuiet();
         boolean proving = false;
-        for (Progress member : members) {
-            proving |= member.proofRound != 0 && voters.vouchesFor(voters.maskOf(shard.peers::isAlive), member.node);
+        for (Progress member : members.all) {
+            proving |= member.proofRound != 0
+                    && members.voters.vouchesFor(members.voters.maskOf(shard.peers::isAlive), member.node);
         }
         boolean unfinished = waiting || proving;
-        for (Shipper shipper : shippers) {
+        for (Shipper shipper : members.shippers) {
             unfinished |= shipper.tick(waiting || proving);
         }
         if (unfinished) {
@@ -268,7 +263,7 @@ public final class Term {
         boolean idle = isQuiet()
                 && own.held == committed
                 && shard.membership.needs(replica.state()).isEmpty();
-        for (Shipper shipper : shippers) {
+        for (Shipper shipper : members.shippers) {
             idle = idle && shipper.isIdle();
         }
         return idle;
@@ -281,7 +276,7 @@ public final class Term {
 
     /** Takes note of a plan. An unproven member may need its sync nodes from now on, though they do not vote. */
     public void planned() {
-        voters = voters.including(replica.record());
+        members.voters = members.voters.including(replica.record());
     }
 
     /** Starts copying to the record's sync nodes, which do not vote. */
@@ -289,50 +284,18 @@ public final class Term {
         syncIsUrgent = urgent;
 
         replica.record().next().stream()
-                .filter(node -> node != shard.self() && shipperTo(node) == null)
+                .filter(node -> node != shard.self() && members.shipperTo(node) == null)
                 .forEach(node -> addMember(node, Point.START).beginBacklog());
         pumpSoon();
     }
 
-    /** Whether another member could take over at once: it is alive, synced and proven. */
-    public boolean canSucceed(int node) {
-        Shipper shipper = shipperTo(node);
-        return shipper != null && shipper.isSynced() && shipper.member.proofRound == 0 && shard.peers.isAlive(node);
-    }
-
-    /** Whether the member is this node, or is keeping up with entries as they come. */
-    public boolean isSynced(int node) {
-        Shipper shipper = shipperTo(node);
-        return node == shard.self() || (shipper != null && shipper.isSynced());
-    }
-
-    public long stalledMillis(int node) {
-        Shipper shipper = shipperTo(node);
-        return shipper == null ? 0 : shipper.stalledMillis();
-    }
-
-    /** Whether the member has, in its present boot, held the mark and all that was committed at that moment. */
-    public boolean isCaughtUp(int node) {
-        return members.stream().anyMatch(member -> member.node == node && member.caughtUp);
-    }
-
-    /** Whether the member's latest answer was that of a proven replica. */
-    public boolean isProven(int node) {
-        return voters.vouchesFor(0, node);
+    public Members members() {
+        return members;
     }
 
     /** Whether the members that hold the mark, in their present boots, carry the ballot. */
     public boolean isMarkHeld() {
-        return hasCommitted(0) && voters.carries(holding(0));
-    }
-
-    /** The disks of the members that hold the mark. */
-    public List<Witness> witnesses() {
-        own.journalPosition = shard.journal.durablePosition();
-        return members.stream()
-                .filter(member -> member.held != Progress.BEFORE_MARK)
-                .map(member -> new Witness(member.node, member.boot, member.journalPosition))
-                .toList();
+        return hasCommitted(0) && members.voters.carries(members.holding(0));
     }
 
     /** Keeps the commit point still, so that the slowest member of a hot stream can reach it. */
@@ -354,7 +317,7 @@ public final class Term {
         pumpDeferred = false;
         if (!over) {
 
-            for (Shipper shipper : shippers) {
+            for (Shipper shipper : members.shippers) {
                 shipper.pump(wantedRound);
             }
             if (confirmedRound < wantedRound || ballot.joint()) {
@@ -367,53 +330,14 @@ public final class Term {
         return over;
     }
 
-    boolean votes(int node) {
-        return voters.votes(node);
-    }
-
     /** Whether a backlog for this member is a repair, which goes ahead of waves. */
     boolean isUrgent(int node) {
-        return syncIsUrgent || voters.votes(node);
-    }
-
-    /** Whether appends cannot commit without this member, so that its backlog must not wait for the pacer. */
-    boolean waitsFor(int node) {
-        return voters.votes(node)
-                && (ballot.joint()
-                        || !voters.carries(voters.maskOf(
-                                other -> other != node && shard.peers.isAlive(other) && isSynced(other))));
+        return syncIsUrgent || members.votes(node);
     }
 
     private Shipper addMember(int node, Point from) {
-        Progress member = new Progress(node);
-        Shipper shipper = new Shipper(shard, replica, this, member, from);
-        members.add(member);
-        shippers.add(shipper);
+        Shipper shipper = new Shipper(shard, replica, this, new Progress(node), from);
+        members.add(shipper);
         return shipper;
-    }
-
-    private @Nullable Shipper shipperTo(int node) {
-        for (Shipper shipper : shippers) {
-            if (shipper.member.node == node) {
-                return shipper;
-            }
-        }
-        return null;
-    }
-
-    private int holding(long position) {
-        int set = 0;
-        for (Progress member : members) {
-            set |= member.held >= position ? voters.bit(member.node) : 0;
-        }
-        return set;
-    }
-
-    private int accepting(long wanted) {
-        int set = 0;
-        for (Progress member : members) {
-            set |= member.round >= wanted ? voters.bit(member.node) : 0;
-        }
-        return set;
     }
 }

@@ -223,7 +223,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         } else if (term != null && term.ballot().fits(record)) {
             term.planned();
             attend();
-        } else if (wasJoint && term != null && term.canSucceed(preferred)) {
+        } else if (wasJoint && term != null && term.members().canSucceed(preferred)) {
             handOver(preferred);
         } else {
             takeOver(Ballot.NONE);
@@ -309,7 +309,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
     private boolean mayHandBack() {
         return term != null
                 && move == null
-                && term.canSucceed(replica.record().quorum().get(0));
+                && term.members().canSucceed(replica.record().quorum().get(0));
     }
 
     /** Gives the stream up before the node stops. */
@@ -317,7 +317,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         Term current = term;
         int heir = current == null || !(isTicking() || hasTails())
                 ? NodeList.NOBODY
-                : replica.record().quorum().first(current::canSucceed);
+                : replica.record().quorum().first(current.members()::canSucceed);
         if (heir == NodeList.NOBODY) {
             resign(NodeList.NOBODY);
         } else {

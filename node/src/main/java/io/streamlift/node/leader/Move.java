@@ -121,11 +121,18 @@ final class Move {
             }
             askToVerify();
             // The lag only decides when to try. Safety comes from the joint ballot.
-            return !needsVerifying && plan.next().all(node -> term.isSynced(node) && shard.peers.isAlive(node));
+            return !needsVerifying
+                    && plan.next().all(node -> term.members().isSynced(node) && shard.peers.isAlive(node));
         }
-        if (phase == Phase.JOINT && term.isMarkHeld() && plan.next().all(term::isCaughtUp) && canStandAlone(term)) {
+        if (phase == Phase.JOINT
+                && term.isMarkHeld()
+                && plan.next().all(term.members()::isCaughtUp)
+                && canStandAlone(term)) {
             term.holdCommits(false);
-            decide(Phase.PROMOTING, new RecordChange.Promote(replica.stream(), plan.epoch(), term.witnesses()));
+            decide(
+                    Phase.PROMOTING,
+                    new RecordChange.Promote(
+                            replica.stream(), plan.epoch(), term.members().witnesses()));
         }
         ask();
         return false;
@@ -140,7 +147,7 @@ final class Move {
         long jointMillis = phase == Phase.JOINT ? shard.nowMillis() - jointSinceMillis : 0;
         if (phase == Phase.SYNCING && term != null) {
             askToVerify();
-            dismiss(node -> term.stalledMillis(node) >= SYNC_STALL_MILLIS, " took nothing for a long time");
+            dismiss(node -> term.members().stalledMillis(node) >= SYNC_STALL_MILLIS, " took nothing for a long time");
             dismiss(node -> isFallingBehind(node, term), " could not keep up with its appends");
         }
         if (phase != Phase.PROMOTING && !plan.next().all(this::isWithinReach)) {
@@ -149,7 +156,8 @@ final class Move {
         if (jointMillis > JOINT_STALL_MILLIS || clientWaitMillis > CLIENT_STALL_MILLIS) {
             if (phase == Phase.JOINT && shard.setbacks.count(replica.stream()) >= SETBACKS_BEFORE_BLAME) {
                 dismiss(
-                        node -> !plan.quorum().contains(node) && (term == null || !term.isCaughtUp(node)),
+                        node -> !plan.quorum().contains(node)
+                                && (term == null || !term.members().isCaughtUp(node)),
                         " held up the joint ballot");
             }
             abort("the joint ballot took too long");
@@ -218,7 +226,8 @@ final class Move {
     private boolean isFallingBehind(int node, Term term) {
         Chase chase = chases.get(node);
         return chase != null
-                && chase.isHopeless(replica.log().last().position(), term.isSynced(node), shard.nowMillis());
+                && chase.isHopeless(
+                        replica.log().last().position(), term.members().isSynced(node), shard.nowMillis());
     }
 
     private boolean isWithinReach(int node) {
@@ -229,7 +238,7 @@ final class Move {
 
     /** The only member of a quorum has nobody left to vouch for it, so it must be proven while it still has. */
     private boolean canStandAlone(Term term) {
-        return plan.next().size() > 1 || term.isProven(plan.next().get(0));
+        return plan.next().size() > 1 || term.members().isProven(plan.next().get(0));
     }
 
     private void decide(Phase next, RecordChange change) {

@@ -1,0 +1,109 @@
+package io.streamlift.node.ballot;
+
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.Witness;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Those whom a leader ships its log to under one ballot, and the leader itself: how far each has come. */
+public final class Members {
+    private final ShardContext shard;
+    private final boolean joint;
+    final Progress own;
+    final List<Progress> all = new ArrayList<>(3);
+    final List<Shipper> shippers = new ArrayList<>(2);
+    Voters voters;
+
+    Members(ShardContext shard, StreamRecord record, boolean joint) {
+        this.shard = shard;
+        this.joint = joint;
+        voters = new Voters(record, joint);
+        own = new Progress(shard.self());
+        own.boot = shard.membership.boot();
+        own.round = Long.MAX_VALUE;
+        all.add(own);
+    }
+
+    /** Whether another member could take over at once: it is alive, synced and proven. */
+    public boolean canSucceed(int node) {
+        Shipper shipper = shipperTo(node);
+        return shipper != null && shipper.isSynced() && shipper.member.proofRound == 0 && shard.peers.isAlive(node);
+    }
+
+    /** Whether the member is this node, or is keeping up with entries as they come. */
+    public boolean isSynced(int node) {
+        Shipper shipper = shipperTo(node);
+        return node == shard.self() || (shipper != null && shipper.isSynced());
+    }
+
+    public long stalledMillis(int node) {
+        Shipper shipper = shipperTo(node);
+        return shipper == null ? 0 : shipper.stalledMillis();
+    }
+
+    /** Whether the member has, in its present boot, held the mark and all that was committed at that moment. */
+    public boolean isCaughtUp(int node) {
+        return all.stream().anyMatch(member -> member.node == node && member.caughtUp);
+    }
+
+    /** Whether the member's latest answer was that of a proven replica. */
+    public boolean isProven(int node) {
+        return voters.vouchesFor(0, node);
+    }
+
+    /** The disks of the members that hold the mark. */
+    public List<Witness> witnesses() {
+        own.journalPosition = shard.journal.durablePosition();
+        return all.stream()
+                .filter(member -> member.held != Progress.BEFORE_MARK)
+                .map(member -> new Witness(member.node, member.boot, member.journalPosition))
+                .toList();
+    }
+
+    boolean votes(int node) {
+        return voters.votes(node);
+    }
+
+    /** Whether appends cannot commit without this member, so that its backlog must not wait for the pacer. */
+    boolean isIndispensable(int node) {
+        return voters.votes(node)
+                && (joint
+                        || !voters.carries(voters.maskOf(
+                                other -> other != node && shard.peers.isAlive(other) && isSynced(other))));
+    }
+
+    void add(Shipper shipper) {
+        all.add(shipper.member);
+        shippers.add(shipper);
+    }
+
+    @Nullable
+    Shipper shipperTo(int node) {
+        for (Shipper shipper : shippers) {
+            if (shipper.member.node == node) {
+                return shipper;
+            }
+        }
+        return null;
+    }
+
+    /** The set of those that durably hold the log up to the position. */
+    int holding(long position) {
+        int set = 0;
+        for (Progress member : all) {
+            set |= member.held >= position ? voters.bit(member.node) : 0;
+        }
+        return set;
+    }
+
+    /** The set of those that have accepted the round, or a later one. */
+    int accepting(long round) {
+        int set = 0;
+        for (Progress member : all) {
+            set |= member.round >= round ? voters.bit(member.node) : 0;
+        }
+        return set;
+    }
+}
