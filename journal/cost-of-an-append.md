@@ -1,0 +1,54 @@
+# What an append costs
+
+**Problem.** The target is 50,000 appends for each second of server CPU at factor 3: under 7 µs a replica, storage and collector included, over a
+million streams. The baseline did about 1,900, and `saturate.json` collapsed ([the-idle-leader](bugs/the-idle-leader.md)).
+
+Profiles showed no hot method, only first touches of objects. A pointer chase on the 32-core virtual machine gave the reason:
+
+| working set | one miss after another | 16 at a time |
+|---|---|---|
+| 16 MB | 196 ns | 14 ns |
+| 1 GB | 509 ns | 24 ns |
+| 1 GB in huge pages | 276 ns | 18 ns |
+
+An append to a stream that was last written a second ago touched about 45 objects on its leader, and then again at the next tick and at the seal.
+
+## What was done
+
+| change | why |
+|---|---|
+| An idle `Leader` retires at the end of the turn, and leaves only its ids (`Dormant`). | Making 25 objects in the cache is cheaper than finding them outside it, and the collector never sees them. |
+| Unsealed events lie in one array for each log (`EventBuffer`). | They were three objects each, and lived just long enough to be copied by the collector. |
+| Equal records and ballots are one object (`Shared`). | Five fewer misses. |
+| A batch's replicas are touched in short loops before any is worked on (`Prefetcher`, `ReplicaTable`). | The right-hand column above. |
+| A leader's first tick comes after 150 ms, from a list that it leaves for free (`Agenda`). | Under overload, ticks were a fifth of the loop, which made the overload worse. |
+| Our own sorted files. | See [sealed-store](sealed-store.md). |
+
+They were measured together, on a busy machine: with one loop a node, goodput went from nothing to about 100,000 appends/s. Only prefetching was added
+alone, and took the median at that rate from 400 ms to 10. [docs/performance.md](../docs/performance.md) has the result on a quiet machine.
+
+## Collectors on many cores
+
+Three nodes of six loops and 10 GiB each, one run each, 12 s at each rate, in a sandbox that ran nothing else. Append p99 in ms:
+
+| | 20,000/s | 200,000/s | 300,000/s | server CPU at 300,000/s |
+|---|---|---|---|---|
+| ZGC | 3.5 | 7.1 | 10.2 | 172 s |
+| G1, huge pages, 10 ms goal | 4.5 | 14.7 | 26.9 | 170 s |
+| Generational Shenandoah, huge pages | 2.7 | 6.1 | 36.9 | 172 s |
+
+ZGC stays, although its heap gets no huge pages here. All three fell behind at 400,000/s while using *less* processor, which pointed away from the
+collector: the store flushed after every 256 KiB, and so could not write more than about 100 MB/s. It now flushes less often when it is behind.
+
+## Wrong guesses
+
+- **That allocation was the cost.** A replica allocates 4.4 KB an append, but a microbenchmark puts that at 0.6 µs of 10.
+- **That `Peers.peer` was hot.** It led several profiles, as did other tiny methods in other runs. Most likely these were the collector's out-of-line
+  barriers, charged to whatever was compiled last in the method; that was not confirmed.
+- **That coalescing runs changed nothing visible.** It let [half an append](bugs/half-an-append.md) be stored.
+
+## What is left
+
+A loop still spends about 10 µs on a replica's append: 2 waiting for memory, 1 in the kernel, 1 sealing, and the rest spread thinly over making,
+encoding and decoding messages. Halving it needs another shape: one acknowledgement for a whole frame, and appends to settled streams that never make a
+`Leader`. That would be a second mechanism of replication beside the one that is model-checked, and has not been built.

@@ -1,0 +1,21 @@
+# Warming up for a wave
+
+**Problem.** Every wave began with its worst five seconds. A node that has only served factor 1 has never loaded the classes of a move, and its compiler
+has left out every branch that replication takes. In the first 8 s of a wave, one node's loop spent 86 ms linking, 94 ms interpreting and 304 ms in
+lightly compiled code, and its compiler 3.2 s. On separate machines, new nodes that were handed streams while cold kept appends waiting for up to 6 s.
+
+**Options.** Hearthline's load at scale 0.05 with a paced wave, on a quiet 32-core machine, one run each.
+
+| | append p99 of the wave's worst 5 s | of the whole wave | compilers' cores in its first seconds |
+|---|---|---|---|
+| Nothing | 27 ms | 10.7 ms | 7.6 |
+| A rehearsal at start | 15 ms | 8.4 ms | 4.5 |
+| That, and no speculation on untaken branches (`PerMethodTrapLimit=0`) | 21 ms | 10.8 ms | 3.5 |
+| An ahead-of-time cache | not tried: Java 25 cannot keep linked lambdas in one under ZGC | | |
+| Only the quick compiler | on one core, the loop took half as much again | | |
+
+**Chosen:** the rehearsal. A starting node runs a five-node cluster of the simulator in memory, on a thread of its own, through four waves and a
+failover (`Rehearsal`). The simulator already runs the very classes that the server does, so this took 70 lines.
+
+**The price.** About five seconds of one core at each start, which a one-core node takes from its clients; `--no-warm-up` saves it. The server's
+process now holds the simulator's classes. Sockets are not rehearsed: a node's first link to a peer still holds its loop for up to 50 ms.
