@@ -24,8 +24,8 @@ An append to a stream that was last written a second ago touched about 45 object
 | A leader's first tick comes after 150 ms, from a list that it leaves for free (`Agenda`). | Under overload, ticks were a fifth of the loop, which made the overload worse. |
 | Our own sorted files. | See [sealed-store](sealed-store.md). |
 
-They were measured together, on a busy machine: with one loop a node, goodput went from nothing to about 100,000 appends/s. Only prefetching was added
-alone, and took the median at that rate from 400 ms to 10. [docs/performance.md](../docs/performance.md) has the result on a quiet machine.
+They were measured together, on a busy machine: with one loop a node, goodput went from nothing to about 100,000 appends/s, so what
+each is worth by itself is not known. [docs/performance.md](../docs/performance.md) has the result on a quiet machine.
 
 ## Collectors on many cores
 

@@ -9,7 +9,7 @@ at factor 1; one run each.
 
 | | rule | what happened | p50, p99 in ms | server cores |
 |---|---|---|---|---|
-| 1 | Never wait. | The baseline. A loop is busy all the time at any rate above a few thousand a second. | | |
+| 1 | Never wait. | The baseline. A turn carried about one message. | | |
 | 2 | Keep the loop's own processor time to 35%, up to 1.5 ms (`f1c0d13`). | Never engaged on small machines, where the loop is 20% busy and the cost is in the kernel, the journal's thread and the hypervisor. | | |
 | 3 | Keep the loop to 25% and the machine to 45%, up to 2 ms (`2b3691c`). | Engaged on hot streams' nodes even with cores to spare. | 2.1, 5.9 | 4.1 |
 | 4 | The loop to 45% and the machine to 55%. | | 1.0, 2.8 | 4.2 |
