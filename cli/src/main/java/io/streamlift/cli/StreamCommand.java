@@ -11,8 +11,14 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "stream",
-        header = "See where streams live and how they are.",
-        subcommands = {ListStreamsCommand.class, RecoverCommand.class})
+        header = "See where streams live and how they are; delete from them, and limit what they keep.",
+        subcommands = {
+            ListStreamsCommand.class,
+            RetentionCommands.Keep.class,
+            RetentionCommands.Truncate.class,
+            RetentionCommands.Delete.class,
+            RecoverCommand.class
+        })
 final class StreamCommand {
     record Description(
             String stream,

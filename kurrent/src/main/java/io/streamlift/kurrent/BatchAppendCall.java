@@ -87,7 +87,8 @@ final class BatchAppendCall implements Receiver {
                 BatchAnswer.newBuilder().setAppend(append.id()).setStream(target.getStream());
         CompletableFuture<BatchAnswer.Builder> filled = outcome.thenApply(result -> {
                     if (!result.accepted()) {
-                        throw Problem.conflict(Expectation.of(target), result.nextPosition());
+                        throw Problem.conflict(
+                                Wire.stream(target.getStream()), Expectation.of(target), result.nextPosition());
                     }
                     return answer.setWritten(Wire.written(result.nextPosition()));
                 })

@@ -58,9 +58,13 @@ final class Draft {
 
     CompletableFuture<Streams.Outcome> submit(Streams streams) {
         try {
-            return fault != null
-                    ? CompletableFuture.failedFuture(fault)
-                    : streams.append(Wire.stream(target.getStream()), Expectation.of(target), events);
+            if (fault != null) {
+                throw fault;
+            }
+            String stream = Wire.stream(target.getStream());
+            return Metadata.isKeptIn(stream)
+                    ? Metadata.set(streams, stream, Expectation.of(target), events)
+                    : streams.append(stream, Expectation.of(target), events);
         } catch (Problem problem) {
             return CompletableFuture.failedFuture(problem);
         }

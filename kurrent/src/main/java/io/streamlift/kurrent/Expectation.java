@@ -1,9 +1,12 @@
 package io.streamlift.kurrent;
 
+import io.streamlift.client.Kept;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.kurrent.schema.AppendAnswer;
 import io.streamlift.kurrent.schema.BatchAnswer;
 import io.streamlift.kurrent.schema.Target;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The state in which a writer expects a stream. KurrentDB names the position of the last event, where Streamlift names
@@ -31,10 +34,26 @@ record Expectation(long nextPosition, boolean someEvent) {
         return new Expectation(lastPosition + 1, false);
     }
 
-    boolean isMetBy(long actualNext) {
-        return nextPosition == StreamliftClient.ANY_POSITION
-                ? !someEvent || actualNext > 0
-                : nextPosition == actualNext;
+    boolean isMetBy(Kept kept) {
+        if (nextPosition == StreamliftClient.ANY_POSITION) {
+            return !someEvent || Streams.exists(kept);
+        }
+        return nextPosition == kept.nextPosition() || (nextPosition == 0 && !Streams.exists(kept));
+    }
+
+    /** Here to expect no stream is -1, and some event -4. */
+    Map<String, String> asTrailers(String stream, long actualNext) {
+        Map<String, String> trailers = new TreeMap<>(Map.of(
+                "exception",
+                "wrong-expected-version",
+                "stream-name",
+                stream,
+                "expected-version",
+                Long.toString(someEvent ? -4 : nextPosition - 1)));
+        if (actualNext > 0) {
+            trailers.put("actual-version", Long.toString(actualNext - 1));
+        }
+        return trailers;
     }
 
     AppendAnswer.Conflict asConflict(long actualNext) {

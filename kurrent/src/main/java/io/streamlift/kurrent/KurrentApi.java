@@ -51,6 +51,8 @@ public final class KurrentApi {
         this.serving = serving;
         serveStreams("Append", AppendCall::new);
         serveStreams("BatchAppend", BatchAppendCall::new);
+        serveStreams("Delete", (call, streams) -> DeleteCall.start(call, streams, false));
+        serveStreams("Tombstone", (call, streams) -> DeleteCall.start(call, streams, true));
         serveStreams(
                 "Read",
                 (call, streams) ->

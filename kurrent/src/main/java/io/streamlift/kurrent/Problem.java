@@ -24,6 +24,8 @@ final class Problem extends CallException {
     /** A kind that clients do not know, so that they show the message. Of their "Unknown" they show nothing. */
     private static final String OWN = "Streamlift";
 
+    private static final String DELETED = "StreamDeleted";
+
     private final BatchAnswer.Detail detail;
 
     private Problem(Status status, String message, Map<String, String> trailers, String kind, MessageLite detail) {
@@ -63,11 +65,11 @@ final class Problem extends CallException {
                         .build());
     }
 
-    static Problem conflict(Expectation expected, long nextPosition) {
+    static Problem conflict(String stream, Expectation expected, long nextPosition) {
         return new Problem(
-                Status.ALREADY_EXISTS,
+                Status.FAILED_PRECONDITION,
                 "the stream is not as expected",
-                Map.of(),
+                expected.asTrailers(stream, nextPosition),
                 "WrongExpectedVersion",
                 expected.asBatchConflict(nextPosition));
     }
@@ -94,7 +96,7 @@ final class Problem extends CallException {
                 Status.FAILED_PRECONDITION,
                 "the stream has been deleted for good",
                 Map.of("exception", "stream-deleted", "stream-name", stream),
-                "StreamDeleted",
+                DELETED,
                 Wire.NOTHING);
     }
 
@@ -102,10 +104,18 @@ final class Problem extends CallException {
         return new Problem(Status.FAILED_PRECONDITION, reason, OWN);
     }
 
+    static Problem raced(String message) {
+        return new Problem(Status.FAILED_PRECONDITION, message, OWN);
+    }
+
     static Problem from(Throwable thrown) {
+        return about("", thrown);
+    }
+
+    static Problem about(String stream, Throwable thrown) {
         return switch (cause(thrown)) {
             case Problem problem -> problem;
-            case StreamliftException failure -> from(failure);
+            case StreamliftException failure -> translate(stream, failure);
             case Throwable other -> {
                 CallException ending = CallException.of(other);
                 yield new Problem(ending.status(), String.valueOf(ending.getMessage()), OWN);
@@ -128,6 +138,10 @@ final class Problem extends CallException {
                         call.thread());
     }
 
+    boolean saysDeleted() {
+        return detail.getType().equals(DETAIL_TYPES + DELETED);
+    }
+
     BatchAnswer.Problem asBatchAnswer() {
         return BatchAnswer.Problem.newBuilder()
                 .setCode(status().code())
@@ -140,13 +154,13 @@ final class Problem extends CallException {
         return new Problem(status, message, Map.of("exception", "access-denied"), "AccessDenied", Wire.NOTHING);
     }
 
-    private static Problem from(StreamliftException failure) {
+    private static Problem translate(String stream, StreamliftException failure) {
         String message = String.valueOf(failure.getMessage());
         return switch (failure.code()) {
             case INVALID, NO_SUCH_STREAM -> malformed(message);
             case TOO_LARGE -> tooLarge(message);
             case DENIED -> forbidden(message);
-            case DELETED -> deleted(message);
+            case DELETED -> deleted(stream);
             case LOST -> lost(message);
             case REFUSED -> refused(message);
             case UNKNOWN -> unknown(message);

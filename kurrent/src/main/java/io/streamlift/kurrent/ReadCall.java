@@ -1,5 +1,6 @@
 package io.streamlift.kurrent;
 
+import io.streamlift.client.Kept;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.kurrent.grpc.Call;
 import io.streamlift.kurrent.schema.ReadAnswer;
@@ -44,22 +45,29 @@ final class ReadCall {
 
     private void fetch() {
         int limit = (int) Math.min(wanted, PAGE_EVENTS);
-        Problem.orElse(call, streams.read(source.stream(), from, limit, backward), page -> {
-            if (page.isPresent() || found) {
-                pass(page.orElse(List.of()));
+        Problem.orElse(call, streams.read(source.stream(), from, limit, backward), events -> {
+            if (!events.isEmpty()) {
+                pass(events);
+            } else if (found) {
+                call.finish();
             } else {
-                call.finish(ReadAnswer.newBuilder()
-                        .setMissing(ReadAnswer.Missing.newBuilder().setStream(source.name()))
-                        .build());
+                Problem.orElse(call, streams.kept(source.stream()), this::finishEmpty);
             }
         });
     }
 
-    private void pass(List<StoredEvent> events) {
-        if (events.isEmpty()) {
-            call.finish();
-            return;
+    private void finishEmpty(Kept kept) {
+        // A stream that was created since the read found nothing did not exist, which is not the same as being empty.
+        boolean startsAtZero = kept.firstPosition() == 0 && (backward || from == 0);
+        if (!Streams.exists(kept) || startsAtZero) {
+            call.send(ReadAnswer.newBuilder()
+                    .setMissing(ReadAnswer.Missing.newBuilder().setStream(source.name()))
+                    .build());
         }
+        call.finish();
+    }
+
+    private void pass(List<StoredEvent> events) {
         found = true;
         wanted -= events.size();
         from = events.getLast().position() + (backward ? -1 : 1);

@@ -3,6 +3,7 @@ package io.streamlift.kurrent;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.AppendResult;
+import io.streamlift.client.Kept;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.access.Right;
@@ -15,13 +16,20 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** KurrentDB's rules for a stream, in terms of the Java client's requests, for one caller. */
+/**
+ * KurrentDB's rules for a stream, in terms of the Java client's requests, for one caller. To KurrentDB a stream whose
+ * events have all been deleted does not exist, though its numbering goes on.
+ */
 record Streams(StreamliftClient client, Pass pass) {
     /** For a caller that sets no deadline, or a longer one. */
     static final Duration MAX_PATIENCE = Duration.ofSeconds(60);
 
-    /** Whether the stream was as expected, and where it ends now. */
+    /** Whether the stream was as expected, and where it ends now; 0 if it does not exist. */
     record Outcome(boolean accepted, long nextPosition) {}
+
+    static boolean exists(Kept kept) {
+        return kept.retention().firstPosition() < kept.nextPosition();
+    }
 
     /**
      * Retries for as long as the caller waits, which holds an append through a promotion or a failover. The last
@@ -43,37 +51,65 @@ record Streams(StreamliftClient client, Pass pass) {
 
     CompletableFuture<Outcome> append(String stream, Expectation expected, List<Event> events) {
         require(Right.APPEND, stream);
-        if (!events.isEmpty() && !expected.someEvent()) {
-            return write(stream, expected, events);
+        if (events.isEmpty() || expected.someEvent()) {
+            return kept(stream)
+                    .thenCompose(kept -> events.isEmpty() || !expected.isMetBy(kept)
+                            ? completedFuture(outcome(expected.isMetBy(kept), kept))
+                            : write(stream, expected.nextPosition(), events));
         }
-        return end(stream)
-                .thenCompose(end -> events.isEmpty() || !expected.isMetBy(end)
-                        ? completedFuture(new Outcome(expected.isMetBy(end), end))
-                        : write(stream, expected, events));
+        return write(stream, expected.nextPosition(), events)
+                .thenCompose(first -> first.accepted() || expected.nextPosition() != 0
+                        ? completedFuture(first)
+                        : recreate(stream, events));
     }
 
-    /** The position after the stream's last event, or 0. */
-    CompletableFuture<Long> end(String stream) {
-        return read(stream, StreamliftClient.END, 1, true)
-                .thenApply(last ->
-                        last.map(events -> events.getFirst().position() + 1).orElse(0L));
+    CompletableFuture<Outcome> delete(String stream, Expectation expected, boolean forGood) {
+        require(Right.ADMIN, stream);
+        return kept(stream).thenCompose(kept -> {
+            if (!expected.isMetBy(kept)) {
+                return completedFuture(outcome(false, kept));
+            }
+            boolean anywhere = expected.nextPosition() == StreamliftClient.ANY_POSITION;
+            var keeper = client.retention(stream).expecting(anywhere ? expected.nextPosition() : kept.nextPosition());
+            return (forGood ? keeper.deleteForGood() : keeper.delete())
+                    .thenApply(left -> outcome(true, left))
+                    .exceptionally(failure -> {
+                        if (Problem.cause(failure) instanceof StreamliftException.WrongPosition wrong) {
+                            return new Outcome(false, wrong.nextPosition());
+                        }
+                        throw Problem.about(stream, failure);
+                    });
+        });
     }
 
-    /** Empty if there is no such stream. */
-    CompletableFuture<Optional<List<StoredEvent>>> read(String stream, long from, int limit, boolean backward) {
+    CompletableFuture<Kept> kept(String stream) {
+        return client.retention(stream).get().exceptionally(failure -> {
+            throw Problem.about(stream, failure);
+        });
+    }
+
+    /** No events also if there is no such stream. */
+    CompletableFuture<List<StoredEvent>> read(String stream, long from, int limit, boolean backward) {
         return (backward ? client.readBackward(stream, from, limit) : client.read(stream, from, limit))
-                .thenApply(Optional::of)
                 .exceptionally(failure -> {
                     if (Problem.cause(failure) instanceof StreamliftException e
                             && e.code() == ErrorCode.NO_SUCH_STREAM) {
-                        return Optional.empty();
+                        return List.of();
                     }
-                    throw Problem.from(failure);
+                    throw Problem.about(stream, failure);
                 });
     }
 
-    private CompletableFuture<Outcome> write(String stream, Expectation expected, List<Event> events) {
-        return client.append(stream, expected.nextPosition(), events).thenApply(result -> switch (result) {
+    /** For a writer that expected no stream, and found one that has had events. */
+    private CompletableFuture<Outcome> recreate(String stream, List<Event> events) {
+        return kept(stream)
+                .thenCompose(kept -> exists(kept)
+                        ? completedFuture(outcome(false, kept))
+                        : write(stream, kept.nextPosition(), events));
+    }
+
+    private CompletableFuture<Outcome> write(String stream, long expected, List<Event> events) {
+        return client.append(stream, expected, events).thenApply(result -> switch (result) {
             case AppendResult.Appended(long _, long next) -> new Outcome(true, next);
             case AppendResult.WrongPosition(long next) -> new Outcome(false, next);
             case AppendResult.Refused(String reason) -> throw Problem.refused(reason);
@@ -84,5 +120,9 @@ record Streams(StreamliftClient client, Pass pass) {
             case AppendResult.Invalid(String reason, boolean tooLarge) ->
                 throw tooLarge ? Problem.tooLarge(reason) : Problem.malformed(reason);
         });
+    }
+
+    private static Outcome outcome(boolean accepted, Kept kept) {
+        return new Outcome(accepted, exists(kept) ? kept.nextPosition() : 0);
     }
 }

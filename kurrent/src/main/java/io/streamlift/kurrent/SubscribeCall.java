@@ -59,7 +59,7 @@ final class SubscribeCall implements SubscriptionListener {
             if (fromEnd) {
                 expectEnd(from);
             } else {
-                Problem.orElse(call, streams.end(source.stream()), this::expectEnd);
+                Problem.orElse(call, streams.kept(source.stream()), kept -> expectEnd(kept.nextPosition()));
             }
         });
     }
@@ -75,8 +75,16 @@ final class SubscribeCall implements SubscriptionListener {
     }
 
     @Override
+    public void onSkip(long to) {
+        call.thread().execute(() -> {
+            nextPosition = to;
+            tellIfCaughtUp();
+        });
+    }
+
+    @Override
     public void onError(StreamliftException error) {
-        call.thread().execute(() -> call.fail(Problem.from(error)));
+        call.thread().execute(() -> call.fail(Problem.about(source.stream(), error)));
     }
 
     private void expectEnd(long end) {

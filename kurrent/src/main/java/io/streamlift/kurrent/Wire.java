@@ -28,12 +28,17 @@ final class Wire {
         if (!name.getUtf8().isValidUtf8()) {
             throw Problem.malformed("the stream name is not UTF-8");
         }
-        String stream = name.getUtf8().toStringUtf8();
+        String given = name.getUtf8().toStringUtf8();
+        boolean metadata = given.startsWith(Metadata.MARK);
+        String stream = metadata ? given.substring(Metadata.MARK.length()) : given;
         if (stream.startsWith("$")) {
             // They would be ordinary, empty streams here, where a client expects what KurrentDB writes to them.
             throw Problem.unsupported("system streams such as " + stream);
         }
-        return stream;
+        if (stream.isEmpty() || Metadata.isKeptIn(stream)) {
+            throw Problem.malformed("a stream's name must not be empty, or end in " + Metadata.MARK);
+        }
+        return metadata ? stream + Metadata.MARK : stream;
     }
 
     static Event event(NewEvent event) {

@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 
 /**
@@ -36,11 +37,22 @@ record ApiRequest(HttpRequest head, byte[] body, Executor thread) {
 
     /** The query parameter's value, or empty if it has none. */
     String parameter(String name) {
+        return parameters().getOrDefault(name, List.of("")).getFirst();
+    }
+
+    /** For a request that would do harm if a misspelt or empty condition were passed over. */
+    void allowOnly(List<String> names) {
+        parameters().forEach((name, values) -> {
+            if (!names.contains(name) || values.size() > 1 || values.getFirst().isEmpty()) {
+                throw ApiException.malformed(
+                        "the query may have " + names + ", each with one value, but has '" + name + "' as " + values);
+            }
+        });
+    }
+
+    private Map<String, List<String>> parameters() {
         try {
-            return new QueryStringDecoder(head.uri())
-                    .parameters()
-                    .getOrDefault(name, List.of(""))
-                    .getFirst();
+            return new QueryStringDecoder(head.uri()).parameters();
         } catch (IllegalArgumentException e) {
             throw ApiException.malformed("the query is not percent-encoded: " + e.getMessage());
         }

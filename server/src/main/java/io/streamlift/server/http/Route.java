@@ -23,6 +23,14 @@ record Route(String method, String template, List<String> segments, Handler hand
         return of("POST", template, handler);
     }
 
+    static Route put(String template, Handler handler) {
+        return of("PUT", template, handler);
+    }
+
+    static Route delete(String template, Handler handler) {
+        return of("DELETE", template, handler);
+    }
+
     static Route of(String method, String template, Handler handler) {
         return new Route(method, template, List.of(template.substring(1).split("/", -1)), handler);
     }

@@ -1,7 +1,9 @@
 package io.streamlift.server.http;
 
+import static io.streamlift.server.http.Route.delete;
 import static io.streamlift.server.http.Route.get;
 import static io.streamlift.server.http.Route.post;
+import static io.streamlift.server.http.Route.put;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.Admin;
@@ -37,6 +39,10 @@ final class Routes {
             post("/v1/streams/{name}/events", streams(StreamRoutes::append)),
             get("/v1/streams/{name}/events", streams(StreamRoutes::read)),
             get("/v1/streams/{name}", streams(StreamRoutes::describe)),
+            delete("/v1/streams/{name}", retention(RetentionRoutes::delete)),
+            post("/v1/streams/{name}/truncate", retention(RetentionRoutes::truncate)),
+            get("/v1/streams/{name}/retention", retention(RetentionRoutes::show)),
+            put("/v1/streams/{name}/retention", retention(RetentionRoutes::limit)),
             get("/v1/streams/{name}/replicas", diagnosis(DiagnosisRoutes::replicas)),
             get("/v1/streams", diagnosis((routes, _) -> routes.list())),
             get("/v1/waves", cluster((routes, _) -> routes.listWaves())),
@@ -91,6 +97,10 @@ final class Routes {
 
     private Route.Handler streams(Operation<StreamRoutes> operation) {
         return api(StreamRoutes::new, operation);
+    }
+
+    private Route.Handler retention(Operation<RetentionRoutes> operation) {
+        return api(RetentionRoutes::new, operation);
     }
 
     private Route.Handler diagnosis(Operation<DiagnosisRoutes> operation) {

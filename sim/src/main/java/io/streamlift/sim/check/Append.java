@@ -18,6 +18,9 @@ public final class Append {
     int callsThatMayStore;
 
     long firstPosition = UNPLACED;
+
+    /** When it was last seen at a new position. */
+    long placedNanos;
     /** Whether a call was told that the expected position had gone to someone else. */
     boolean lostItsRace;
 

@@ -46,7 +46,12 @@ public final class StreamHistory {
     private final Map<Long, Origin> sequence = new HashMap<>();
     private final Map<Long, Long> times = new HashMap<>();
     private final List<Duplicate> lateDuplicates = new ArrayList<>();
+    private final Keeping keeping;
     private long knownEnd;
+
+    /** Those of calls that are open or ended unknown. */
+    private long eventsInDoubt;
+
     private long checkedBelow = Long.MAX_VALUE;
 
     private long clocksAgreeSinceNanos;
@@ -54,6 +59,11 @@ public final class StreamHistory {
     public StreamHistory(World world, StreamName name) {
         this.world = world;
         this.name = name;
+        this.keeping = new Keeping(world, this);
+    }
+
+    public Keeping keeping() {
+        return keeping;
     }
 
     /** The stream certainly holds this many committed events. Pass it back as {@code endBefore} with the answer. */
@@ -72,16 +82,19 @@ public final class StreamHistory {
     /** A call begins. If it ends unknown, there is nothing more to report. */
     public void called(Append append) {
         append.callsThatMayStore++;
+        eventsInDoubt += append.events.size();
     }
 
     public void acknowledged(Append append, long first, long next) {
         require(next - first == append.events.size(), "P2", "%s was given positions %d to %d", append, first, next);
         place(append, first);
         saw(next);
+        eventsInDoubt -= append.events.size();
     }
 
     public void refused(Append append) {
         append.callsThatMayStore--;
+        eventsInDoubt -= append.events.size();
         require(
                 append.callsThatMayStore > 0 || !isStored(append),
                 "P4",
@@ -95,7 +108,10 @@ public final class StreamHistory {
         require(end != append.expected, "P3", "%s met a conflict at the very position that it expected", append);
         requireFresh("P3", "a conflict", endBefore, end);
         saw(end);
-        append.lostItsRace |= end > append.expected;
+        // Once its id is forgotten, a retry is known only by its event, and not at all if that has been deleted.
+        boolean recognisable = (isRemembered(append) && clocksAgreedFor(append))
+                || !keeping.mayBeGoneBelow(append.expected + 1, append.begunNanos);
+        append.lostItsRace |= end > append.expected && recognisable;
         requireFirstAnswer(append);
         refused(append);
     }
@@ -211,6 +227,34 @@ public final class StreamHistory {
             place(origin.append, position - origin.index);
             saw(++position);
         }
+        keeping.afterLoss();
+    }
+
+    /** Any other answer has said where the stream ends. */
+    public void toldEnd(long endBefore, long end) {
+        requireFresh("P2", "an answer about retention", endBefore, end);
+        saw(end);
+    }
+
+    StreamName name() {
+        return name;
+    }
+
+    @Nullable
+    Append appendAt(long position) {
+        Origin origin = isChecked(position) ? sequence.get(position) : null;
+        return origin == null ? null : origin.append;
+    }
+
+    /** There is no bound if an append may have been stored twice, or the end has moved back. */
+    long highestPossibleEnd() {
+        return clocksAlwaysAgreed() && !isForgiven() && lateDuplicates.isEmpty()
+                ? knownEnd + eventsInDoubt
+                : Long.MAX_VALUE;
+    }
+
+    boolean clocksAlwaysAgreed() {
+        return clocksAgreeSinceNanos == 0;
     }
 
     private void shown(String promise, long first, List<StoredEvent> events) {
@@ -253,6 +297,7 @@ public final class StreamHistory {
                 append,
                 first,
                 append.endBefore);
+        append.placedNanos = world.nowNanos();
         boolean fresh = false;
         for (int index = 0; index < append.events.size(); index++) {
             Origin origin = new Origin(append, index);
@@ -301,7 +346,7 @@ public final class StreamHistory {
         return append.firstPosition != Append.UNPLACED && isChecked(append.firstPosition);
     }
 
-    private void saw(long end) {
+    void saw(long end) {
         knownEnd = Math.max(knownEnd, end);
     }
 

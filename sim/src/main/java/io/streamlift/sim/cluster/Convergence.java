@@ -1,5 +1,6 @@
 package io.streamlift.sim.cluster;
 
+import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
@@ -157,7 +158,7 @@ final class Convergence {
         cluster.runFor(answers.isEmpty() ? Duration.ZERO : SLOWEST_LOOK);
         return answers.entrySet().stream()
                 .filter(answer -> !(answer.getValue().getNow(null) instanceof Response.Failure failure
-                        && failure.code() == ErrorCode.LOST))
+                        && (failure.code() == ErrorCode.LOST || failure.code() == ErrorCode.DELETED)))
                 .findFirst()
                 .map(answer -> answer.getKey() + " does not say that the stream is lost");
     }
@@ -175,7 +176,8 @@ final class Convergence {
                 outcome = cluster.await(stream.append("healed"));
             }
             SimClient.Outcome due = stream.isLost() ? SimClient.Outcome.LOST : SimClient.Outcome.STORED;
-            if (outcome != due && !excuses.mayBeUnreadable(stream)) {
+            boolean deleted = outcome == SimClient.Outcome.DELETED;
+            if (outcome != due && !deleted && !excuses.mayBeUnreadable(stream)) {
                 throw new Violation(
                         "progress", stream + ": an append to the healed cluster ended " + outcome + ", not " + due);
             }
@@ -190,8 +192,15 @@ final class Convergence {
                 if (events.isPresent()) {
                     throw new Violation("P5", stream + ": a lost stream was read");
                 }
+            } else if (stream.isDeleted()) {
+                cluster.count("deleted_streams");
             } else if (events.isPresent()) {
-                stream.history().endsAt(events.get().size());
+                stream.history()
+                        .endsAt(
+                                stream.record().retention().keepsEverything()
+                                        ? events.get().size()
+                                        : stream.retainAndAwait(RetentionChange.NONE)
+                                                .nextPosition());
             } else if (!excuses.mayBeUnreadable(stream)) {
                 throw new Violation("progress", stream + ": cannot be read in the healed cluster");
             }
@@ -202,7 +211,8 @@ final class Convergence {
         return cluster.clients().stream()
                 .flatMap(client -> client.tails().stream())
                 .filter(tail -> isOwed(tail.stream())
-                        && tail.nextPosition() < tail.stream().history().knownEnd())
+                        && (tail.stream().isDeleted()
+                                || tail.nextPosition() < tail.stream().history().knownEnd()))
                 .findFirst()
                 .map(tail -> tail.stream() + ": a tail is still at " + tail.nextPosition());
     }

@@ -9,6 +9,7 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.check.Append;
+import io.streamlift.sim.check.Keeping;
 import io.streamlift.sim.check.StreamHistory;
 import io.streamlift.sim.world.Violation;
 import java.util.List;
@@ -30,14 +31,21 @@ public final class Door {
 
     /** Reads the last event. Any answer but a redirect or an error must be right. */
     public void readLast(SimStream stream, boolean insist) {
-        StreamHistory history = stream.history();
-        long endBefore = history.knownEnd();
-        ask(new Request.Read(ID, stream.name(), 0, insist, Request.END, 1, true), response -> {
+        readOne(stream, Request.END, true, insist);
+    }
+
+    public void readOne(SimStream stream, long from, boolean backward, boolean insist) {
+        Keeping keeping = stream.history().keeping();
+        Keeping.Outset outset = keeping.outset();
+        ask(new Request.Read(ID, stream.name(), 0, insist, from, 1, backward), response -> {
             if (response instanceof Response.Page page) {
                 machine.cluster.durability().shown(stream, page.firstPosition(), page.events());
-                history.read(endBefore, Request.END, 1, true, page.events().toEvents(page.firstPosition()));
+                keeping.read(outset, from, 1, backward, page.events().toEvents(page.firstPosition()));
             } else if (response instanceof Response.Failure failure && failure.code() == ErrorCode.NO_SUCH_STREAM) {
-                history.notFound(endBefore);
+                keeping.requireAlive(outset);
+                stream.history().notFound(outset.end());
+            } else if (response instanceof Response.Failure failure && failure.code() == ErrorCode.DELETED) {
+                keeping.saidDeleted();
             }
         });
     }
@@ -47,18 +55,22 @@ public final class Door {
     public CompletableFuture<Response> append(SimStream stream, Append append, boolean insist) {
         CompletableFuture<Response> answer = new CompletableFuture<>();
         StreamHistory history = stream.history();
-        long endBefore = history.knownEnd();
+        Keeping.Outset outset = history.keeping().outset();
         EventBlock events = EventBlock.of(append.events());
         history.called(append);
         ask(new Request.Append(ID, stream.name(), 0, insist, append.expected(), events), response -> {
             switch (response) {
                 case Response.Appended stored -> {
                     machine.cluster.durability().shown(stream, stored.firstPosition(), events);
+                    history.keeping().requireAlive(outset);
                     history.acknowledged(append, stored.firstPosition(), stored.nextPosition());
                 }
-                case Response.WrongPosition conflict -> history.conflicted(append, endBefore, conflict.nextPosition());
+                case Response.WrongPosition conflict ->
+                    history.conflicted(append, outset.end(), conflict.nextPosition());
                 case Response.Redirect redirect when redirect.maybeStored() -> {}
                 case Response.Failure failure when failure.code() == ErrorCode.UNKNOWN -> {}
+                case Response.Failure failure
+                when failure.code() == ErrorCode.DELETED -> history.keeping().saidDeleted();
                 default -> history.refused(append);
             }
             answer.complete(response);

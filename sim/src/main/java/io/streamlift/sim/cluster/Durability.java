@@ -83,7 +83,9 @@ final class Durability {
                         .ids(stream.name(), position, position + 1)
                         .contains(id));
         cluster.count("durability_checks");
-        if (!quorum.majority(holders::contains) && stream.history().isChecked(position)) {
+        if (!quorum.majority(holders::contains)
+                && stream.history().isChecked(position)
+                && !stream.history().keeping().mayBeGoneBelow(position + 1, 0)) {
             throw new Violation(
                     "P1",
                     "%s: event %d was shown to a client, but of the quorum %s it is durable only on %s"

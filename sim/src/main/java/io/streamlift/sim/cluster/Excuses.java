@@ -84,7 +84,8 @@ final class Excuses {
     /** A forced recovery may lose what the chosen copy lacks, and must keep all that it holds, committed or not. */
     void recovering(SimStream stream, SimNode machine) {
         Autopsy copy = machine.disk().autopsy();
-        long committed = copy.committedEnd(stream.name());
+        long committed = Math.max(
+                copy.committedEnd(stream.name()), stream.record().retention().firstPosition());
         stream.history().forgiveLossFrom(committed);
         checkAgain(stream, copy.ids(stream.name(), committed, Long.MAX_VALUE));
     }

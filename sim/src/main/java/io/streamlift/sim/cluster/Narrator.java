@@ -82,7 +82,8 @@ final class Narrator {
         return switch (value) {
             case null -> "null";
             case StreamRecord record ->
-                "e" + record.epoch() + record.quorum() + (record.isMoving() ? "->" + record.next() : "");
+                "e" + record.epoch() + record.quorum() + (record.isMoving() ? "->" + record.next() : "")
+                        + (record.retention().keepsEverything() ? "" : " " + describe(record.retention()));
             case ClusterView view ->
                 "v" + view.version()
                         + view.nodes().stream()

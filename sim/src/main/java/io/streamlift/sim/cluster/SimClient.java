@@ -1,6 +1,7 @@
 package io.streamlift.sim.cluster;
 
 import io.streamlift.client.core.ClientCore;
+import io.streamlift.client.core.RetentionChange;
 import io.streamlift.client.core.Tail;
 import io.streamlift.client.core.Transport;
 import io.streamlift.protocol.client.ErrorCode;
@@ -9,6 +10,7 @@ import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.wire.Hello;
 import io.streamlift.sim.check.Append;
+import io.streamlift.sim.check.Keeping;
 import io.streamlift.sim.check.StreamHistory;
 import io.streamlift.sim.world.Clock;
 import io.streamlift.sim.world.Dice;
@@ -31,7 +33,8 @@ public final class SimClient {
         CONFLICT,
         REFUSED,
         UNKNOWN,
-        LOST
+        LOST,
+        DELETED
     }
 
     private static final List<Integer> TIMEOUTS_MILLIS = List.of(300, 3_000, 10_000, 20_000);
@@ -71,7 +74,7 @@ public final class SimClient {
 
     public void append(SimStream stream, Append append, Consumer<Outcome> done) {
         StreamHistory history = stream.history();
-        long endBefore = history.knownEnd();
+        Keeping.Outset outset = history.keeping().outset();
         EventBlock events = EventBlock.of(append.events());
         history.called(append);
         call(
@@ -81,16 +84,18 @@ public final class SimClient {
                 response -> {
                     switch (response) {
                         case Response.Appended stored -> {
+                            history.keeping().requireAlive(outset);
                             history.acknowledged(append, stored.firstPosition(), stored.nextPosition());
                             done.accept(Outcome.STORED);
                         }
                         case Response.WrongPosition conflict -> {
-                            history.conflicted(append, endBefore, conflict.nextPosition());
+                            history.keeping().requireAlive(outset);
+                            history.conflicted(append, outset.end(), conflict.nextPosition());
                             done.accept(Outcome.CONFLICT);
                         }
                         default -> {
                             ErrorCode code = requireExcusable(stream, response);
-                            if (code != ErrorCode.UNKNOWN) {
+                            if (code != ErrorCode.UNKNOWN && code != ErrorCode.DELETED) {
                                 history.refused(append);
                             }
                             done.accept(Outcome.valueOf(code.name()));
@@ -103,7 +108,7 @@ public final class SimClient {
     public void read(
             SimStream stream, long from, int limit, boolean backward, Consumer<Optional<List<StoredEvent>>> done) {
         StreamHistory history = stream.history();
-        long endBefore = history.knownEnd();
+        Keeping.Outset outset = history.keeping().outset();
 
         String what = "read %d %s from %d".formatted(limit, backward ? "backward" : "forward", from);
         call(
@@ -113,17 +118,39 @@ public final class SimClient {
                 response -> {
                     if (response instanceof Response.Page page) {
                         List<StoredEvent> events = page.events().toEvents(page.firstPosition());
-                        history.read(endBefore, from, limit, backward, events);
+                        history.keeping().read(outset, from, limit, backward, events);
                         done.accept(Optional.of(events));
                     } else if (response instanceof Response.Failure failure
                             && failure.code() == ErrorCode.NO_SUCH_STREAM) {
-                        history.notFound(endBefore);
+                        history.keeping().requireAlive(outset);
+                        history.notFound(outset.end());
                         done.accept(Optional.of(List.of()));
                     } else {
                         requireExcusable(stream, response);
                         done.accept(Optional.empty());
                     }
                 });
+    }
+
+    public void retain(SimStream stream, long expected, RetentionChange change, Consumer<Response> done) {
+        Keeping keeping = stream.history().keeping();
+        Keeping.Outset outset = keeping.outset();
+        keeping.called(change);
+        call(stream, change, to -> core.retain(stream.name(), expected, change, timeoutMillis, to), response -> {
+            switch (response) {
+                case Response.Retained retained -> {
+                    keeping.retained(outset, change, expected, retained);
+                    cluster.count(change.forGood() ? "deletions_for_good" : "retention_answers");
+                }
+                case Response.WrongPosition conflict -> keeping.conflicted(outset, expected, conflict.nextPosition());
+                // It asked to truncate up to an end that has been lost since, as was permitted.
+                case Response.Failure failure
+                when failure.code() == ErrorCode.INVALID && !stream.history().isChecked(change.before() - 1) -> {}
+                default -> requireExcusable(stream, response);
+            }
+            keeping.ended(change);
+            done.accept(response);
+        });
     }
 
     public SimTail subscribe(SimStream stream, long from) {
@@ -167,6 +194,10 @@ public final class SimClient {
 
     /** Any failure but a retryable one needs a reason. */
     ErrorCode requireExcusable(SimStream stream, Response response) {
+        if (response instanceof Response.Failure failure && failure.code() == ErrorCode.DELETED) {
+            stream.history().keeping().saidDeleted();
+            return failure.code();
+        }
         if (response instanceof Response.Failure failure
                 && (failure.code() == ErrorCode.REFUSED
                         || failure.code() == ErrorCode.UNKNOWN

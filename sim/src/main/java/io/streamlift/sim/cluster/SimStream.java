@@ -1,5 +1,7 @@
 package io.streamlift.sim.cluster;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -137,6 +139,26 @@ public final class SimStream {
         return tryReadAll().orElseThrow(() -> new Violation("progress", name + ": a read failed"));
     }
 
+    /** Starts a change of retention, and does not wait. */
+    public CompletableFuture<Response> retain(long expected, RetentionChange change) {
+        CompletableFuture<Response> answer = new CompletableFuture<>();
+        cluster.client().retain(this, expected, change, answer::complete);
+        return answer;
+    }
+
+    @CanIgnoreReturnValue
+    public Response.Retained retainAndAwait(RetentionChange change) {
+        Response answer = cluster.await(retain(Request.ANY_POSITION, change));
+        if (!(answer instanceof Response.Retained retained)) {
+            throw new Violation("progress", name + ": " + change + " ended " + answer);
+        }
+        return retained;
+    }
+
+    public boolean isDeleted() {
+        return record.retention().deleted();
+    }
+
     public SimTail subscribe(long from) {
         return cluster.client().subscribe(this, from);
     }
@@ -156,6 +178,7 @@ public final class SimStream {
             settledAtNanos = cluster.world().nowNanos();
         }
         record = changed;
+        history.keeping().recorded(changed.retention());
     }
 
     boolean wasMovingSince(long sinceNanos) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.streamlift.client.core.Tail;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.sim.check.Keeping;
 import io.streamlift.sim.world.Dice;
 import io.streamlift.sim.world.World;
 import java.time.Duration;
@@ -60,17 +61,17 @@ public final class SimTail {
     }
 
     private void open() {
-        long endBefore = stream.history().knownEnd();
+        Keeping.Outset outset = stream.history().keeping().outset();
         openings++;
         client.execute(() -> {
             if (!closed) {
                 world.note(client, stream, "subscribes from " + next);
-                tail = client.openTail(stream, next, windowBytes, response -> take(response, endBefore));
+                tail = client.openTail(stream, next, windowBytes, response -> take(response, outset));
             }
         });
     }
 
-    private void take(Response response, long endBefore) {
+    private void take(Response response, Keeping.Outset outset) {
         if (closed) {
             return;
         }
@@ -79,16 +80,21 @@ public final class SimTail {
         }
         switch (response) {
             case Response.Subscribed subscribed -> {
-                stream.history().subscribed(endBefore, next, subscribed.from());
+                stream.history().keeping().subscribed(outset, next, subscribed.from());
                 next = subscribed.from();
             }
             case Response.Delivery delivery -> {
-                stream.history().delivered(next, delivery.events().toEvents(delivery.firstPosition()));
+                stream.history()
+                        .keeping()
+                        .delivered(outset, next, delivery.events().toEvents(delivery.firstPosition()));
                 next += delivery.events().count();
                 consume(requireNonNull(tail), delivery.events().sizeBytes());
             }
             default -> {
-                if (client.requireExcusable(stream, response) != ErrorCode.LOST) {
+                ErrorCode code = client.requireExcusable(stream, response);
+                if (code == ErrorCode.DELETED) {
+                    close();
+                } else if (code != ErrorCode.LOST) {
                     world.after(REOPEN_DELAY, this::open);
                 }
             }

@@ -32,7 +32,7 @@ public final class Simulation {
         SimulatedCluster cluster = new SimulatedCluster(world);
         Throwable failure = null;
         try {
-            play(cluster, world.forkDice());
+            play(cluster, world.forkDice(), seed);
         } catch (RuntimeException | AssertionError | StackOverflowError e) {
             world.note("checker", "FAILED " + e);
             failure = e;
@@ -41,7 +41,7 @@ public final class Simulation {
         return new Result(seed, failure, simulated, world.steps(), world.fingerprint(), cluster.counters());
     }
 
-    private static void play(SimulatedCluster cluster, Dice dice) {
+    private static void play(SimulatedCluster cluster, Dice dice, long seed) {
         Mix mix = Mix.draw(dice);
         cluster.world().note("seed", mix.toString());
         for (int i = 1; i <= mix.nodes(); i++) {
@@ -54,15 +54,18 @@ public final class Simulation {
         Operator operator = new Operator(cluster, mix);
         Load load = new Load(cluster, mix);
         Nemesis nemesis = new Nemesis(cluster, mix, load);
+        Deleter deleter = new Deleter(cluster, mix, load, seed);
         load.preload();
         for (int storm = 1; storm <= mix.storms(); storm++) {
             cluster.world().note("seed", "storm " + storm);
             operator.beginStorm();
             load.beginStorm();
+            deleter.beginStorm();
             nemesis.beginStorm();
             cluster.runFor(mix.storm());
             nemesis.endStorm();
             load.endStorm();
+            deleter.endStorm();
             operator.endStorm();
             cluster.healAndVerify();
             // A recovery is left for the next storm to disturb, if there is one.

@@ -31,6 +31,8 @@ class SeedsTest {
                         "replicas_evicted",
                         "pieces_from_history",
                         "sim_forced_recoveries",
+                        "sim_retention_answers",
+                        "sim_deletions_for_good",
                         "disks_set_aside"))
                 .allSatisfy(branch -> assertThat(summary.seedsReaching().get(branch + "_total"))
                         .as(branch)

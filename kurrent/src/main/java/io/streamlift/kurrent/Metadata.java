@@ -1,0 +1,121 @@
+package io.streamlift.kurrent;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.streamlift.client.Kept;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.kurrent.grpc.Status;
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.stream.Event;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * A stream's metadata. To KurrentDB it is the last event of the stream {@code $$name}. Here those events are kept as they
+ * came, in the ordinary stream {@code name$$}, which the same tokens and waves cover; and the three fields that mean
+ * something become the stream's retention. Only what the caller itself sent is ever applied, since anyone who may append
+ * could have written the others.
+ */
+record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
+    static final String MARK = "$$";
+
+    private static final JsonMapper JSON = new JsonMapper();
+
+    static boolean isKeptIn(String stream) {
+        return stream.endsWith(MARK);
+    }
+
+    /** Appends to {@code home}, which {@link #isKeptIn} holds for, and answers once the limits are in force. */
+    static CompletableFuture<Streams.Outcome> set(
+            Streams streams, String home, Expectation expected, List<Event> events) {
+        String stream = home.substring(0, home.length() - MARK.length());
+        streams.require(Right.ADMIN, stream);
+        if (events.size() != 1) {
+            throw Problem.malformed("metadata is set with one event");
+        }
+        Metadata wanted = parse(events.getFirst().data());
+        return streams.kept(stream)
+                .thenAccept(wanted::requireFits)
+                .thenCompose(_ -> streams.append(home, expected, events))
+                .thenCompose(stored -> stored.accepted()
+                        ? wanted.apply(streams, stream, stored.nextPosition()).thenApply(_ -> stored)
+                        : completedFuture(stored));
+    }
+
+    /** Custom fields may say as much about a person as the events did. */
+    static CompletableFuture<Kept> delete(StreamliftClient client, String stream) {
+        String home = stream + MARK;
+        return home.getBytes(StandardCharsets.UTF_8).length > Limits.MAX_NAME_BYTES
+                ? completedFuture(new Kept(0, 0, Retention.EVERYTHING))
+                : client.retention(home).delete();
+    }
+
+    private static Metadata parse(byte[] data) {
+        JsonNode fields;
+        try {
+            fields = JSON.readTree(data);
+        } catch (JacksonException e) {
+            throw Problem.malformed("metadata must be JSON: " + e.getOriginalMessage());
+        }
+        if (!fields.isObject()) {
+            throw Problem.malformed("metadata must be a JSON object");
+        }
+        if (fields.has("$acl")) {
+            // Stored and not enforced, it would leave a stream open that its owner believes closed.
+            throw Problem.unsupported("$acl; tokens say who may do what");
+        }
+        return new Metadata(
+                number(fields, "$tb", 0), 1_000 * number(fields, "$maxAge", 1), number(fields, "$maxCount", 1));
+    }
+
+    /** 0 if it is not given. */
+    private static long number(JsonNode fields, String name, long least) {
+        JsonNode value = fields.path(name);
+        long most = Long.MAX_VALUE / 1_000;
+        if (value.isMissingNode() || value.isNull()) {
+            return 0;
+        }
+        if (!value.isIntegralNumber() || !value.canConvertToLong() || value.asLong() < least || value.asLong() > most) {
+            throw Problem.malformed(name + " must be a whole number from " + least + " to " + most);
+        }
+        return value.asLong();
+    }
+
+    private void requireFits(Kept kept) {
+        if (truncateBefore > kept.nextPosition()) {
+            throw Problem.malformed("$tb cannot be beyond the stream's end, which is " + kept.nextPosition());
+        }
+    }
+
+    /** The limits of metadata that has been replaced already, as a late retry's has, must not replace the newer. */
+    private CompletableFuture<Void> apply(Streams streams, String stream, long ownEnd) {
+        var keeper = streams.client().retention(stream);
+        Supplier<CompletableFuture<Boolean>> isLatest =
+                () -> streams.kept(stream + MARK).thenApply(kept -> kept.nextPosition() == ownEnd);
+        return isLatest.get()
+                .thenCompose(latest -> latest
+                        ? keeper.truncateAndLimit(truncateBefore, maxAgeMillis, maxCount)
+                                .thenCompose(_ -> isLatest.get())
+                        : keeper.truncateBefore(truncateBefore).thenApply(_ -> true))
+                .handle((settled, failure) -> {
+                    if (failure != null) {
+                        Problem problem = Problem.about(stream, failure);
+                        throw problem.status() == Status.ABORTED
+                                ? Problem.unknown("the metadata is stored, but its limits are not yet in force")
+                                : problem;
+                    }
+                    if (!settled) {
+                        throw Problem.raced("the metadata was set by two at once, and the limits in force may be"
+                                + " those of either; set it again");
+                    }
+                    return null;
+                });
+    }
+}

@@ -1,0 +1,124 @@
+package io.streamlift.server.http;
+
+import io.streamlift.client.Keeper;
+import io.streamlift.client.Kept;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.StreamliftException;
+import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.server.access.Caller;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** Deleting from one stream, and limiting what it keeps. A field that is not known is an error, never ignored. */
+record RetentionRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
+    /** A change waits for the registry and an election. */
+    private static final Duration DEADLINE = Duration.ofSeconds(10);
+
+    private static final String EXPECTED = "expected_position";
+    private static final String FOR_GOOD = "for_good";
+    private static final String BEFORE = "before";
+    private static final String MAX_AGE = "max_age_seconds";
+    private static final String MAX_COUNT = "max_count";
+
+    /** So that seconds can be turned into milliseconds. */
+    private static final long MOST = Long.MAX_VALUE / 1_000;
+
+    CompletableFuture<Reply> show(String stream) {
+        caller.require(Right.READ, stream);
+        return client.withDeadline(DEADLINE).retention(stream).get().thenApply(RetentionRoutes::reply);
+    }
+
+    CompletableFuture<Reply> limit(String stream) {
+        caller.require(Right.ADMIN, stream);
+        Map<String, Long> body = numbers(List.of(MAX_AGE, MAX_COUNT, EXPECTED));
+        return change(
+                stream,
+                body.get(EXPECTED),
+                keeper -> keeper.limit(1_000 * limit(body, MAX_AGE), limit(body, MAX_COUNT)));
+    }
+
+    CompletableFuture<Reply> truncate(String stream) {
+        caller.require(Right.ADMIN, stream);
+        Map<String, Long> body = numbers(List.of(BEFORE, EXPECTED));
+        Long before = body.get(BEFORE);
+        if (before == null) {
+            throw ApiException.malformed("say before which position to truncate");
+        }
+        return change(stream, body.get(EXPECTED), keeper -> keeper.truncateBefore(before));
+    }
+
+    CompletableFuture<Reply> delete(String stream) {
+        caller.require(Right.ADMIN, stream);
+        request.allowOnly(List.of(EXPECTED, FOR_GOOD));
+        boolean forGood = switch (request.parameter(FOR_GOOD)) {
+            case "", "false" -> false;
+            case "true" -> true;
+            default -> throw ApiException.malformed(FOR_GOOD + " must be true or false");
+        };
+        long expected = request.number(EXPECTED, 0, Long.MAX_VALUE, StreamliftClient.ANY_POSITION);
+        return change(stream, expected, forGood ? Keeper::deleteForGood : Keeper::delete);
+    }
+
+    private CompletableFuture<Reply> change(
+            String stream, @Nullable Long condition, Function<Keeper, CompletableFuture<Kept>> change) {
+        long expected = Objects.requireNonNullElse(condition, StreamliftClient.ANY_POSITION);
+        return change.apply(client.withDeadline(DEADLINE).retention(stream).expecting(expected))
+                .thenApply(RetentionRoutes::reply)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        failure instanceof CompletionException
+                                        && failure.getCause() instanceof StreamliftException.WrongPosition wrong
+                                ? ApiException.wrongPosition(expected, wrong.nextPosition())
+                                : failure));
+    }
+
+    private Map<String, Long> numbers(List<String> fields) {
+        request.allowOnly(List.of());
+        return Json.parse(request.body(), in -> {
+            Map<String, Long> numbers = new HashMap<>();
+            in.beginObject("the body");
+            for (String field = in.nextField(); field != null; field = in.nextField()) {
+                if (!fields.contains(field)) {
+                    throw in.unknownField();
+                }
+                if (!in.isNull()) {
+                    numbers.put(field, in.number(0, MOST));
+                }
+            }
+            return numbers;
+        });
+    }
+
+    /** 0 might be meant as "keep nothing" or as "no limit", so it is neither. */
+    private static long limit(Map<String, Long> body, String field) {
+        if (body.getOrDefault(field, 1L) == 0) {
+            throw ApiException.malformed(field + " must be 1 or more, or null for no limit");
+        }
+        return body.getOrDefault(field, Retention.UNLIMITED);
+    }
+
+    private static Reply reply(Kept kept) {
+        return Reply.json(out -> {
+            out.writeNumberProperty("first_position", kept.firstPosition());
+            out.writeNumberProperty("next_position", kept.nextPosition());
+            writeLimit(out, MAX_AGE, Math.ceilDiv(kept.retention().maxAgeMillis(), 1_000));
+            writeLimit(out, MAX_COUNT, kept.retention().maxCount());
+        });
+    }
+
+    private static void writeLimit(JsonGenerator out, String field, long limit) {
+        if (limit == Retention.UNLIMITED) {
+            out.writeNullProperty(field);
+        } else {
+            out.writeNumberProperty(field, limit);
+        }
+    }
+}
