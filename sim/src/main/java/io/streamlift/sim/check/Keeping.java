@@ -1,6 +1,7 @@
 package io.streamlift.sim.check;
 
 import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
@@ -177,13 +178,29 @@ public final class Keeping {
     /** Whether every event below that position may be gone, under some retention that it has had since then. */
     public boolean mayBeGoneBelow(long position, long sinceNanos) {
         return allows(recorded, position, true)
-                || past.stream().anyMatch(old -> old.untilNanos >= sinceNanos && allows(old.retention, position, true));
+                || past.stream()
+                        .anyMatch(old -> (old.untilNanos >= sinceNanos || misledByAClock(old.retention))
+                                && allows(old.retention, position, true));
+    }
+
+    /** Below this, no replica of a cluster that has been left alone for some minutes may store anything. */
+    public long reclaimableBelow() {
+        long end = history.knownEnd();
+        if (!history.clocksAlwaysAgreed() && !recorded.deleted()) {
+            return 0; // An event that was stamped days ahead must be kept until then, in case it is retried.
+        }
+        return recorded.hasExpired(0, Limits.ID_MEMORY_MILLIS) ? end : recorded.firstKept(end);
     }
 
     /** A permitted loss has moved the end back, and with it what a limit on the count hides. */
     void afterLoss() {
         goneBelow = Math.min(goneBelow, recorded.firstPosition());
         history.saw(recorded.firstPosition());
+    }
+
+    /** A clock that jumped ahead may have expired anything, and lifting the limit does not bring it back. */
+    private boolean misledByAClock(Retention retention) {
+        return retention.maxAgeMillis() != Retention.UNLIMITED && !history.clocksAlwaysAgreed();
     }
 
     private void confirm() {

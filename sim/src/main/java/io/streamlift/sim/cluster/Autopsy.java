@@ -49,6 +49,23 @@ final class Autopsy {
         return log(stream).committed().position();
     }
 
+    /** The replica does not claim to hold the events below this. */
+    long floor(StreamName stream) {
+        return log(stream).floor();
+    }
+
+    /** Whether any sealed chunk lies wholly below that position. */
+    boolean hasChunkBelow(StreamName stream, long position) {
+        History history = new History(disk.openStore());
+        for (long at = 0; at < position; at++) {
+            List<Chunk> chunks = history.read(stream, at, position, false, 1);
+            if (!chunks.isEmpty()) {
+                return Run.of(chunks.getFirst()).endPosition() <= position;
+            }
+        }
+        return false;
+    }
+
     /** The ids of the events from one position up to another. It stops early where the log ends or is damaged. */
     List<UUID> ids(StreamName stream, long from, long toExclusive) {
         StreamLog log = log(stream);

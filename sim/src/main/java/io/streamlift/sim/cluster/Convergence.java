@@ -1,6 +1,7 @@
 package io.streamlift.sim.cluster;
 
 import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
@@ -8,6 +9,7 @@ import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.sim.check.StreamHistory;
 import io.streamlift.sim.world.Violation;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -51,6 +53,13 @@ final class Convergence {
         requireAppends(streams);
         requireReads(streams);
         eventually("P7", this::laggingTail);
+        cluster.durability().requireAll();
+    }
+
+    /** Leaves the cluster alone, with no request to wake any stream, until every replica must have freed its space. */
+    void requireSpace() {
+        cluster.runFor(Duration.ofMillis(Limits.ID_MEMORY_MILLIS).plus(StreamHistory.CLOCK_AGREEMENT));
+        eventually("P8", cluster.durability()::unreclaimed);
         cluster.durability().requireAll();
     }
 

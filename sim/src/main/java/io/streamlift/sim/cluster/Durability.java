@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 
 /**
@@ -63,6 +64,31 @@ final class Durability {
         }
     }
 
+    /** P8's other half. Says which replica still stores events that have been gone for long enough, if any does. */
+    Optional<String> unreclaimed() {
+        Map<Integer, Autopsy> autopsies = new HashMap<>();
+        for (SimStream stream : cluster.streams()) {
+            long gone = stream.history().keeping().reclaimableBelow();
+            if (gone == 0 || stream.isLost()) {
+                continue;
+            }
+            NodeList sound =
+                    stream.record().quorum().filter(node -> !cluster.excuses().isHarmed(node));
+            int hoarder = sound.first(node -> autopsy(node, autopsies).floor(stream.name()) < gone
+                    || autopsy(node, autopsies).hasChunkBelow(stream.name(), gone));
+            if (hoarder != NodeList.NOBODY) {
+                return Optional.of("%s: node %d still stores events below %d; its floor is %d"
+                        .formatted(
+                                stream,
+                                hoarder,
+                                gone,
+                                autopsy(hoarder, autopsies).floor(stream.name())));
+            }
+            cluster.count("space_checks");
+        }
+        return Optional.empty();
+    }
+
     private boolean shouldLook(double sample) {
         double budgetLeft = 1 - (double) examinedBytes / BUDGET_BYTES;
         return thorough ? examinedBytes < 16 * BUDGET_BYTES : dice.chance(sample * budgetLeft);
@@ -95,13 +121,18 @@ final class Durability {
 
     private static void requireAgreement(SimStream stream, int node, Autopsy disk) {
         long end = disk.committedEnd(stream.name());
-        List<UUID> ids = disk.ids(stream.name(), 0, end);
-        if (ids.size() < end) {
-            throw new Violation("P1", "%s: node %d lacks its committed event %d".formatted(stream, node, ids.size()));
+        long floor = disk.floor(stream.name());
+        if (!stream.history().keeping().mayBeGoneBelow(floor, Long.MAX_VALUE)) {
+            throw new Violation("P1", "%s: node %d has let go of all below %d".formatted(stream, node, floor));
         }
-        for (int position = 0; position < ids.size(); position++) {
+        List<UUID> ids = disk.ids(stream.name(), floor, end);
+        if (floor + ids.size() < end) {
+            throw new Violation(
+                    "P1", "%s: node %d lacks its committed event %d".formatted(stream, node, floor + ids.size()));
+        }
+        for (long position = floor; position < end; position++) {
             UUID id = stream.history().idAt(position);
-            if (id != null && !id.equals(ids.get(position))) {
+            if (id != null && !id.equals(ids.get((int) (position - floor)))) {
                 throw new Violation(
                         "P2", "%s: node %d committed another event at %d".formatted(stream, node, position));
             }

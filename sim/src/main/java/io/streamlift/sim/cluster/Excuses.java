@@ -132,7 +132,8 @@ final class Excuses {
         if (end < before.end(replica.stream)) {
             shortened.put(replica, end);
         }
-        if (after.ids(replica.stream, 0, end).size() < end) {
+        long floor = after.floor(replica.stream);
+        if (floor + after.ids(replica.stream, floor, end).size() < end) {
             unreadable.add(replica);
         }
     }

@@ -236,6 +236,11 @@ public final class SimulatedCluster {
         excuses.clusterIsWhole();
     }
 
+    /** Takes minutes of simulated time. The cluster must have been healed. */
+    public void verifySpaceComesBack() {
+        new Convergence(this).requireSpace();
+    }
+
     /** The counters of every life of every node, of the clients and of the simulator itself, added up. */
     public Map<String, Long> counters() {
         Map<String, Long> all = new TreeMap<>(counters);

@@ -48,6 +48,13 @@ final class Deleter {
         storming = false;
     }
 
+    /** Space comes back only after minutes. Storms that follow such a rest meet logs that have lost their beginnings. */
+    void restSometimes() {
+        if (changesPerStorm > 0 && dice.chance(0.4)) {
+            cluster.verifySpaceComesBack();
+        }
+    }
+
     private void change() {
         SimStream stream = dice.chance(0.8) ? load.pickStream() : dice.pick(cluster.streams());
         long end = stream.history().knownEnd();

@@ -68,6 +68,7 @@ public final class Simulation {
             deleter.endStorm();
             operator.endStorm();
             cluster.healAndVerify();
+            deleter.restSometimes();
             // A recovery is left for the next storm to disturb, if there is one.
             if (operator.recoverSome() && storm == mix.storms()) {
                 cluster.healAndVerify();

@@ -33,6 +33,7 @@ class SeedsTest {
                         "sim_forced_recoveries",
                         "sim_retention_answers",
                         "sim_deletions_for_good",
+                        "sim_space_checks",
                         "disks_set_aside"))
                 .allSatisfy(branch -> assertThat(summary.seedsReaching().get(branch + "_total"))
                         .as(branch)
