@@ -9,9 +9,9 @@ import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.sim.world.Violation;
 import io.streamlift.sim.world.World;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /**
  * P8 for one stream: what must be gone, and what may be. Answers pass through here on their way to {@link
@@ -31,7 +31,10 @@ public final class Keeping {
     private final World world;
     private final StreamHistory history;
     private final List<Past> past = new ArrayList<>();
-    private final Set<RetentionChange.Limits> limitsAsked = new HashSet<>();
+
+    /** With what had gone when they were first asked for. What the old limits take after that, the new may keep. */
+    private final Map<RetentionChange.Limits, Long> limitsAsked = new HashMap<>();
+
     private Retention recorded = Retention.EVERYTHING;
 
     /** When a client was first told of {@link #recorded}, which from then on is certainly in force. */
@@ -61,7 +64,7 @@ public final class Keeping {
         forGoodAsked |= change.forGood();
         openDeletions += change.before() == Request.END ? 1 : 0;
         if (change.limits() != null) {
-            limitsAsked.add(change.limits());
+            limitsAsked.merge(change.limits(), goneBelow, Math::min);
         }
     }
 
@@ -81,7 +84,7 @@ public final class Keeping {
         require(recorded.mayBecome(next), "its retention went from " + recorded + " to " + next);
         require(!next.deleted() || forGoodAsked, "it was deleted for good, which nobody asked for");
         require(
-                limitsOf(next).equals(limitsOf(recorded)) || limitsAsked.contains(limitsOf(next)),
+                limitsOf(next).equals(limitsOf(recorded)) || limitsAsked.containsKey(limitsOf(next)),
                 "nobody asked for " + next);
         long first = next.firstPosition();
         require(
@@ -90,6 +93,9 @@ public final class Keeping {
                         || mayBeGoneBelow(first, 0)
                         || allows(next, first, false),
                 "it was truncated before " + first + ", which nobody asked for");
+        if (!limitsOf(next).equals(limitsOf(recorded))) {
+            goneBelow = Math.min(goneBelow, Math.max(first, limitsAsked.getOrDefault(limitsOf(next), goneBelow)));
+        }
         past.add(new Past(recorded, world.nowNanos()));
         recorded = next;
         confirmedSinceNanos = NEVER;
@@ -242,7 +248,7 @@ public final class Keeping {
     }
 
     private void requireNoneGone(Outset outset, long position) {
-        long gone = history.isForgiven() ? Math.min(outset.goneBelow, recorded.firstPosition()) : outset.goneBelow;
+        long gone = Math.min(outset.goneBelow, history.isForgiven() ? recorded.firstPosition() : goneBelow);
         require(position >= gone, "event " + position + " came back, though all below " + gone + " had gone");
     }
 

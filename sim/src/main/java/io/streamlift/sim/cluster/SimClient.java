@@ -145,7 +145,7 @@ public final class SimClient {
                 case Response.WrongPosition conflict -> keeping.conflicted(outset, expected, conflict.nextPosition());
                 // It asked to truncate up to an end that has been lost since, as was permitted.
                 case Response.Failure failure
-                when failure.code() == ErrorCode.INVALID && !stream.history().isChecked(change.before() - 1) -> {}
+                when failure.code() == ErrorCode.INVALID && stream.history().isForgiven() -> {}
                 default -> requireExcusable(stream, response);
             }
             keeping.ended(change);

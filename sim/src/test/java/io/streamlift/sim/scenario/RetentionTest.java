@@ -173,9 +173,9 @@ class RetentionTest {
     @Test
     void ofAnAppendAndADeletionThatExpectOnePositionOnlyOneSucceeds() {
         writeAndGrow("first");
-        cluster.registry().slowBy(ofSeconds(1));
+        cluster.registry().slowBy(Duration.ofMillis(200));
         CompletableFuture<Response> deletion = stream.retain(1, DELETE_FOR_GOOD);
-        cluster.runFor(Duration.ofMillis(100));
+        cluster.runFor(Duration.ofMillis(50));
 
         SimClient.Outcome append = cluster.await(stream.send(stream.prepare(1, "second")));
 
