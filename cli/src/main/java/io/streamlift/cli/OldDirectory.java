@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 final class OldDirectory implements AutoCloseable {
     private static final int PART_BYTES = 512 << 10;
 
-    /** Is given consecutive parts of a stream, from position 0. */
+    /** Is given consecutive parts of a stream, from the first event that the copy kept. */
     interface Reader {
         void take(long firstPosition, EventBlock events);
     }
@@ -64,10 +64,10 @@ final class OldDirectory implements AutoCloseable {
         return new Copy(this, salvage.logOf(stream), read(stream, (_, _) -> {}));
     }
 
-    /** Returns where the intact events end. */
+    /** Returns where the intact events end, or 0 if there are none. */
     long read(StreamName stream, Reader reader) {
         StreamLog log = salvage.logOf(stream);
-        long position = 0;
+        long position = log.floor();
         while (position < log.last().position()) {
             List<Run> runs = position >= log.memoryStart()
                     ? List.of(new Run(
@@ -84,7 +84,7 @@ final class OldDirectory implements AutoCloseable {
             reader.take(position, part);
             position += part.count();
         }
-        return position;
+        return position == log.floor() ? 0 : position;
     }
 
     @Override

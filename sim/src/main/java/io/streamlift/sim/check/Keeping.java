@@ -26,7 +26,7 @@ public final class Keeping {
 
     private static final long NEVER = Long.MAX_VALUE;
 
-    private record Past(Retention retention, long untilNanos) {}
+    private record Past(Retention retention, long untilNanos, long highestEnd) {}
 
     private final World world;
     private final StreamHistory history;
@@ -91,12 +91,12 @@ public final class Keeping {
                 first <= truncationAsked
                         || mayHaveBeenDeleted(first - 1)
                         || mayBeGoneBelow(first, 0)
-                        || allows(next, first, false),
+                        || limitsAllow(next, first),
                 "it was truncated before " + first + ", which nobody asked for");
         if (!limitsOf(next).equals(limitsOf(recorded))) {
             goneBelow = Math.min(goneBelow, Math.max(first, limitsAsked.getOrDefault(limitsOf(next), goneBelow)));
         }
-        past.add(new Past(recorded, world.nowNanos()));
+        past.add(new Past(recorded, world.nowNanos(), history.highestPossibleEnd()));
         recorded = next;
         confirmedSinceNanos = NEVER;
         history.saw(first);
@@ -181,12 +181,14 @@ public final class Keeping {
         history.delivered(next, events);
     }
 
-    /** Whether every event below that position may be gone, under some retention that it has had since then. */
+    /** Whether every event below that position may be gone, for a call that began then. What a limit took stays gone. */
     public boolean mayBeGoneBelow(long position, long sinceNanos) {
-        return allows(recorded, position, true)
+        return position <= recorded.firstPosition()
+                || limitsAllow(recorded, position)
                 || past.stream()
-                        .anyMatch(old -> (old.untilNanos >= sinceNanos || misledByAClock(old.retention))
-                                && allows(old.retention, position, true));
+                        .anyMatch(old -> old.untilNanos >= sinceNanos
+                                ? limitsAllow(old.retention, position)
+                                : limitsAllow(old.retention, position, old.highestEnd, old.untilNanos));
     }
 
     /** Below this, no replica of a cluster that has been left alone for some minutes may store anything. */
@@ -204,28 +206,24 @@ public final class Keeping {
         history.saw(recorded.firstPosition());
     }
 
-    /** A clock that jumped ahead may have expired anything, and lifting the limit does not bring it back. */
-    private boolean misledByAClock(Retention retention) {
-        return retention.maxAgeMillis() != Retention.UNLIMITED && !history.clocksAlwaysAgreed();
-    }
-
     private void confirm() {
         confirmedSinceNanos = Math.min(confirmedSinceNanos, world.nowNanos());
     }
 
-    private boolean allows(Retention retention, long position, boolean byFirstPosition) {
-        if (position <= 0 || retention.deleted() || (byFirstPosition && position <= retention.firstPosition())) {
-            return true;
-        }
-        if (retention.maxCount() != Retention.UNLIMITED
-                && position <= history.highestPossibleEnd() - retention.maxCount()) {
+    private boolean limitsAllow(Retention retention, long position) {
+        return limitsAllow(retention, position, history.highestPossibleEnd(), world.nowNanos());
+    }
+
+    private boolean limitsAllow(Retention retention, long position, long highestEnd, long atNanos) {
+        if (retention.deleted()
+                || (retention.maxCount() != Retention.UNLIMITED && position <= highestEnd - retention.maxCount())) {
             return true;
         }
         Append last = history.appendAt(position - 1);
         return retention.maxAgeMillis() != Retention.UNLIMITED
                 && (last == null
                         || !history.clocksAlwaysAgreed()
-                        || millisSince(last.begunNanos) + StreamHistory.CLOCK_AGREEMENT.toMillis()
+                        || (atNanos - last.begunNanos) / 1_000_000 + StreamHistory.CLOCK_AGREEMENT.toMillis()
                                 >= retention.maxAgeMillis());
     }
 

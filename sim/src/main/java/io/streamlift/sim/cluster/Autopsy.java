@@ -56,9 +56,8 @@ final class Autopsy {
 
     /** Whether any sealed chunk lies wholly below that position. */
     boolean hasChunkBelow(StreamName stream, long position) {
-        History history = new History(disk.openStore());
         for (long at = 0; at < position; at++) {
-            List<Chunk> chunks = history.read(stream, at, position, false, 1);
+            List<Chunk> chunks = disk.readHistory(stream, at, position);
             if (!chunks.isEmpty()) {
                 return Run.of(chunks.getFirst()).endPosition() <= position;
             }

@@ -141,7 +141,8 @@ final class Convergence {
                 if (copy.end() > 0 || copy.leading()) {
                     return Optional.of(where + " is left out, but has kept its copy");
                 }
-            } else if (copy.end() < stream.history().knownEnd()) {
+            } else if (Math.max(copy.end(), stream.record().retention().firstPosition())
+                    < stream.history().knownEnd()) {
                 return Optional.of(
                         where + " has " + copy.end() + " of " + stream.history().knownEnd() + " events");
             } else if (!copy.waitsFor().isEmpty()) {
