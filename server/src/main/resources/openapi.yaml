@@ -99,6 +99,66 @@ paths:
                   factor: { $ref: "#/components/schemas/Factor" }
                   next: { $ref: "#/components/schemas/Names", description: The quorum that it is moving to. }
         default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: delete
+      tags: [streams]
+      summary: Delete all of a stream's events. Appends go on at the next position.
+      description: Needs the admin right on the stream.
+      parameters:
+        - { name: for_good, in: query, description: And answer 410 for that name from now on., schema: { type: boolean } }
+        - { name: expected_position, in: query, schema: { $ref: "#/components/schemas/Count" } }
+      responses:
+        "200": { $ref: "#/components/responses/Kept" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/streams/{name}/truncate:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: truncate
+      tags: [streams]
+      summary: Delete the events below a position, which must not be beyond the end.
+      description: Needs the admin right on the stream.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [before]
+              properties:
+                before: { $ref: "#/components/schemas/Count" }
+                expected_position: { $ref: "#/components/schemas/Count" }
+      responses:
+        "200": { $ref: "#/components/responses/Kept" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/streams/{name}/retention:
+    parameters: [$ref: "#/components/parameters/Name"]
+    get:
+      operationId: retention
+      tags: [streams]
+      summary: What a stream keeps. One that does not exist keeps everything, from 0 to 0.
+      responses:
+        "200": { $ref: "#/components/responses/Kept" }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: limit
+      tags: [streams]
+      summary: Replace both of a stream's limits. One that is left out is lifted, which brings nothing back.
+      description: Needs the admin right on the stream, and creates it if need be.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                max_age_seconds: { type: integer, format: int64, minimum: 1 }
+                max_count: { type: integer, format: int64, minimum: 1 }
+                expected_position: { $ref: "#/components/schemas/Count" }
+      responses:
+        "200": { $ref: "#/components/responses/Kept" }
+        default: { $ref: "#/components/responses/Error" }
 
   /v1/streams/{name}/replicas:
     parameters: [$ref: "#/components/parameters/Name"]
@@ -282,6 +342,18 @@ components:
     Wave: { name: id, in: path, required: true, schema: { type: integer } }
 
   responses:
+    Kept:
+      description: What the stream keeps now.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [first_position, next_position]
+            properties:
+              first_position: { $ref: "#/components/schemas/Count", description: The next position if no event is kept. }
+              next_position: { $ref: "#/components/schemas/Count" }
+              max_age_seconds: { $ref: "#/components/schemas/Count", description: If there is such a limit. }
+              max_count: { $ref: "#/components/schemas/Count", description: If there is such a limit. }
     Error:
       description: A code for programs, and a message for people.
       content:
@@ -301,6 +373,7 @@ components:
                   - method_not_allowed # 405
                   - wrong_position # 409
                   - lost # 410
+                  - deleted # 410
                   - too_large # 413
                   - internal # 500
                   - refused # 503

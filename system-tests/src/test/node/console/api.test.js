@@ -54,6 +54,38 @@ test("streams", async () => {
   await call("GET /v1/streams/{name}/replicas", { subject });
 });
 
+test("deleting and retention", async () => {
+  const subject = "described/2";
+  const [events, stream] = ["/v1/streams/{name}/events", "/v1/streams/{name}"];
+  await call(`POST ${events}`, { subject, body: { events: range(0, 6).map((data) => ({ data })) } });
+  for (const [operation, body] of [
+    [`DELETE ${stream}`],
+    [`POST ${stream}/truncate`, { before: 1 }],
+    [`PUT ${stream}/retention`, {}],
+  ])
+    await call(operation, { subject: "chat/1", body, token: READER_TOKEN, status: 403 });
+  await call(`PUT ${stream}/retention`, { subject, body: { max_count: 0 }, status: 400 });
+  await call(`POST ${stream}/truncate`, { subject, body: { before: 7 }, status: 400 });
+  await call(`DELETE ${stream}`, { subject, query: { expected_position: 5 }, status: 409 });
+  await call(`DELETE ${stream}`, { subject, query: { expected_position: "" }, status: 400 });
+  assert.equal((await request("DELETE", "/v1/streams/described%2F2?expected=5")).status, 400);
+
+  await call(`PUT ${stream}/retention`, { subject, body: { max_count: 4, max_age_seconds: 3600 } });
+  await call(`POST ${stream}/truncate`, { subject, body: { before: 3, expected_position: 6 } });
+  assert.deepEqual(await call(`GET ${stream}/retention`, { subject }), {
+    first_position: 3,
+    next_position: 6,
+    max_age_seconds: 3600,
+    max_count: 4,
+  });
+  assert.equal((await call(`GET ${events}`, { subject })).events[0].position, 3);
+  await call(`DELETE ${stream}`, { subject });
+  assert.deepEqual(await call(`GET ${events}`, { subject }), { events: [] });
+  await call(`DELETE ${stream}`, { subject, query: { for_good: true } });
+  for (const path of [events, stream, `${stream}/retention`]) await call(`GET ${path}`, { subject, status: 410 });
+  await call(`POST ${events}`, { subject, body: { events: [{ data: 1 }] }, status: 410 });
+});
+
 test("waves, and the streams that they have yet to move", async () => {
   const { id: subject } = await slowWave("described/slow/");
   await call("POST /v1/waves/{id}/pause", { subject });

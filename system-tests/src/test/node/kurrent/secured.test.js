@@ -42,6 +42,10 @@ test("every method refuses what the token does not grant", () =>
     await denied(client.appendToStream("bank/1", [], byAppend(TOKEN)));
     await denied(read(client, "bank/1"));
     await denied(follow(client, "bank/1"));
+    await denied(client.getStreamMetadata("bank/1"));
+    await denied(client.setStreamMetadata("grpc/1", { maxCount: 1 }));
+    await denied(client.deleteStream("grpc/1"));
+    await denied(client.tombstoneStream("grpc/1"));
     assert.equal((await read(client, "chat/1")).length, 1);
   }));
 

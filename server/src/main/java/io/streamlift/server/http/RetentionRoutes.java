@@ -100,7 +100,7 @@ record RetentionRoutes(StreamliftClient client, ApiRequest request, Caller calle
     /** 0 might be meant as "keep nothing" or as "no limit", so it is neither. */
     private static long limit(Map<String, Long> body, String field) {
         if (body.getOrDefault(field, 1L) == 0) {
-            throw ApiException.malformed(field + " must be 1 or more, or null for no limit");
+            throw ApiException.malformed(field + " must be 1 or more, or left out for no limit");
         }
         return body.getOrDefault(field, Retention.UNLIMITED);
     }
@@ -115,9 +115,7 @@ record RetentionRoutes(StreamliftClient client, ApiRequest request, Caller calle
     }
 
     private static void writeLimit(JsonGenerator out, String field, long limit) {
-        if (limit == Retention.UNLIMITED) {
-            out.writeNullProperty(field);
-        } else {
+        if (limit != Retention.UNLIMITED) {
             out.writeNumberProperty(field, limit);
         }
     }

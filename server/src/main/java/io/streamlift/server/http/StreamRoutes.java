@@ -69,6 +69,9 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
         return client.withDeadline(DEADLINE)
                 .describe(stream)
                 .thenApply(info -> Reply.json(out -> {
+                    if (info.record().retention().deleted()) {
+                        throw ApiException.deleted("the stream " + stream + " has been deleted");
+                    }
                     out.writeNumberProperty("epoch", info.epoch());
                     Json.strings(out, "nodes", info.nodes());
                     out.writeNumberProperty("factor", info.factor());

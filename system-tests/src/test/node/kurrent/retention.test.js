@@ -1,0 +1,84 @@
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { BACKWARDS, END, NO_STREAM, STREAM_EXISTS } from "@kurrent/kurrentdb-client";
+import { METHODS, connect, eventually, follow, http, nodes, numbered, range, read, revisions } from "./cluster.js";
+
+const client = connect([nodes[0]]);
+const other = connect([nodes[1]]);
+after(() => Promise.all([client.dispose(), other.dispose()]));
+
+const kept = async (stream, options) => revisions(await read(other, stream, options));
+const CONFLICT = { type: "wrong-expected-version" };
+
+test("a deleted stream is not found, and can be written again at the next revision", async () => {
+  await client.appendToStream("soft", numbered(0, 3));
+  await assert.rejects(client.deleteStream("soft", { expectedRevision: 1n }), { ...CONFLICT, actualState: 2n });
+  await assert.rejects(client.deleteStream("soft", { expectedRevision: NO_STREAM }), CONFLICT);
+  assert.deepEqual(await kept("soft"), [0, 1, 2]);
+
+  await client.deleteStream("soft", { expectedRevision: 2n });
+
+  await assert.rejects(kept("soft"), { type: "stream-not-found" });
+  await assert.rejects(client.appendToStream("soft", numbered(3, 4), { streamState: STREAM_EXISTS }), CONFLICT);
+  const heard = await follow(other, "soft");
+  const racers = await Promise.allSettled(
+    range(0, 6).map((n) => [client, other][n % 2].appendToStream("soft", numbered(3, 4), { streamState: NO_STREAM })),
+  );
+  assert.deepEqual(racers.flatMap(({ value }) => value?.nextExpectedRevision ?? []), [3n]);
+  assert.deepEqual(await kept("soft"), [3]);
+  await eventually("the subscriber hears of it", () => heard.events.length && heard.caughtUp.length);
+  assert.deepEqual(revisions(heard.events), [3]);
+});
+
+test("a tombstoned stream says so to everything, and its metadata goes with it", async () => {
+  const DELETED = { type: "stream-deleted", streamName: "hard" };
+  await client.appendToStream("hard", numbered(0, 2));
+  await client.setStreamMetadata("hard", { owner: "ann" });
+  const heard = await follow(other, "hard");
+  await assert.rejects(client.tombstoneStream("hard", { expectedRevision: 0n }), CONFLICT);
+
+  await client.tombstoneStream("hard", { expectedRevision: 1n });
+
+  await assert.rejects(kept("hard"), DELETED);
+  for (const by of Object.values(METHODS)) await assert.rejects(client.appendToStream("hard", numbered(2, 3), by), DELETED);
+  await assert.rejects(client.deleteStream("hard"), DELETED);
+  await assert.rejects(client.tombstoneStream("hard"), DELETED);
+  await assert.rejects(client.setStreamMetadata("hard", {}), { type: "stream-deleted" });
+  await assert.rejects(follow(client, "hard"), DELETED);
+  assert.equal((await client.getStreamMetadata("hard")).metadata, undefined);
+  await eventually("the subscription ends", () => heard.errors.length);
+  assert.equal(heard.errors[0].type, "stream-deleted");
+});
+
+test("metadata comes back as it was set, and its limits are in force when the call returns", async () => {
+  assert.equal((await client.getStreamMetadata("limited")).metadata, undefined);
+  const metadata = { maxCount: 3, cacheControl: 60, room: { topic: "tea" } };
+  await client.setStreamMetadata("limited", metadata, { streamState: NO_STREAM });
+  await assert.rejects(other.setStreamMetadata("limited", { maxCount: 1 }, { streamState: NO_STREAM }), CONFLICT);
+  await client.appendToStream("limited", numbered(0, 10), { streamState: NO_STREAM });
+
+  assert.deepEqual((await other.getStreamMetadata("limited")).metadata, metadata);
+  assert.deepEqual(await kept("limited"), [7, 8, 9]);
+  assert.deepEqual(await kept("limited", { direction: BACKWARDS, fromRevision: END }), [9, 8, 7]);
+  assert.deepEqual(await kept("limited", { direction: BACKWARDS, fromRevision: 5n }), []);
+  assert.equal((await http(nodes[2], "/v1/streams/limited/retention")).max_count, 3);
+
+  await client.setStreamMetadata("limited", {});
+  await client.appendToStream("limited", numbered(10, 12));
+  assert.deepEqual(await kept("limited"), range(7, 12));
+  await client.setStreamMetadata("limited", { truncateBefore: 10 });
+  assert.deepEqual(await kept("limited"), [10, 11]);
+  await client.setStreamMetadata("limited", { maxAge: 1 });
+  await eventually("all expire", async () => (await kept("limited")).length === 0);
+});
+
+test("metadata that would not do what it says is refused", async () => {
+  await client.appendToStream("careful", numbered(0, 2));
+  const set = (metadata) => client.setStreamMetadata("careful", metadata);
+  await assert.rejects(set({ acl: { readRoles: ["admins"] } }), /\$acl/);
+  await assert.rejects(set({ maxCount: 0 }), /\$maxCount must be/);
+  await assert.rejects(set({ truncateBefore: 3 }), /beyond the stream's end/);
+  await assert.rejects(client.appendToStream("careful$$", numbered(0, 1)), /end in \$\$/);
+  assert.equal((await client.getStreamMetadata("careful")).metadata, undefined);
+  assert.deepEqual(await kept("careful"), [0, 1]);
+});
