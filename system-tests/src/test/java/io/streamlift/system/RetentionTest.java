@@ -123,8 +123,11 @@ class RetentionTest {
 
     /** The journal is left out: it is recycled, and never shrinks. */
     private static long storedBytes(LocalProcess node) {
-        try (Stream<Path> files = Files.list(node.dataDir().resolve("node/store"))) {
-            return files.map(Path::toFile).mapToLong(File::length).sum();
+        try (Stream<Path> files = Files.list(node.dataDir().resolve("node"))) {
+            return files.map(Path::toFile)
+                    .filter(file -> !file.getName().startsWith("journal"))
+                    .mapToLong(File::length)
+                    .sum();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
