@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -27,13 +28,16 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import tools.jackson.databind.JsonNode;
 
-/** Deleting on real processes. Space takes most of a minute to come back, so the other tests run meanwhile. */
+/** Deleting on real processes. Space takes over a minute to come back, so the other tests run meanwhile. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RetentionTest {
     private static final int BULKY_EVENTS = 96;
     private static final int EVENT_BYTES = 500_000;
     private static final long BULK_BYTES = (long) BULKY_EVENTS * EVENT_BYTES;
+
+    /** What nodes wait on purpose: two rounds of looking for what to trim, and the seals after each. */
+    private static final Duration TRIMMING = Duration.ofSeconds(90);
 
     private final TestCluster cluster = new TestCluster("retention", 3);
 
@@ -117,7 +121,10 @@ class RetentionTest {
     @Order(4)
     void spaceComesBackOnEveryReplica() throws InterruptedException {
         for (LocalProcess node : cluster.local.nodes()) {
-            TestCluster.eventually(node + " frees the space", () -> storedBytes(node) < BULK_BYTES / 10);
+            TestCluster.eventually(
+                    node + " frees the space",
+                    TRIMMING.plus(TestCluster.PATIENCE),
+                    () -> storedBytes(node) < BULK_BYTES / 10);
         }
     }
 

@@ -1,0 +1,115 @@
+package io.streamlift.sim.check;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.StoredEvent;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.sim.world.Trace;
+import io.streamlift.sim.world.Violation;
+import io.streamlift.sim.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+
+/** Shows that the check of P8 can fail, and that it does not excuse more than it should. */
+class KeepingTest {
+    private static final int END = 10;
+
+    private final World world = new World(0, Trace.OFF);
+    private final StreamHistory history = new StreamHistory(world, StreamName.of("s"));
+    private final Keeping keeping = history.keeping();
+    private final List<StoredEvent> events = new ArrayList<>();
+
+    KeepingTest() {
+        IntStream.range(0, END).forEach(_ -> append());
+    }
+
+    @Test
+    void aDeletedEventIsShownOnlyToACallThatBeganBefore() {
+        Keeping.Outset early = keeping.outset();
+        change(new RetentionChange(4, null, false), Retention.EVERYTHING.from(4));
+
+        keeping.read(early, 0, 1, false, events.subList(0, 1));
+        keeping.read(keeping.outset(), 0, 1, false, events.subList(4, 5));
+        breaks("came back", () -> keeping.read(keeping.outset(), 3, 1, false, events.subList(3, 4)));
+        breaks("came back", () -> keeping.delivered(keeping.outset(), 3, events.subList(3, 4)));
+    }
+
+    @Test
+    void moreIsSkippedThanHasGone() {
+        change(limits(Retention.UNLIMITED, 6), new Retention(0, Retention.UNLIMITED, 6, false));
+
+        keeping.subscribed(keeping.outset(), 0, 4);
+        breaks("skipped to 5", () -> keeping.subscribed(keeping.outset(), 0, 5));
+        breaks("began at 5", () -> keeping.read(keeping.outset(), 0, 1, false, events.subList(5, 6)));
+        breaks("stopped short", () -> keeping.read(keeping.outset(), Request.END, 9, true, events.subList(5, END)));
+        breaks("an empty page", () -> keeping.read(keeping.outset(), 0, 1, false, List.of()));
+    }
+
+    @Test
+    void anEventGoesBeforeItsTimeOrStaysAfterIt() {
+        change(limits(100_000, Retention.UNLIMITED), new Retention(0, 100_000, Retention.UNLIMITED, false));
+
+        breaks("skipped to 1", () -> keeping.subscribed(keeping.outset(), 0, 1));
+        world.runFor(Duration.ofSeconds(140));
+        breaks("expired", () -> keeping.read(keeping.outset(), 0, 1, false, events.subList(0, 1)));
+    }
+
+    @Test
+    void theRecordChangesInAWayThatNobodyAskedFor() {
+        change(new RetentionChange(Request.END, null, false), Retention.EVERYTHING.from(END));
+        world.runFor(Duration.ofMillis(1));
+        append();
+
+        breaks("nobody asked", () -> keeping.recorded(Retention.EVERYTHING.from(END + 1)));
+        breaks("nobody asked", () -> keeping.recorded(new Retention(END, 0, 1, false)));
+        breaks("nobody asked", () -> keeping.recorded(new Retention(END, 0, 0, true)));
+        breaks("went from", () -> keeping.recorded(Retention.EVERYTHING));
+    }
+
+    @Test
+    void aStreamIsSaidToBeDeletedTooEarlyOrNotAtAll() {
+        breaks("said to be deleted", keeping::saidDeleted);
+        change(new RetentionChange(Request.END, null, true), new Retention(END, 0, 0, true));
+
+        breaks("as if it had not been", () -> keeping.read(keeping.outset(), 0, 1, false, List.of()));
+    }
+
+    private void append() {
+        int position = events.size();
+        Event event = new Event(new UUID(0, position), "", new byte[0], new byte[0], false);
+        Append append = history.prepare(List.of(event), Request.ANY_POSITION);
+        history.called(append);
+        history.acknowledged(append, position, position + 1L);
+        events.add(new StoredEvent(position, 0, event));
+    }
+
+    private void change(RetentionChange change, Retention outcome) {
+        Keeping.Outset outset = keeping.outset();
+        keeping.called(change);
+        keeping.recorded(outcome);
+        StreamRecord record = new StreamRecord(2, NodeList.of(1), NodeList.EMPTY, outcome);
+        keeping.retained(
+                outset, change, Request.ANY_POSITION, new Response.Retained(0, record, outcome.firstKept(END), END));
+        keeping.ended(change);
+    }
+
+    private static RetentionChange limits(long maxAgeMillis, long maxCount) {
+        return new RetentionChange(0, new RetentionChange.Limits(maxAgeMillis, maxCount), false);
+    }
+
+    private static void breaks(String evidence, ThrowingCallable answer) {
+        assertThatThrownBy(answer).isInstanceOf(Violation.class).hasMessageContaining(evidence);
+    }
+}
