@@ -31,9 +31,9 @@ append could have written them.
 
 The checker's upper bound on what may be gone comes from the registry's record, and each change to the record must be explained by what clients asked for.
 
-- The first 600 seeds had 27 failures. Seven were appends refused for ever, because the reader of recent ids took a trimmed chunk for damage.
+- The first 600 seeds had 27 failures. Six were appends refused for ever, and went away when the reader of recent ids stopped taking a trimmed chunk for damage.
   Fifteen were the checker's own mistake: it wanted a recovered, idle copy to hold events that had all been deleted.
-- Four showed an event that a limit on the count had hidden coming back when the limit was lifted. Appends that commit while the change is at the registry move the
+- Five showed a hidden event coming back. In the one that was traced, a limit on the count had been loosened. Appends that commit while the change is at the registry move the
   old limit on, and the new record does not know. Holding all appends for every change would close that only while the leader lives. It is stated as a limit instead, and the checker allows exactly that.
 - A scenario with a registry a second slow let an append and a conditional deletion both win. Appends are held for half a second, so that the registry cannot stall a stream.
   That too is stated as a limit, and the scenario now stays inside it.
