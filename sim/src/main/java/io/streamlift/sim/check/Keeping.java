@@ -200,6 +200,10 @@ public final class Keeping {
         return recorded.hasExpired(0, Limits.ID_MEMORY_MILLIS) ? end : recorded.firstKept(end);
     }
 
+    long firstRecorded() {
+        return recorded.firstPosition();
+    }
+
     /** A permitted loss has moved the end back, and with it what a limit on the count hides. */
     void afterLoss() {
         goneBelow = Math.min(goneBelow, recorded.firstPosition());

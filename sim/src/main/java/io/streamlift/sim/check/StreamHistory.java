@@ -218,7 +218,9 @@ public final class StreamHistory {
             Append append = origin.append;
             append.endBefore = Math.min(append.endBefore, lostFrom);
             append.lostItsRace &= append.expected < lostFrom;
-            append.firstPosition = append.firstPosition < lostFrom ? append.firstPosition : Append.UNPLACED;
+            // The copy that is left need not have had what was deleted, and then it does not know the ids either.
+            boolean known = append.firstPosition < lostFrom && append.firstPosition >= keeping.firstRecorded();
+            append.firstPosition = known ? append.firstPosition : Append.UNPLACED;
         }
         long position = lostFrom;
         for (UUID id : kept) {
