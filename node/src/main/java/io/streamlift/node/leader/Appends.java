@@ -53,8 +53,8 @@ final class Appends {
         waiting.add(call);
     }
 
-    /** Answers what is committed, and unless appends are {@code held}, writes what may be written. */
-    void advance(Term term, boolean held) {
+    /** Answers what is committed, and writes what may be written. */
+    void advance(Term term) {
         while (!written.isEmpty() && term.hasCommitted(written.element().commitEnd())) {
             Written done = written.remove();
             uncommittedBytes -= done.bytes();
@@ -65,7 +65,7 @@ final class Appends {
             reads.add(waiting.remove(), term);
         }
         while (!waiting.isEmpty()
-                && !held
+                && !shard.proposals.holdsAppends(replica.state())
                 && uncommittedBytes < MAX_UNCOMMITTED_BYTES
                 && (stuckUntil == 0 || term.hasCommitted(stuckUntil))) {
             RecentIds known = ids != null ? ids : loadIds();

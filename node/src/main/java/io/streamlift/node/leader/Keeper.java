@@ -12,8 +12,6 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
-import io.streamlift.protocol.registry.RecordChange;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * A leader's part in retention: where the kept events begin, and changing what is kept.
@@ -22,9 +20,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * only by a round of the next one, by when no other node can serve a read under the old record.
  */
 final class Keeper {
-    /** How long appends wait for a conditional change. The registry must not be able to hold them for longer. */
-    private static final long HOLD_MILLIS = 500;
-
     private final ShardContext shard;
     private final Replica replica;
     private final Leader leader;
@@ -33,7 +28,6 @@ final class Keeper {
     private long searchedMillis = Long.MIN_VALUE;
     private boolean searching;
     private int changesOut;
-    private int holds;
 
     Keeper(ShardContext shard, Replica replica, Leader leader) {
         this.shard = shard;
@@ -49,8 +43,11 @@ final class Keeper {
         return Math.min(first, end);
     }
 
-    /** Whether {@link #firstKept} has left out all that had expired when the call arrived. If not, it soon will. */
+    /** Whether {@link #firstKept} has left out all that had gone when the call arrived. If not, it will be seen to. */
     boolean isUpToDateFor(Call call) {
+        if (shard.proposals.holdsReads(replica.state())) {
+            return false;
+        }
         Retention retention = replica.record().retention();
         if (retention.maxAgeMillis() == Retention.UNLIMITED) {
             return true;
@@ -103,44 +100,19 @@ final class Keeper {
 
     private void change(Call call, Retention wanted, boolean conditional) {
         int epoch = replica.record().epoch();
-        Runnable release = conditional ? hold() : () -> {};
         changesOut++;
         call.markWritten();
         shard.stats.count(Stat.RETENTION_CHANGES);
-        shard.registrar.change(
-                new RecordChange.Retain(replica.stream(), epoch, wanted),
-                record -> shard.cache.with(replica.stream(), current -> {
-                    changesOut--;
-                    if (record == null || record.epoch() <= epoch) {
-                        call.fail(ErrorCode.UNKNOWN, "the registry did not take the change");
-                    } else {
-                        shard.replicas.learn(current, record);
-                        if (leader.isResigned()) {
-                            call.redirect(record, NodeList.NOBODY);
-                        } else {
-                            leader.serve(call);
-                        }
-                    }
-                    release.run();
-                }));
-    }
-
-    /** Holds appends back until the task that is returned has run, or for a while. */
-    private Runnable hold() {
-        holds++;
-        AtomicBoolean held = new AtomicBoolean(true);
-        Runnable release = () -> {
-            if (held.getAndSet(false)) {
-                holds--;
-                leader.progressed();
+        shard.proposals.propose(replica, wanted, conditional, record -> {
+            changesOut--;
+            if (record == null || record.epoch() <= epoch) {
+                call.fail(ErrorCode.UNKNOWN, "the registry did not take the change");
+            } else if (leader.isResigned()) {
+                call.redirect(record, NodeList.NOBODY);
+            } else {
+                leader.serve(call);
             }
-        };
-        shard.host.schedule(HOLD_MILLIS, release);
-        return release;
-    }
-
-    boolean isHoldingAppends() {
-        return holds > 0;
+        });
     }
 
     boolean isIdle() {

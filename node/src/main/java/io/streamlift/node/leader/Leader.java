@@ -75,6 +75,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         RecentIds ids = replica.role() instanceof Dormant dormant ? dormant.ids() : null;
         appends = new Appends(shard, replica, reads, ids, this::progressed);
         replica.setRole(this);
+        shard.proposals.settle(replica);
     }
 
     void resume() {
@@ -192,7 +193,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         }
         Term current = term;
         if (current != null) {
-            appends.advance(current, keeper != null && keeper.isHoldingAppends());
+            appends.advance(current);
             reads.advance(current);
             if (tails != null) {
                 tails.advance(current);
@@ -307,9 +308,8 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
     }
 
     private boolean mayHandBack() {
-        return term != null
-                && move == null
-                && term.members().canSucceed(replica.record().quorum().get(0));
+        boolean busy = move != null || replica.state().isRecordInDoubt();
+        return term != null && !busy && term.members().canSucceed(record().quorum().get(0));
     }
 
     /** Gives the stream up before the node stops. */

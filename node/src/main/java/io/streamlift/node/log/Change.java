@@ -29,6 +29,9 @@ public sealed interface Change {
     /** Ends all doubt, as of this boot. */
     record Prove(int boot) implements Change {}
 
+    /** Notes that in this boot the registry is asked to change the record. Only a later epoch ends the doubt. */
+    record Propose(int boot, boolean conditional) implements Change {}
+
     static Change read(WireReader in) {
         int tag = in.u8();
         return switch (tag) {
@@ -39,6 +42,7 @@ public sealed interface Change {
             case 4 -> new Doubt(NodeList.read(in));
             case 5 -> new Prove(in.varint());
             case 6 -> new Skip(Point.read(in, Ballot.NONE), in.varlong());
+            case 7 -> new Propose(in.varint(), in.bool());
             default -> throw new MalformedException("unknown change " + tag);
         };
     }
@@ -75,6 +79,11 @@ public sealed interface Change {
                 out.u8(6);
                 end.write(out, Ballot.NONE);
                 out.varint(lastTimeMillis);
+            }
+            case Propose(var boot, var conditional) -> {
+                out.u8(7);
+                out.varint(boot);
+                out.bool(conditional);
             }
         }
     }

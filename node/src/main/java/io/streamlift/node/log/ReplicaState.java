@@ -28,6 +28,11 @@ public final class ReplicaState {
     private boolean promiseIsOwn;
     private boolean inSync;
 
+    /** The boot in which this node first asked for a change to the record of this epoch, or 0. */
+    private int proposedBoot;
+
+    private boolean proposalIsConditional;
+
     /** Whether storage has been given any chunk. It may have some beyond the end of the log. */
     private boolean hasHistory;
 
@@ -56,6 +61,8 @@ public final class ReplicaState {
             state.inSync = in.bool();
             state.hasHistory = in.bool();
             state.stagedEnd = in.varlong();
+            state.proposedBoot = in.varint();
+            state.proposalIsConditional = state.isRecordInDoubt() && in.bool();
             state.log = StreamLog.read(in, state.promised);
             state.sealedFloor = state.log.floor();
         }
@@ -83,6 +90,10 @@ public final class ReplicaState {
         scratch.bool(inSync);
         scratch.bool(hasHistory);
         scratch.varint(stagedEnd);
+        scratch.varint(proposedBoot);
+        if (isRecordInDoubt()) {
+            scratch.bool(proposalIsConditional);
+        }
         log.write(scratch, promised);
         long truncateBelow = log.floor() > sealedFloor ? log.floor() : 0;
         sealedFloor = log.floor();
@@ -155,11 +166,19 @@ public final class ReplicaState {
                 waitsFor = NodeList.EMPTY;
                 provenBoot = boot;
             }
+            case Change.Propose(var boot, var conditional) -> {
+                proposedBoot = isRecordInDoubt() ? proposedBoot : boot;
+                proposalIsConditional |= conditional;
+            }
         }
     }
 
     private void take(StreamRecord newer) {
         check(newer.epoch() >= record.epoch(), "epochs only rise", newer, record);
+        if (newer.epoch() > record.epoch()) {
+            proposedBoot = 0;
+            proposalIsConditional = false;
+        }
         record = Shared.RECORDS.of(newer);
     }
 
@@ -181,9 +200,23 @@ public final class ReplicaState {
     /** Whether something is left to do for the stream even if no client ever asks for it again. */
     public boolean isUnsettled() {
         return record.isMoving()
+                || isRecordInDoubt()
                 || promised.epoch() < record.epoch()
                 || !waitsFor.isEmpty()
                 || (promiseIsOwn && !inSync && record.factor() > 1);
+    }
+
+    /** Whether the registry may have made, or may yet make, a change that this node asked for. */
+    public boolean isRecordInDoubt() {
+        return proposedBoot != 0;
+    }
+
+    public int proposedBoot() {
+        return proposedBoot;
+    }
+
+    public boolean isProposalConditional() {
+        return proposalIsConditional;
     }
 
     /** Whether nothing was ever stored. */

@@ -19,6 +19,7 @@ public final class Replica {
     /** Asynchronous work that will come back to this very object, and so keeps it from being evicted. */
     int pins;
 
+    int proposalsOut;
     boolean recordIsFresh;
     boolean confirmingRecord;
     boolean verifying;

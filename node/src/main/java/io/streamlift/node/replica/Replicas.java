@@ -172,6 +172,11 @@ public final class Replicas {
         }
     }
 
+    /** Puts the record in doubt. See {@link Proposals}. */
+    void propose(Replica replica, boolean conditional) {
+        change(replica, new Change.Propose(membership.boot(), conditional));
+    }
+
     /** Runs the task once every change to the replica so far is durable. */
     public void afterDurable(Replica replica, Runnable task) {
         journal.afterDurable(replica.lastBatch, task);

@@ -36,6 +36,7 @@ public final class ShardContext {
     public final ReplicaCache cache;
     public final Sealer sealer;
     public final Replicas replicas;
+    public final Proposals proposals = new Proposals(this);
     public final History history;
     public final Setbacks setbacks;
     public final SlotMeter meter = new SlotMeter();

@@ -74,6 +74,7 @@ public final class Auditor {
 
     private void settle(Replica replica, Runnable done) {
         ReplicaState state = replica.state();
+        shard.proposals.settle(replica);
         if (!state.waitsFor().isEmpty() && shard.membership.needs(state).isEmpty()) {
             // Everyone it waited for has left the record, or been retired.
             shard.replicas.prove(replica);

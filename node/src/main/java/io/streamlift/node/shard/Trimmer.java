@@ -10,7 +10,9 @@ import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.StreamName;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Gives back the space of events that are no longer kept. Every replica does so by itself: the record says what is gone,
@@ -59,17 +61,47 @@ public final class Trimmer {
                 && (retention.deleted() || log.floorMillis() < wallMillis - Limits.ID_MEMORY_MILLIS);
     }
 
-    /** One after another, so that the searches take little from clients' reads. */
+    /**
+     * Time passes for a replica that has not heard that an age limit was lifted. So it goes by age only if the registry,
+     * asked after the time was taken, still has its epoch. A count needs no such care: an old epoch commits nothing.
+     */
     public void trim(List<StreamName> streams, Runnable done) {
+        long now = shard.host.wallMillis();
+        Map<StreamName, StreamRecord> confirmed = new HashMap<>();
+        Runnable one = Countdown.of(streams.size(), () -> trimInTurn(streams, now, confirmed, done));
+        for (StreamName stream : streams) {
+            shard.cache.with(stream, replica -> {
+                if (replica.record().retention().maxAgeMillis() == Retention.UNLIMITED
+                        || shard.registrar.isOverloaded()) {
+                    one.run();
+                    return;
+                }
+                shard.registrar.lookUpFresh(stream, record -> {
+                    if (record != null) {
+                        confirmed.put(stream, record);
+                        shard.replicas.learn(stream, record);
+                    }
+                    one.run();
+                });
+            });
+        }
+    }
+
+    /** One after another, so that the searches take little from clients' reads. */
+    private void trimInTurn(
+            List<StreamName> streams, long now, Map<StreamName, StreamRecord> confirmed, Runnable done) {
         if (streams.isEmpty()) {
             done.run();
             return;
         }
-        Runnable next = () -> shard.host.execute(() -> trim(streams.subList(1, streams.size()), done));
-        shard.cache.with(streams.getFirst(), replica -> trim(replica, next));
+        List<StreamName> rest = streams.subList(1, streams.size());
+        Runnable next = () -> shard.host.execute(() -> trimInTurn(rest, now, confirmed, done));
+        shard.cache.with(
+                streams.getFirst(),
+                replica -> trim(replica, now, replica.record().equals(confirmed.get(replica.stream())), next));
     }
 
-    private void trim(Replica replica, Runnable done) {
+    private void trim(Replica replica, long now, boolean confirmed, Runnable done) {
         StreamLog log = replica.log();
         Retention retention = replica.record().retention();
         long end = log.committed().position();
@@ -82,8 +114,8 @@ public final class Trimmer {
             done.run();
             return;
         }
-        long now = shard.host.wallMillis();
-        long keptSince = retention.maxAgeMillis() == Retention.UNLIMITED ? 0 : now - retention.maxAgeMillis();
+        boolean byAge = confirmed && retention.maxAgeMillis() != Retention.UNLIMITED;
+        long keptSince = byAge ? now - retention.maxAgeMillis() : 0;
         TimeSearch.run(shard.history, replica, 0, now - Limits.ID_MEMORY_MILLIS, recent -> {
             TimeSearch.run(shard.history, replica, 0, keptSince, unexpired -> {
                 long gone = Math.max(retention.firstKept(end), unexpired.position());

@@ -78,6 +78,38 @@ class RetentionTest {
     }
 
     @Test
+    void anOnlyCopyThatIsRolledBackToTheMidstOfAChangeAsksBeforeItAnswers() {
+        stream.appendAndAwaitAck("secret", "kept");
+        cluster.registry().slowBy(Duration.ofMillis(500));
+        CompletableFuture<Response> change = stream.retain(Request.ANY_POSITION, before(1));
+        cluster.runFor(Duration.ofMillis(250));
+        Backup backup = a.backUp();
+        assertThat(cluster.await(change)).isInstanceOf(Response.Retained.class);
+
+        a.restore(backup);
+        a.start();
+        cluster.runUntil(a::isServing);
+
+        assertThat(stream.readAll()).containsExactly("kept");
+    }
+
+    @Test
+    void aChangeWhoseAnswerIsLostStillReachesEveryReplica() {
+        writeAndGrow("x".repeat(20_000), "kept");
+        cluster.registry().slowBy(Duration.ofMillis(500));
+        int epoch = stream.record().epoch();
+        cluster.registry().onChange((_, _) -> cluster.nodes().forEach(SimNode::crash));
+        stream.retain(Request.ANY_POSITION, before(1));
+        cluster.runUntil(() -> stream.record().epoch() > epoch);
+        // Until the client has given up, since its retry would tell them.
+        cluster.runFor(ofMinutes(2));
+
+        cluster.healAndVerify();
+
+        cluster.verifySpaceComesBack();
+    }
+
+    @Test
     void aForcedRecoveryOntoAnEmptyNodeGoesOnAfterWhatWasDeleted() {
         stream.appendAndAwaitAck("one", "two", "three");
         stream.retainAndAwait(DELETE);
@@ -173,7 +205,7 @@ class RetentionTest {
     @Test
     void ofAnAppendAndADeletionThatExpectOnePositionOnlyOneSucceeds() {
         writeAndGrow("first");
-        cluster.registry().slowBy(Duration.ofMillis(200));
+        cluster.registry().slowBy(ofSeconds(1));
         CompletableFuture<Response> deletion = stream.retain(1, DELETE_FOR_GOOD);
         cluster.runFor(Duration.ofMillis(50));
 

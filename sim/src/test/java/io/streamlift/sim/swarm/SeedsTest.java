@@ -31,6 +31,7 @@ class SeedsTest {
                         "replicas_evicted",
                         "pieces_from_history",
                         "sim_forced_recoveries",
+                        "records_in_doubt_fenced",
                         "sim_retention_answers",
                         "sim_deletions_for_good",
                         "sim_space_checks",

@@ -1,0 +1,89 @@
+package io.streamlift.node.replica;
+
+import io.streamlift.node.batch.Registrar;
+import io.streamlift.node.log.ReplicaState;
+import io.streamlift.node.stats.Stat;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.RecordChange;
+
+/**
+ * Changes of retention on their way through the registry. The record that one leaves is settled, so no job would ever
+ * tell the quorum of it if the answer were lost. The proposer therefore keeps its record in doubt, durably, until it has
+ * learnt a later epoch: after that the change has either been made or never can be.
+ */
+public final class Proposals {
+    private static final long RETRY_MILLIS = 250;
+
+    private final ShardContext shard;
+
+    Proposals(ShardContext shard) {
+        this.shard = shard;
+    }
+
+    /** Asks for the change in the replica's epoch. {@code done} runs once any answer has been learnt. */
+    public void propose(Replica replica, Retention wanted, boolean conditional, Registrar.Outcome done) {
+        RecordChange change =
+                new RecordChange.Retain(replica.stream(), replica.record().epoch(), wanted);
+        begin(replica);
+        shard.replicas.propose(replica, conditional);
+        // The registry witnesses the disk with the change, so a disk from before the doubt is then known to be old.
+        shard.replicas.afterDurable(replica, () -> send(replica, change, done));
+    }
+
+    /**
+     * Ends the doubt, if there is one and nothing is under way that will. A lookup would not do, since the change may
+     * still be on its way. A change to the same retention takes the epoch from it.
+     */
+    public void settle(Replica replica) {
+        if (!replica.state().isRecordInDoubt() || replica.proposalsOut > 0) {
+            return;
+        }
+        begin(replica);
+        if (shard.registrar.isOverloaded()) {
+            end(replica);
+            return;
+        }
+        StreamRecord record = replica.record();
+        shard.stats.count(Stat.RECORDS_IN_DOUBT_FENCED);
+        send(replica, new RecordChange.Retain(replica.stream(), record.epoch(), record.retention()), _ -> {});
+    }
+
+    /** Whether a change may have been made, and even answered, in a boot of which the disk has lost the end. */
+    public boolean holdsReads(ReplicaState state) {
+        return state.isRecordInDoubt() && state.proposedBoot() != shard.membership.boot();
+    }
+
+    /** The same, or whether a change may yet be made on the condition that the stream ends where it does. */
+    public boolean holdsAppends(ReplicaState state) {
+        return state.isProposalConditional() || holdsReads(state);
+    }
+
+    private void send(Replica replica, RecordChange change, Registrar.Outcome done) {
+        shard.registrar.change(change, record -> {
+            if (record != null) {
+                shard.replicas.learn(replica, record);
+            }
+            end(replica);
+            done.accept(record);
+        });
+    }
+
+    private void begin(Replica replica) {
+        replica.proposalsOut++;
+        replica.pins++;
+    }
+
+    private void end(Replica replica) {
+        Runnable release = () -> {
+            replica.proposalsOut--;
+            replica.pins--;
+            settle(replica);
+        };
+        if (replica.state().isRecordInDoubt()) {
+            shard.host.schedule(RETRY_MILLIS, release);
+        } else {
+            release.run();
+        }
+    }
+}
