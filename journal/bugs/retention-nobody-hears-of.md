@@ -9,4 +9,12 @@
 
 **How found.** The first by 3 of 1,800 seeds, once they waited idle for space to come back. The others by scenarios that were written from reading the code.
 
+**Fix.** For the first two, the leader journals that its record is in doubt, and sends the change only after the flush, so the registry witnesses a disk that has the note.
+The note lists the replica as unsettled, and only a later epoch clears it. It is settled by a change to the same retention and not by a lookup, which a change that is still
+on its way could follow. The same note holds appends back during a conditional change, in place of a time limit that let both win. For the third, trimming by age needs a
+fresh lookup that began after the time that it goes by.
+
+**What remains.** The note is on one disk. A node that takes over meanwhile does not know of it: see the [limits](../../docs/retention.md#limits). Putting it to a majority
+first would close that, and was not built.
+
 **What it taught.** A stale record was harmless as long as it could only make a node refuse. Trimming was the first thing that a replica did to its data on its own word.

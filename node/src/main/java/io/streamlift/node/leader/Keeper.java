@@ -93,17 +93,18 @@ final class Keeper {
         } else if (shard.registrar.isOverloaded()) {
             call.fail(ErrorCode.REFUSED, "the node is overloaded");
         } else {
-            // What the old limits have taken must stay gone under the new.
-            change(call, request.wanted().from(firstKept()), conditional);
+            // What the old limits have taken must stay gone under the new, so a count that is loosened takes no more.
+            boolean loosens = countOf(request.wanted()) > countOf(record.retention());
+            change(call, request.wanted().from(firstKept()), conditional || loosens);
         }
     }
 
-    private void change(Call call, Retention wanted, boolean conditional) {
+    private void change(Call call, Retention wanted, boolean holdsAppends) {
         int epoch = replica.record().epoch();
         changesOut++;
         call.markWritten();
         shard.stats.count(Stat.RETENTION_CHANGES);
-        shard.proposals.propose(replica, wanted, conditional, record -> {
+        shard.proposals.propose(replica, wanted, holdsAppends, record -> {
             changesOut--;
             if (record == null || record.epoch() <= epoch) {
                 call.fail(ErrorCode.UNKNOWN, "the registry did not take the change");
@@ -113,6 +114,10 @@ final class Keeper {
                 leader.serve(call);
             }
         });
+    }
+
+    private static long countOf(Retention retention) {
+        return retention.maxCount() == Retention.UNLIMITED ? Long.MAX_VALUE : retention.maxCount();
     }
 
     boolean isIdle() {

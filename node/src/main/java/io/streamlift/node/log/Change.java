@@ -30,7 +30,7 @@ public sealed interface Change {
     record Prove(int boot) implements Change {}
 
     /** Notes that in this boot the registry is asked to change the record. Only a later epoch ends the doubt. */
-    record Propose(int boot, boolean conditional) implements Change {}
+    record Propose(int boot, boolean holdsAppends) implements Change {}
 
     static Change read(WireReader in) {
         int tag = in.u8();
@@ -80,10 +80,10 @@ public sealed interface Change {
                 end.write(out, Ballot.NONE);
                 out.varint(lastTimeMillis);
             }
-            case Propose(var boot, var conditional) -> {
+            case Propose(var boot, var holdsAppends) -> {
                 out.u8(7);
                 out.varint(boot);
-                out.bool(conditional);
+                out.bool(holdsAppends);
             }
         }
     }

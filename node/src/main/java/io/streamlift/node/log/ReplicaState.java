@@ -31,7 +31,7 @@ public final class ReplicaState {
     /** The boot in which this node first asked for a change to the record of this epoch, or 0. */
     private int proposedBoot;
 
-    private boolean proposalIsConditional;
+    private boolean proposalHoldsAppends;
 
     /** Whether storage has been given any chunk. It may have some beyond the end of the log. */
     private boolean hasHistory;
@@ -62,7 +62,7 @@ public final class ReplicaState {
             state.hasHistory = in.bool();
             state.stagedEnd = in.varlong();
             state.proposedBoot = in.varint();
-            state.proposalIsConditional = state.isRecordInDoubt() && in.bool();
+            state.proposalHoldsAppends = state.isRecordInDoubt() && in.bool();
             state.log = StreamLog.read(in, state.promised);
             state.sealedFloor = state.log.floor();
         }
@@ -92,7 +92,7 @@ public final class ReplicaState {
         scratch.varint(stagedEnd);
         scratch.varint(proposedBoot);
         if (isRecordInDoubt()) {
-            scratch.bool(proposalIsConditional);
+            scratch.bool(proposalHoldsAppends);
         }
         log.write(scratch, promised);
         long truncateBelow = log.floor() > sealedFloor ? log.floor() : 0;
@@ -166,9 +166,9 @@ public final class ReplicaState {
                 waitsFor = NodeList.EMPTY;
                 provenBoot = boot;
             }
-            case Change.Propose(var boot, var conditional) -> {
+            case Change.Propose(var boot, var holdsAppends) -> {
                 proposedBoot = isRecordInDoubt() ? proposedBoot : boot;
-                proposalIsConditional |= conditional;
+                proposalHoldsAppends |= holdsAppends;
             }
         }
     }
@@ -177,7 +177,7 @@ public final class ReplicaState {
         check(newer.epoch() >= record.epoch(), "epochs only rise", newer, record);
         if (newer.epoch() > record.epoch()) {
             proposedBoot = 0;
-            proposalIsConditional = false;
+            proposalHoldsAppends = false;
         }
         record = Shared.RECORDS.of(newer);
     }
@@ -215,8 +215,8 @@ public final class ReplicaState {
         return proposedBoot;
     }
 
-    public boolean isProposalConditional() {
-        return proposalIsConditional;
+    public boolean proposalHoldsAppends() {
+        return proposalHoldsAppends;
     }
 
     /** Whether nothing was ever stored. */

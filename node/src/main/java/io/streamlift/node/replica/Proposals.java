@@ -22,11 +22,11 @@ public final class Proposals {
     }
 
     /** Asks for the change in the replica's epoch. {@code done} runs once any answer has been learnt. */
-    public void propose(Replica replica, Retention wanted, boolean conditional, Registrar.Outcome done) {
+    public void propose(Replica replica, Retention wanted, boolean holdsAppends, Registrar.Outcome done) {
         RecordChange change =
                 new RecordChange.Retain(replica.stream(), replica.record().epoch(), wanted);
         begin(replica);
-        shard.replicas.propose(replica, conditional);
+        shard.replicas.propose(replica, holdsAppends);
         // The registry witnesses the disk with the change, so a disk from before the doubt is then known to be old.
         shard.replicas.afterDurable(replica, () -> send(replica, change, done));
     }
@@ -54,9 +54,9 @@ public final class Proposals {
         return state.isRecordInDoubt() && state.proposedBoot() != shard.membership.boot();
     }
 
-    /** The same, or whether a change may yet be made on the condition that the stream ends where it does. */
+    /** The same, or whether a change may yet be made that relies on the stream ending where it does. */
     public boolean holdsAppends(ReplicaState state) {
-        return state.isProposalConditional() || holdsReads(state);
+        return state.proposalHoldsAppends() || holdsReads(state);
     }
 
     private void send(Replica replica, RecordChange change, Registrar.Outcome done) {

@@ -89,24 +89,44 @@ class RetentionTest {
         a.restore(backup);
         a.start();
         cluster.runUntil(a::isServing);
+        a.door().readOne(stream, 0, false, true);
+        cluster.runFor(ofSeconds(2));
 
         assertThat(stream.readAll()).containsExactly("kept");
     }
 
     @Test
     void aChangeWhoseAnswerIsLostStillReachesEveryReplica() {
+        cluster.registry()
+                .administer(new AdminRequest.SetGracePeriod(ofMinutes(60).toMillis()));
         writeAndGrow("x".repeat(20_000), "kept");
-        cluster.registry().slowBy(Duration.ofMillis(500));
-        int epoch = stream.record().epoch();
-        cluster.registry().onChange((_, _) -> cluster.nodes().forEach(SimNode::crash));
-        stream.retain(Request.ANY_POSITION, before(1));
-        cluster.runUntil(() -> stream.record().epoch() > epoch);
-        // Until the client has given up, since its retry would tell them.
-        cluster.runFor(ofMinutes(2));
+        cluster.runFor(ofSeconds(20));
+        cluster.registry().onChange((_, _) -> cluster.cut(cluster.registry().endpoint(), a.endpoint()));
 
-        cluster.healAndVerify();
+        // The client must give up first, since its retry would tell them.
+        assertThat(cluster.await(stream.retain(Request.ANY_POSITION, before(1))))
+                .isInstanceOf(Response.Failure.class);
+        cluster.runFor(ofSeconds(30));
+        cluster.heal();
 
+        assertThat(stream.record().retention().firstPosition()).isEqualTo(1);
         cluster.verifySpaceComesBack();
+    }
+
+    @Test
+    void aCountThatIsBeingLiftedTakesNothingThatWouldComeBack() {
+        writeAndGrow("0", "1");
+        stream.retainAndAwait(limits(Retention.UNLIMITED, 1));
+        cluster.registry().slowBy(ofSeconds(1));
+        CompletableFuture<Response> lifting =
+                stream.retain(Request.ANY_POSITION, limits(Retention.UNLIMITED, Retention.UNLIMITED));
+        cluster.runFor(Duration.ofMillis(50));
+
+        stream.appendAndAwaitAck("2");
+        List<String> meanwhile = stream.readAll();
+        cluster.await(lifting);
+
+        assertThat(stream.readAll()).isEqualTo(meanwhile);
     }
 
     @Test
