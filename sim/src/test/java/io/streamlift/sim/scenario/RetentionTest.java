@@ -101,7 +101,9 @@ class RetentionTest {
                 .administer(new AdminRequest.SetGracePeriod(ofMinutes(60).toMillis()));
         writeAndGrow("x".repeat(20_000), "kept");
         cluster.runFor(ofSeconds(20));
-        cluster.registry().onChange((_, _) -> cluster.cut(cluster.registry().endpoint(), a.endpoint()));
+        cluster.registry()
+                .onChange((_, _) -> cluster.nodes()
+                        .forEach(node -> cluster.cut(cluster.registry().endpoint(), node.endpoint())));
 
         // The client must give up first, since its retry would tell them.
         assertThat(cluster.await(stream.retain(Request.ANY_POSITION, before(1))))
