@@ -36,6 +36,7 @@ The checker's upper bound on what may be gone comes from the registry's record, 
 - Five showed a hidden event coming back. In the one that was traced, a limit on the count had been loosened. Appends that commit while the change is at the registry move the
   old limit on, and the new record does not know. Holding all appends for every change would close that only while the leader lives. At first it was only stated as a limit, and the checker allowed it up to the
   registry's commit. Two of 6,000 later seeds showed it going on for as long as the registry's answer was lost, so a change that loosens a count now does hold appends.
+  One seed of the next 6,000 showed that it must also wait for those that are already written.
 - A scenario with a registry a second slow let an append and a conditional deletion both win. Appends were held for half a second at most, so that the registry could not stall a stream.
   The first response was to call that a limit and cut the scenario's delay to 200 ms, which mended nothing. The second is back, and appends now wait until the change is settled.
 - Three faults were real and serious: [a change that nobody hears of, and a replica that trims by an old limit](bugs/retention-nobody-hears-of.md).

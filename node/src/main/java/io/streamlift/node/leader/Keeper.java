@@ -79,6 +79,18 @@ final class Keeper {
         });
     }
 
+    /**
+     * Stops appends if the change must wait for those already written, and says whether it did. Each that commits moves
+     * the old count on, and what that takes must not come back under a looser one.
+     */
+    boolean holdAppendsFor(Request.Retain request) {
+        boolean waits = request.ifEpoch() == replica.record().epoch() && loosensCount(request);
+        if (waits) {
+            shard.proposals.announce(replica);
+        }
+        return waits;
+    }
+
     /** Serves a request whose round has been confirmed. */
     void serve(Call call, Request.Retain request) {
         StreamRecord record = replica.record();
@@ -93,9 +105,8 @@ final class Keeper {
         } else if (shard.registrar.isOverloaded()) {
             call.fail(ErrorCode.REFUSED, "the node is overloaded");
         } else {
-            // What the old limits have taken must stay gone under the new, so a count that is loosened takes no more.
-            boolean loosens = countOf(request.wanted()) > countOf(record.retention());
-            change(call, request.wanted().from(firstKept()), conditional || loosens);
+            // What the old limits have taken must stay gone under the new.
+            change(call, request.wanted().from(firstKept()), conditional || loosensCount(request));
         }
     }
 
@@ -114,6 +125,10 @@ final class Keeper {
                 leader.serve(call);
             }
         });
+    }
+
+    private boolean loosensCount(Request.Retain request) {
+        return countOf(request.wanted()) > countOf(replica.record().retention());
     }
 
     private static long countOf(Retention retention) {

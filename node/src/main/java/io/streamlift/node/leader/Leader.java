@@ -309,7 +309,9 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
 
     private boolean mayHandBack() {
         boolean busy = move != null || replica.state().isRecordInDoubt();
-        return term != null && !busy && term.members().canSucceed(record().quorum().get(0));
+        return term != null
+                && !busy
+                && term.members().canSucceed(record().quorum().get(0));
     }
 
     /** Gives the stream up before the node stops. */

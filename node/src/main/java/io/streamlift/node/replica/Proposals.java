@@ -15,10 +15,20 @@ import io.streamlift.protocol.registry.RecordChange;
 public final class Proposals {
     private static final long RETRY_MILLIS = 250;
 
+    /** No request lives longer. */
+    private static final long ANNOUNCED_MILLIS = 1_500;
+
     private final ShardContext shard;
 
     Proposals(ShardContext shard) {
         this.shard = shard;
+    }
+
+    /** Holds appends back for a change that is about to be proposed. If it never is, the doubt is settled like any. */
+    public void announce(Replica replica) {
+        begin(replica);
+        shard.replicas.propose(replica, true);
+        end(replica, ANNOUNCED_MILLIS);
     }
 
     /** Asks for the change in the replica's epoch. {@code done} runs once any answer has been learnt. */
@@ -41,7 +51,7 @@ public final class Proposals {
         }
         begin(replica);
         if (shard.registrar.isOverloaded()) {
-            end(replica);
+            end(replica, RETRY_MILLIS);
             return;
         }
         StreamRecord record = replica.record();
@@ -64,7 +74,7 @@ public final class Proposals {
             if (record != null) {
                 shard.replicas.learn(replica, record);
             }
-            end(replica);
+            end(replica, RETRY_MILLIS);
             done.accept(record);
         });
     }
@@ -74,14 +84,14 @@ public final class Proposals {
         replica.pins++;
     }
 
-    private void end(Replica replica) {
+    private void end(Replica replica, long pauseMillis) {
         Runnable release = () -> {
             replica.proposalsOut--;
             replica.pins--;
             settle(replica);
         };
         if (replica.state().isRecordInDoubt()) {
-            shard.host.schedule(RETRY_MILLIS, release);
+            shard.host.schedule(pauseMillis, release);
         } else {
             release.run();
         }
