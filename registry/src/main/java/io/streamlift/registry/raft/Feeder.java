@@ -37,7 +37,11 @@ import org.slf4j.LoggerFactory;
  */
 final class Feeder extends LogAppenderBase {
     private static final Logger LOG = LoggerFactory.getLogger(Feeder.class);
-    private static final int BATCH_BYTES = 1 << 20;
+    private static final int BATCH_BYTES = 512 << 10;
+
+    /** A tick that counts a wave is small, and still takes milliseconds to apply. */
+    private static final int BATCH_ENTRIES = 64;
+
     private static final long REST_MILLIS = 50;
 
     /** {@code previous} is the index that the message continues from; {@code round} the latest begun before it left. */
@@ -125,7 +129,7 @@ final class Feeder extends LogAppenderBase {
 
     private List<LogEntryProto> entriesFrom(long first) throws IOException {
         List<LogEntryProto> entries = new ArrayList<>();
-        long end = getRaftLog().getNextIndex();
+        long end = Math.min(getRaftLog().getNextIndex(), first + BATCH_ENTRIES);
         int bytes = 0;
         for (long index = first; index < end && bytes < BATCH_BYTES; index++) {
             LogEntryProto entry = getRaftLog().get(index);

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,8 @@ final class Proposer {
     /** While only heartbeats wait, as they do in a cluster at rest. Nobody is held up by those. */
     private static final long IDLE_SPACING_NANOS = 50_000_000;
 
+    private static final long LONGEST_REST_NANOS = 50_000_000;
+
     private record Entry(
             RegistryRequest request, int weight, long queuedNanos, CompletableFuture<RegistryReply> reply) {
         Entry(RegistryRequest request, int weight) {
@@ -48,6 +51,7 @@ final class Proposer {
     }
 
     private final Function<List<RegistryRequest>, CompletableFuture<List<RegistryReply>>> commit;
+    private final BooleanSupplier hasStraggler;
     private final ScheduledExecutorService thread;
 
     /** Heartbeats and operators go first, so that a flood of changes makes no node look dead. */
@@ -59,6 +63,7 @@ final class Proposer {
     private final Deque<Entry> changes = new ArrayDeque<>();
     private int queuedWeight;
     private int inFlight;
+    private long restedNanos = System.nanoTime();
     private long sentNanos = System.nanoTime() - IDLE_SPACING_NANOS;
 
     /** Whether anything but heartbeats has come since the queues were last empty. */
@@ -66,9 +71,15 @@ final class Proposer {
 
     private @Nullable ScheduledFuture<?> timer;
 
+    /**
+     * While a follower straggles, each command is followed by a rest as long as itself. Members apply commands equally fast,
+     * so behind a leader at full work it would never catch up.
+     */
     Proposer(
             Function<List<RegistryRequest>, CompletableFuture<List<RegistryReply>>> commit,
+            BooleanSupplier hasStraggler,
             ScheduledExecutorService thread) {
+        this.hasStraggler = hasStraggler;
         this.commit = commit;
         this.thread = thread;
     }
@@ -146,11 +157,13 @@ final class Proposer {
             timer.cancel(false);
             timer = null;
         }
-        if (queuedWeight == 0 || inFlight == IN_FLIGHT) {
+        boolean resting = hasStraggler.getAsBoolean();
+        if (queuedWeight == 0 || inFlight >= (resting ? 1 : IN_FLIGHT)) {
             return List.of();
         }
-        long waitNanos = sentNanos + (awaited ? SPACING_NANOS : IDLE_SPACING_NANOS) - now;
-        if (queuedWeight < COMMAND_WEIGHT && waitNanos > 0) {
+        long spacingNanos = queuedWeight >= COMMAND_WEIGHT ? 0 : awaited ? SPACING_NANOS : IDLE_SPACING_NANOS;
+        long waitNanos = Math.max(sentNanos + spacingNanos - now, resting ? restedNanos - now : 0);
+        if (waitNanos > 0) {
             timer = thread.schedule(this::drain, waitNanos, TimeUnit.NANOSECONDS);
             return List.of();
         }
@@ -177,11 +190,14 @@ final class Proposer {
     }
 
     private void submit(List<Entry> batch) {
+        long began = System.nanoTime();
         var _ = commit.apply(batch.stream().map(Entry::request).toList())
                 .whenCompleteAsync(
                         (replies, failure) -> {
                             synchronized (this) {
                                 inFlight--;
+                                long now = System.nanoTime();
+                                restedNanos = now + Math.min(now - began, LONGEST_REST_NANOS);
                             }
                             for (int i = 0; i < batch.size(); i++) {
                                 if (failure == null) {

@@ -11,6 +11,7 @@ import io.streamlift.registry.wire.Peer;
 import io.streamlift.registry.wire.Standing;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -46,6 +47,9 @@ public final class RaftDivision implements AutoCloseable {
 
     /** A follower that has not answered the leader for this long counts as down. */
     private static final long SILENT_MILLIS = 2_000;
+
+    /** Less than the gap at which Ratis lets a member join. */
+    private static final long STRAGGLING_ENTRIES = 128;
 
     private interface Submission {
         CompletableFuture<RaftClientReply> submit() throws IOException;
@@ -104,12 +108,15 @@ public final class RaftDivision implements AutoCloseable {
         transport.lowerFloor(other);
     }
 
-    /** Whether it is a voter by its own log, and that log has all that the member may have forgotten. */
+    /** Whether it is a voter by its own log, and has stored and applied all that it may have forgotten. */
     public boolean hasCaughtUp() {
-        caughtUp = caughtUp
-                || (division.getRaftConf().getPeer(server.getId()) != null
-                        && logEnd(division).reaches(floor().log()));
+        caughtUp = caughtUp || (division.getRaftConf().getPeer(server.getId()) != null && hasApplied(floor().log()));
         return caughtUp;
+    }
+
+    private boolean hasApplied(LogEnd end) {
+        TermIndex applied = machine.getLastAppliedTermIndex();
+        return new LogEnd(applied.getTerm(), applied.getIndex() + 1).reaches(end);
     }
 
     public UUID group() {
@@ -161,6 +168,13 @@ public final class RaftDivision implements AutoCloseable {
             last = snapshot.getTermIndex();
         }
         return last == null ? LogEnd.EMPTY : new LogEnd(last.getTerm(), last.getIndex() + 1);
+    }
+
+    /** Whether this leader has a follower that answers, and is far behind. One that does not answer is taken to be level. */
+    boolean hasStraggler() {
+        long[] next = division.getInfo().getFollowerNextIndices();
+        long end = division.getRaftLog().getNextIndex();
+        return next != null && Arrays.stream(next).anyMatch(index -> end - index > STRAGGLING_ENTRIES);
     }
 
     /** Whether the peer is this leader, or has answered it lately. */

@@ -33,8 +33,11 @@ import org.apache.ratis.util.LifeCycle;
  * latest snapshot at every start.
  */
 final class RatisStateMachine extends BaseStateMachine {
-    /** About a million record changes, which bounds the replay at a start to some seconds. */
+    /** About a million record changes. */
     private static final long SNAPSHOT_BYTES = 32 << 20;
+
+    /** Bounds the replay at a start. Size alone would not: the ticks that count a wave are tiny, and slow. */
+    private static final long SNAPSHOT_WORK_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** The leader's own process gets the very object back, so replies are never encoded for Ratis. */
     record Replies(List<RegistryReply> replies) implements Message {
@@ -59,6 +62,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
     private long entriesSinceSnapshot;
     private long bytesSinceSnapshot;
+    private long workNanosSinceSnapshot;
     private long reportedIndex = RaftLog.INVALID_LOG_INDEX;
 
     RatisStateMachine(LiveState state, Path directory, long snapshotEntries, BiConsumer<String, Throwable> onFailure) {
@@ -123,6 +127,7 @@ final class RatisStateMachine extends BaseStateMachine {
         LogEntryProto entry = transaction.getLogEntry();
         byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
         List<RegistryReply> replies;
+        long began = System.nanoTime();
         try {
             // Raft counts from 0, and the registry's positions from 1.
             replies = state.apply(entry.getIndex() + 1, Command.read(new WireReader(bytes)));
@@ -131,7 +136,7 @@ final class RatisStateMachine extends BaseStateMachine {
             throw e;
         }
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
-        considerCheckpoint(bytes.length);
+        considerCheckpoint(bytes.length, System.nanoTime() - began);
         return CompletableFuture.completedFuture(new Replies(replies));
     }
 
@@ -193,13 +198,17 @@ final class RatisStateMachine extends BaseStateMachine {
     }
 
     /** A checkpoint flushes RocksDB, which would hold up commands for far too long if it were made on their thread. */
-    private void considerCheckpoint(int entryBytes) {
+    private void considerCheckpoint(int entryBytes, long workNanos) {
+        workNanosSinceSnapshot += workNanos;
         entriesSinceSnapshot++;
         bytesSinceSnapshot += entryBytes;
-        boolean due = entriesSinceSnapshot >= snapshotEntries || bytesSinceSnapshot >= SNAPSHOT_BYTES;
+        boolean due = entriesSinceSnapshot >= snapshotEntries
+                || bytesSinceSnapshot >= SNAPSHOT_BYTES
+                || workNanosSinceSnapshot >= SNAPSHOT_WORK_NANOS;
         if (due && snapshotHolds.get() == 0 && checkpointing.compareAndSet(false, true)) {
             entriesSinceSnapshot = 0;
             bytesSinceSnapshot = 0;
+            workNanosSinceSnapshot = 0;
             TermIndex applied = getLastAppliedTermIndex();
             Thread.ofPlatform().name("registry-checkpoint").daemon().start(() -> checkpoint(applied));
         }

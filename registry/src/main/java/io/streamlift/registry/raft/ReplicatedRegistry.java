@@ -28,6 +28,9 @@ public final class ReplicatedRegistry implements AutoCloseable {
     private static final int QUEUED_QUERIES = 4096;
     private static final long FOLLOWER_CHECK_MILLIS = 50;
 
+    /** Slows the counting of a wave while a follower catches up; see {@link Proposer}. */
+    private static final long STRAGGLER_TICK_MILLIS = 50;
+
     private final LiveState state = new LiveState();
     private final RaftDivision raft;
     private final Chronicle chronicle = new Chronicle();
@@ -55,6 +58,7 @@ public final class ReplicatedRegistry implements AutoCloseable {
                 setup, carrier, new RatisStateMachine(state, setup.directory(), setup.snapshotEntries(), onFailure));
         proposer = new Proposer(
                 requests -> raft.commit(new Command(clusterIfFirst, System.currentTimeMillis(), requests)),
+                raft::hasStraggler,
                 leaderThread);
         barrier = new ReadBarrier(raft::catchUp, barrierThread);
         scheduleTick(0);
@@ -128,7 +132,9 @@ public final class ReplicatedRegistry implements AutoCloseable {
                                     .ifPresent(reason -> onFailure.accept(
                                             "the leader must stop", new IllegalStateException(reason)));
                             state.read(Registry::view).ifPresent(chronicle::observe);
-                            scheduleTick(state.read(Registry::tickDelayMillis).orElse(FOLLOWER_CHECK_MILLIS));
+                            scheduleTick(Math.max(
+                                    state.read(Registry::tickDelayMillis).orElse(FOLLOWER_CHECK_MILLIS),
+                                    raft.hasStraggler() ? STRAGGLER_TICK_MILLIS : 0));
                         },
                         leaderThread);
     }

@@ -40,8 +40,8 @@ final class Transport implements RaftServerRpc {
     /** Each leader has two messages under way at most, and each follower one. */
     private static final int QUEUED_MESSAGES = 64;
 
-    /** A few tenths of a second of work. */
-    private static final int MAX_UNAPPLIED = 32;
+    /** About a tenth of a second of work. */
+    private static final int MAX_UNAPPLIED = 8;
 
     private static final long HOLD_MILLIS = 30_000;
 

@@ -118,6 +118,7 @@ final class Admission implements Runnable {
     }
 
     private boolean adjustTimeouts(Standing own, Member.Run run) {
+        patience.sawLeader(run.raft().knowsLeader(), own.term(), nowMillis());
         if (patience.observe(run.raft().appliedIndex(), nowMillis())) {
             long running = ofSameRegistry(own, neighbours.probe(own, SLOW_PROBE_MILLIS)).stream()
                     .filter(Standing::isRunning)

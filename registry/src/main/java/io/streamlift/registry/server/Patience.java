@@ -18,6 +18,8 @@ final class Patience {
     private long appliedIndex = -1;
     private long advancedMillis;
     private long changedMillis;
+    private long ledTerm = -1;
+    private long ledSinceMillis;
 
     /** When a majority was first seen running since anything was last committed. */
     private @Nullable Long couldElectMillis;
@@ -35,6 +37,17 @@ final class Patience {
             couldElectMillis = null;
         }
         return nowMillis - advancedMillis > STALL_MILLIS / 3;
+    }
+
+    /** A leader that lasts, and commits nothing, waits for a disk or a replay. Starting Ratis again would only add to that. */
+    void sawLeader(boolean known, long term, long nowMillis) {
+        if (!known || term != ledTerm) {
+            ledTerm = term;
+            ledSinceMillis = nowMillis;
+        } else if (nowMillis - ledSinceMillis > STALL_MILLIS / 2 * slowness) {
+            advancedMillis = nowMillis;
+            couldElectMillis = null;
+        }
     }
 
     /** Without a majority no timeout helps, and a long one would only delay the election once there is one again. */

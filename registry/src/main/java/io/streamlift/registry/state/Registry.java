@@ -174,7 +174,7 @@ public final class Registry {
             roster.tick();
             waves.tick();
             activity.tick(globals.wallMillis, waves::progress);
-            jobs.invalidate();
+            jobs.tick();
         }
         List<RegistryReply> replies = new ArrayList<>(command.requests().size());
         for (RegistryRequest request : command.requests()) {

@@ -51,6 +51,10 @@ public final class Tally {
         return total;
     }
 
+    public int shapes() {
+        return counts.size();
+    }
+
     public long of(Shape shape) {
         Count count = counts.get(shape);
         return count == null ? 0 : count.value;

@@ -9,7 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Which jobs each node has, worked out from the counts by shape. Not stored, and never more than a tick old. */
+/** Which jobs each node has, worked out from the counts by shape. Not stored, and never more than a second old. */
 public final class JobBoard {
     /** Far above any wave's id, which is the id of its job. */
     static final long REPAIR = Long.MAX_VALUE;
@@ -17,11 +17,17 @@ public final class JobBoard {
     static final long DROP = REPAIR - 1;
     static final long FINISH = REPAIR - 2;
 
+    /** Going through this many shapes takes about 2 ms. A thousand nodes have five times as many. */
+    private static final int SHAPES_A_TICK = 2_500;
+
+    private static final int MAX_AGE_TICKS = 5;
+
     private record Posting(Job job, BitSet nodes) {}
 
     private final Tables tables;
     private final Waves waves;
     private @Nullable List<Posting> postings;
+    private int ageTicks;
 
     public JobBoard(Tables tables, Waves waves) {
         this.tables = tables;
@@ -30,6 +36,13 @@ public final class JobBoard {
 
     public void invalidate() {
         postings = null;
+        ageTicks = 0;
+    }
+
+    public void tick() {
+        if (++ageTicks >= Math.min(MAX_AGE_TICKS, tables.census.shapes() / SHAPES_A_TICK)) {
+            invalidate();
+        }
     }
 
     /** Most urgent first. */

@@ -29,6 +29,20 @@ class PatienceTest {
         assertThat(patience.slowness()).isEqualTo(1);
     }
 
+    @Test
+    void aLeaderThatLastsIsLeftToFinishItsReplayButOneThatKeepsChangingIsNot() {
+        for (int second = 0; second < 60; second++) {
+            patience.sawLeader(true, 7, nowMillis);
+            pass(1, false, true);
+        }
+        assertThat(patience.slowness()).isEqualTo(1);
+        for (int term = 8; term < 16; term++) {
+            patience.sawLeader(true, term, nowMillis);
+            pass(2, false, true);
+        }
+        assertThat(patience.slowness()).isEqualTo(4);
+    }
+
     private void pass(int seconds, boolean committing, boolean majority) {
         for (int second = 0; second < seconds; second++) {
             nowMillis += 1000;
