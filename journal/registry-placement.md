@@ -33,4 +33,17 @@ Computed, not run, for 140 nodes, 218,000 ordinary appends/s and eight hot strea
 The first version reached only 11,153 at factor 3: it forgot that a hot slot's home should not be chosen as another's replica.
 The price is in bytes: the hot nodes keep 53 slots where the others have up to 121.
 
-Sizes are not weighed, beyond avoiding nearly full disks. Storage is keyed by name, so a node cannot tell a slot's bytes without a scan.
+## Bytes
+
+A node knows its disk's use, and the registry its number of replicas, but nobody a slot's bytes: that would take a scan. So what a node holds beyond the
+median for its replicas is taken as a lump, and its share of slots shrinks by as much. Computed, not run, for 30 nodes with twelve giant slots (`BulkTest`):
+
+| the fullest node over the mean | factor 1 | factor 3 |
+|---|---|---|
+| before | 1.10 | 1.42 |
+| shares by lumps alone | 1.17 | not computed |
+| and the most grown slots stay (chosen) | 1.00 | 1.27; 1.17 after a second rebalance |
+
+The first version made things worse: a node that shed a fifth of its slots shed a fifth of the giants, onto nodes that were also given more. A giant became one
+by being busy, and nodes report their busy slots anyway, so the registry now adds those reports up (`Growth`) and moves such slots last. It misses a giant that grew slowly,
+or from few large events. Shares in proportion to disk size were rejected on paper: a disk twice as large would bring its node twice the traffic.
