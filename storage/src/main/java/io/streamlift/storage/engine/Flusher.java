@@ -24,8 +24,8 @@ final class Flusher {
     /** A spill should end before the next buffer is this full. */
     private static final double FINISH_BY_FULLNESS = 0.6;
 
-    /** Once the next buffer is this much fuller than the spill is done, seals are about to wait for it. */
-    private static final double HURRY_LEAD = 0.1;
+    /** Hurrying costs the journal 10 ms at a time, so it is only for when seals are about to wait for the spill. */
+    private static final double HURRY_FULLNESS = 0.5;
 
     interface Listener {
         void bufferEmptied();
@@ -122,7 +122,7 @@ final class Flusher {
     }
 
     private void step(Spill spill) {
-        if (spill.step(store.fullness() > spill.done() + HURRY_LEAD)) {
+        if (spill.step(store.fullness() > Math.max(HURRY_FULLNESS, spill.done()))) {
             journal.release(spill.covers().replayFrom());
             finished(spill.covers());
         } else {
