@@ -153,7 +153,9 @@ public final class Keeping {
     public void read(Outset outset, long from, int limit, boolean backward, List<StoredEvent> page) {
         requireAlive(outset);
         if (page.isEmpty()) {
-            long wanted = backward && from != Request.END ? Math.min(from + 1, outset.end) : outset.end;
+            // An excused loss may have shortened the stream since the read began.
+            long end = Math.min(outset.end, history.knownEnd());
+            long wanted = backward && from != Request.END ? Math.min(from + 1, end) : end;
             if (!mayBeGoneBelow(wanted, outset.nanos)) {
                 history.read(outset.end, from, limit, backward, page);
             }
