@@ -22,7 +22,7 @@ import java.util.Map;
  */
 public final class Keeping {
     /** What was certain when a call began. */
-    public record Outset(long nanos, long end, long goneBelow, boolean deleted) {}
+    public record Outset(long nanos, long end, long goneBelow, long firstRecorded, boolean deleted) {}
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -56,7 +56,12 @@ public final class Keeping {
         if (confirmed && !history.isForgiven()) {
             goneBelow = Math.max(goneBelow, recorded.firstKept(history.knownEnd()));
         }
-        return new Outset(world.nowNanos(), history.knownEnd(), goneBelow, confirmed && recorded.deleted());
+        return new Outset(
+                world.nowNanos(),
+                history.knownEnd(),
+                goneBelow,
+                recorded.firstPosition(),
+                confirmed && recorded.deleted());
     }
 
     public void called(RetentionChange change) {
@@ -252,7 +257,7 @@ public final class Keeping {
     }
 
     private void requireNoneGone(Outset outset, long position) {
-        long gone = Math.min(outset.goneBelow, history.isForgiven() ? recorded.firstPosition() : goneBelow);
+        long gone = Math.min(outset.goneBelow, history.isForgiven() ? outset.firstRecorded : goneBelow);
         require(position >= gone, "event " + position + " came back, though all below " + gone + " had gone");
     }
 
