@@ -26,8 +26,8 @@ export const eventsOf = (stream) => `/v1/streams/${encodeURIComponent(stream)}/e
 export const append = (stream, event = { data: 1 }) =>
   api("POST", eventsOf(stream), { events: [{ id: crypto.randomUUID(), ...event }] });
 
-/** A wave that is still running when the test has looked at it, since it may copy a byte a second. */
+/** A wave that outlasts the test: it may copy a byte a second, and each stream is larger than the burst a cap allows. */
 export async function slowWave(prefix) {
-  for (let n = 0; n < 12; n++) await append(prefix + n, { data: "x".repeat(10_000) });
+  for (let n = 0; n < 12; n++) await append(prefix + n, { data: "x".repeat(300_000) });
   return api("POST", "/v1/waves", { prefix, factor: 3, cap_bytes_per_second: 1 });
 }
