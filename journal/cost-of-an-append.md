@@ -29,7 +29,7 @@ each is worth by itself is not known. [docs/performance.md](../docs/performance.
 
 ## Collectors on many cores
 
-Three nodes of six loops and 10 GiB each, one run each, 12 s at each rate, in a sandbox that ran nothing else. Append p99 in ms:
+Three nodes of six loops and 10 GiB each, one run each, 12 s at each rate, on a machine that ran nothing else. Append p99 in ms:
 
 | | 20,000/s | 200,000/s | 300,000/s | server CPU at 300,000/s |
 |---|---|---|---|---|

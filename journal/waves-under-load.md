@@ -1,7 +1,7 @@
 # Pacing a wave
 
-**Problem.** A wave must not be noticed by those who post, and must end. This entry is unfinished in the sense that matters: the targets are not
-met yet. [docs/performance.md](../docs/performance.md) has the figures; here is how they came about.
+**Problem.** A wave must not be noticed by those who post, and must end. This entry is unfinished in the sense that matters: not all the targets
+are met. [docs/performance.md](../docs/performance.md) has the figures; here is how they came about.
 
 Unless it says otherwise, a figure is one run of Hearthline's load at scale 0.05 (10 nodes, 19,000 appends/s, 300,000 tails, a wave of 250,000
 streams) on one 32-core machine with one disk, often a busy one. They show directions, not sizes.
@@ -17,8 +17,21 @@ streams) on one 32-core machine with one disk, often a busy one. They show direc
 | 5 | One floor, 4 MiB/s. | On an idle machine, p99 of 10 and 15 ms, in 78 and 72 s. | `2097c35` |
 | | No pacing. | 22 s, with p50 of 27 ms and p99 of 252 ms. So the load can stall appends, and pacing is what prevents it. | `--no-pacing` |
 
-Design 5 is kept. It spends most of a wave near its floor, since the ordinary tail of flushes on a shared disk already counts as strain. It buys p99
-with duration, which is the right way round, but it is closer to a fixed rate than to feedback.
+Design 5 spent most of a wave near its floor, since the ordinary tail of flushes on a shared disk already counted as strain.
+
+The later designs ran with [our own store](sealed-store.md) and [a direct path for history](catch-up-path.md), on a quiet 32-core machine. They have a quarter of the
+streams, the same wave, and 50 s of load from its start. One run each; p99 is in ms.
+
+| | design | append p99 in the wave | streams/s under load | commit |
+|---|---|---|---|---|
+| 5 | One budget in bytes, with a start counted as 4 KiB. The worst flush of the worst peer cuts it. | 13.8 | 2,600 | `12f4588` |
+| 6 | Starts and bytes have budgets of their own, under one pace. Strain is smoothed where it arises, and may be 1.5 ms or 20% above the usual. With [a warm-up](warming-up.md) and [less lingering](filling-a-batch.md). | 8.4 | 2,900 | `16f6608`, `4c4a4eb` |
+| | The same with two loops a node, and so two budgets. | 17.9 | 4,300 | |
+| | No feedback, and a cap of 40 MiB/s a node. | 18 to 37 in each 5 s | 12,000 | `--no-pacing --cap-mib 40` |
+
+With no wave, the p99 at factor 3 was 4.9, so the limit of B + 2 ms is 6.9. Design 6 is kept: after its first five seconds it held 6.4 to 9.6. So the feedback does
+what it is for, and **no setting met both targets**: a rate that moves the streams in about 20 s triples the p99. Rates between the two were not tried. Design 6 also paces what a node's
+return sets off, which had been free to swamp it: the sweep, proofs, and handing the lead back.
 
 ## Wrong guesses
 
@@ -32,7 +45,7 @@ with duration, which is the right way round, but it is closer to a fixed rate th
 - **That spacing a loop's turns 0.3 ms apart would save wake-ups.** With two loops a node they used 8.3 cores, against 6.6 for one loop and no spacing.
   Two things changed at once, so it says little; it was not kept.
 
-## Kept, though not measured one by one
+## Done for design 5, though not measured one by one
 
 - The journal begins a flush at most every 0.5 ms. RocksDB writes in 256 KiB steps, at a rate that rises only on demand. With a cap of 25 MiB/s a node,
   these took the time in stalls of 4 ms or more from 11 s to 3 s, over ten nodes and 20 s. (The first figure also counts the write before the flush.)
@@ -42,8 +55,11 @@ with duration, which is the right way round, but it is closer to a fixed rate th
 
 ## What to try next
 
-1. Find the stalls that come 30 to 45 s into a fast wave: 0.7 s, 1.4 s and once 12 s. Each was seen on a contended host, but the timing also fits the
-   compaction that takes back dropped copies, and the rate limiter holding up a flush.
-2. Packets. At these rates a turn carries about one message, and a fifth of a loop's time is in `sendto`.
-3. History seeks, which merge every file of RocksDB's first level; and copying long histories past the journal.
-4. Letting a small stream skip the sync phase, and go joint with its whole log.
+1. **A pace for each target.** On 80 machines, ten new nodes were each copied to by 70 senders, and the senders' floors alone overloaded them, while
+   the cuts that they asked for slowed work that went elsewhere.
+2. **Fewer messages for a move.** It takes 20, and about 180 µs of loops in all. A small stream could skip the sync phase, and go joint with its whole log.
+3. **Tables written past the page cache, or into recycled files**, which left the journal's flushes nearly untouched in
+   [a microbenchmark](flushes-beside-a-wave.md).
+4. Hot and long streams first, since they decide when a wave ends.
+
+The stalls of up to 12 s that design 5 showed half a minute into a fast wave were never explained. They have not been seen since RocksDB left the node.
