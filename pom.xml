@@ -112,6 +112,8 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- One class of tests at a time for every eight cores, since some start a whole cluster. -->
+          <forkCount>0.125C</forkCount>
         </configuration>
       </plugin>
       <plugin>

@@ -32,11 +32,9 @@
 
   <build>
     <plugins>
-      <!-- One cluster at a time for every eight cores. -->
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
             <streamlift.version>${project.version}</streamlift.version>
           </systemPropertyVariables>

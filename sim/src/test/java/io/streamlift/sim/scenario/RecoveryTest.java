@@ -103,6 +103,19 @@ class RecoveryTest {
         assertThat(stream.readAll()).containsExactly("on all", "instead", "two", "three", "four", "healed");
     }
 
+    @Test
+    void aFormerMemberIsAddedAgainOnceTheNewEventsAreOneChunk() {
+        recoverWithoutTheLongestCopy();
+        String large = "x".repeat(2_000);
+        stream.appendAndAwaitAck("two", "three", large);
+        // The chunk spans the point where the two logs part, and the end of the old one.
+        cluster.runFor(ofSeconds(15));
+
+        moveBackToC();
+
+        assertThat(stream.readAll()).containsExactly("on all", "instead", "two", "three", large, "healed");
+    }
+
     private void moveBackToC() {
         // It is heard again, so it may be a target, but the order to drop its copy never reaches it.
         c.endpoint().to(cluster.registry().endpoint()).mend();
