@@ -65,6 +65,7 @@ What each was, how it was found, and what it taught.
 - [With TLS, no peer could connect](bugs/early-frames-decrypted-twice.md)
 - [What the first 10,000 seeds found in the core](bugs/first-simulator-runs.md)
 - [Half of an append was stored](bugs/half-an-append.md)
+- [After a restart of everything, the cluster says that it is healthy before it is fast](bugs/healthy-before-it-is-fast.md) (open)
 - [A new sole owner forgot a vote while former members still competed](bugs/heir-forgets-its-vote.md)
 - [An append to a settled stream was answered after 9 s while the registry was down](bugs/late-answer-without-registry.md)
 - [A lone owner could forget what it had synced](bugs/lone-owner-forgets-its-sync.md)

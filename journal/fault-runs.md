@@ -34,3 +34,31 @@ runs were written from the documents alone, to catch what it cannot. Results are
 presumably by the heartbeat that follows a pause. Cutting the node from the registry just before made 4 of 23 pass for good disks, and
 letting the cut take hold first, 8 of 13. A node can outlive a full disk for 25 s, so it is now also started on one. The verdict counts
 such outcomes, which is how both were noticed.
+
+## Review of the tests that were replaced later
+
+By someone who wrote none of them, of every fault test that changed between 2563099 and 2212b94. The fault runs' own checks, limits and episodes did not change.
+
+| what changed | verdict |
+|---|---|
+| `DisksTest`: a shrink onto a damaged copy used to say "lost" | Stricter. The history must now come through whole, and the old demand stays for an only copy. |
+| `ColdStartTest`, by `SurveyTest` and `RejoiningTest` | As strict. The rule changed, each old case has its counterpart, and the tests of old and blank disks in `RegistryServerTest` are untouched. |
+| `RottenHistoryTest`, by `EveryBitTest` and `UpkeepTest` | Stricter in the main: every bit and the exact loss, where 25 flips had to be mostly mendable. But it reads only forward and in memory. Backward reads of damage rest on `HistoryTest`. |
+| `SealedFormatsFuzzTest`, by `TableFuzzTest` | **Less strict.** Indexes and lists of tables are fuzzed, but the decoders of a chunk, of its ids and of the rest of the manifest no longer meet bad bytes with a good checksum. |
+| `HistoryTest` mends with 100 seeds in two layouts, where it had 300 in one | **A smaller workload.** It passed with 300 in both, tried once. |
+| The simulated store was made larger after `BadTargetsTest` timed out | Acceptable, though it was changed for a test's sake. The test is the same, the sizes are still below a real node's, and it passed with a real node's too. |
+| Aimed bit flips hit only what is on disk | Right: there is nothing else for a disk to damage. |
+| A guessed bound on runs in the new `UpkeepTest` was loosened | Acceptable. It is no promise, and 200 spills must still leave fewer than 15 runs. |
+| `RetentionTest`: a slow registry was cut from 1 s to 200 ms when a race failed | That was wrong. The second is back, and the system was fixed. |
+| P8: a lifted limit may keep what the old one took meanwhile | **Too loose.** It counts from the first time that those limits were ever asked for, so a second lifting could bring back much more. |
+| P8: a forced recovery may forget the ids of deleted events | **Too loose.** It also applies if the chosen copy holds those events, and after an excused rollback. |
+| P8: a recovered copy may be empty if all was deleted | Right. It excuses only what the record has deleted, and each change of the record is checked. |
+| `returning-member-keeps-log` has a new scenario | As strict. The old one is still run with the other tests. |
+
+A copy of the checker with the two loose allowances closed, which also looked for an answer that ends a stream inside an append, found nothing more in seeds 1 to 100,000. It was not kept, so those gaps remain.
+
+**Two checks of P8 were wrong**, and failed six of those seeds. Both concern a read that overlaps a deletion, after the only copy was rolled back as the limits allow.
+In five (12345, 32619, 65255, 77223, 87812) an empty page was held to the end from before the loss. In 86377 an event that only a count had hidden showed again, which the check meant to excuse, but it went by the
+record at the read's end. Each was traced, and each correction changes nothing unless a loss has been excused. The reviewer proposed both, and the system's author checked and made them.
+
+Before that, the review's seeds had found a real fault (4480): appends that were written but not committed when a count was loosened hid events that then came back. Such a change now waits for them.
