@@ -72,7 +72,7 @@ class HistoryTest {
 
     @Test
     void aRangeMendedOnAnyBoundariesReadsWholeAgain() {
-        for (int seed = 0; seed < 100; seed++) {
+        for (int seed = 0; seed < 300; seed++) {
             Random random = new Random(seed);
             seal(Samples.dropping(STREAM));
             for (int copy = 0; copy < 3; copy++) {
