@@ -45,7 +45,7 @@ By someone who wrote none of them, of every fault test that changed between 2563
 | `ColdStartTest`, by `SurveyTest` and `RejoiningTest` | As strict. The rule changed, each old case has its counterpart, and the tests of old and blank disks in `RegistryServerTest` are untouched. |
 | `RottenHistoryTest`, by `EveryBitTest` and `UpkeepTest` | Stricter in the main: every bit and the exact loss, where 25 flips had to be mostly mendable. But it reads only forward and in memory. Backward reads of damage rest on `HistoryTest`. |
 | `SealedFormatsFuzzTest`, by `TableFuzzTest` | **Less strict.** Indexes and lists of tables are fuzzed, but the decoders of a chunk, of its ids and of the rest of the manifest no longer meet bad bytes with a good checksum. |
-| `HistoryTest` mends with 100 seeds in two layouts, where it had 300 in one | **A smaller workload.** It passed with 300 in both, tried once. |
+| `HistoryTest` mends with 100 seeds in two layouts, where it had 300 in one | **A smaller workload.** It passed with 300 in both, and has 300 again. |
 | The simulated store was made larger after `BadTargetsTest` timed out | Acceptable, though it was changed for a test's sake. The test is the same, the sizes are still below a real node's, and it passed with a real node's too. |
 | Aimed bit flips hit only what is on disk | Right: there is nothing else for a disk to damage. |
 | A guessed bound on runs in the new `UpkeepTest` was loosened | Acceptable. It is no promise, and 200 spills must still leave fewer than 15 runs. |
