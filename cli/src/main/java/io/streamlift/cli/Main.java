@@ -1,5 +1,22 @@
 package io.streamlift.cli;
 
+import io.streamlift.cli.access.CertsCommand;
+import io.streamlift.cli.access.TokenCommand;
+import io.streamlift.cli.cluster.ClusterCommand;
+import io.streamlift.cli.cluster.NodeCommand;
+import io.streamlift.cli.cluster.RegistryCommand;
+import io.streamlift.cli.cluster.SettingsCommand;
+import io.streamlift.cli.stream.AppendCommand;
+import io.streamlift.cli.stream.ReadCommand;
+import io.streamlift.cli.stream.StreamCommand;
+import io.streamlift.cli.stream.TailCommand;
+import io.streamlift.cli.trial.BenchCommand;
+import io.streamlift.cli.trial.DemoCommand;
+import io.streamlift.cli.trial.FaultsCommand;
+import io.streamlift.cli.trial.SimCommand;
+import io.streamlift.cli.trial.WorkloadCommand;
+import io.streamlift.cli.wave.RebalanceCommand;
+import io.streamlift.cli.wave.WaveCommand;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;

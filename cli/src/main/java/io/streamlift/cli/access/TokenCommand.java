@@ -1,0 +1,110 @@
+package io.streamlift.cli.access;
+
+import io.streamlift.cli.session.Output;
+import io.streamlift.cli.session.Session;
+import io.streamlift.cli.session.Target;
+import io.streamlift.client.BlockingClient;
+import io.streamlift.protocol.access.Grant;
+import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.access.Token;
+import io.streamlift.protocol.access.TokenInfo;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "token",
+        header = "Make, list and revoke the tokens of a secured cluster.",
+        description = "These need an operator's certificate, or a token with admin on every name.",
+        footer = {
+            "%nExample:",
+            "  streamlift token create chat-service --read chat/ --append chat/ --tls certs/operator --connect n1:7400"
+        })
+public final class TokenCommand {
+    static final class Grants {
+        @Option(names = "--read", paramLabel = "PREFIX", description = "Read and tail. '' is every stream.")
+        List<String> read = new ArrayList<>();
+
+        @Option(names = "--append", paramLabel = "PREFIX", description = "Append, but not read.")
+        List<String> append = new ArrayList<>();
+
+        @Option(
+                names = "--admin",
+                paramLabel = "PREFIX",
+                description = "Both, and waves and deleting. With '', all that an operator can do.")
+        List<String> admin = new ArrayList<>();
+
+        List<Grant> all() {
+            List<Grant> all = new ArrayList<>();
+            read.forEach(prefix -> all.add(new Grant(Right.READ, prefix)));
+            append.forEach(prefix -> all.add(new Grant(Right.APPEND, prefix)));
+            admin.forEach(prefix -> all.add(new Grant(Right.ADMIN, prefix)));
+            return all;
+        }
+    }
+
+    record Created(long id, String token) {}
+
+    record Listed(long id, String name, String created, boolean revoked, List<String> grants) {
+        static Listed of(TokenInfo token) {
+            return new Listed(
+                    token.id(),
+                    token.name(),
+                    Instant.ofEpochSecond(token.createdMillis() / 1000).toString(),
+                    token.revoked(),
+                    token.grants().stream().map(Grant::toString).toList());
+        }
+    }
+
+    @Command(
+            header = "Make a token, and print it. It cannot be shown again.",
+            description = "Each of --read, --append and --admin may be repeated.")
+    void create(
+            @Parameters(paramLabel = "NAME", description = "Who or what it is for.") String name,
+            @Mixin Grants grants,
+            @Mixin Target target,
+            @Mixin Output output) {
+        try (Session session = target.connect()) {
+            Token token = BlockingClient.await(session.client().admin().createToken(name, grants.all()));
+            output.print(new Created(token.id(), token.text()), token.text());
+        }
+    }
+
+    @Command(header = "Show every token, and what it grants.")
+    void list(@Mixin Target target, @Mixin Output output) {
+        try (Session session = target.connect()) {
+            List<Listed> tokens = BlockingClient.await(session.client().admin().tokens()).stream()
+                    .map(Listed::of)
+                    .toList();
+            output.print(
+                    Map.of("tokens", tokens),
+                    Output.table(
+                            "ID,NAME,CREATED,STATE,GRANTS",
+                            tokens,
+                            one -> List.of(
+                                    one.id,
+                                    one.name,
+                                    one.created,
+                                    one.revoked ? "revoked" : "valid",
+                                    String.join(" ", one.grants))));
+        }
+    }
+
+    @Command(
+            header = "Revoke a token for good.",
+            description = "Each node that can reach the registry ends its connections and tails within a second or so.")
+    void revoke(
+            @Parameters(paramLabel = "ID", description = "From 'token list'; also the number in the token.") long id,
+            @Mixin Target target,
+            @Mixin Output output) {
+        try (Session session = target.connect()) {
+            TokenInfo token = BlockingClient.await(session.client().admin().revokeToken(id));
+            output.print(Listed.of(token), "Token " + id + " (" + token.name() + ") is revoked.");
+        }
+    }
+}

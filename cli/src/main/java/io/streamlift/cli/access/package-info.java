@@ -1,0 +1,2 @@
+/** Commands that make certificates and tokens. */
+package io.streamlift.cli.access;

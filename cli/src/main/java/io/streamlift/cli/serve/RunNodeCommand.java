@@ -1,0 +1,115 @@
+package io.streamlift.cli.serve;
+
+import io.streamlift.protocol.tls.Role;
+import io.streamlift.protocol.tls.Tls;
+import io.streamlift.server.NodeOptions;
+import io.streamlift.server.NodeServer;
+import io.streamlift.server.net.Addresses;
+import io.streamlift.sim.rehearsal.Rehearsal;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "run",
+        header = "Run a storage node in the foreground.",
+        description = "An empty directory joins the cluster as a new node, and retires any stopped node of the same"
+                + " name. SIGTERM hands leadership over and stops cleanly. STREAMLIFT_JAVA_OPTS adds JVM flags.",
+        footer = {
+            "%nExample:",
+            "  streamlift node run --name n1 --zone a --data-dir /var/lib/streamlift --listen 10.0.0.11:7400 \\",
+            "    --registry 10.0.0.1:7300,10.0.0.2:7300,10.0.0.3:7300 --tls certs/n1"
+        })
+public final class RunNodeCommand implements Callable<Integer> {
+    private static final int MAX_LOOPS = 64;
+
+    @Mixin
+    ServerOptions options;
+
+    @Option(
+            names = "--zone",
+            paramLabel = "ZONE",
+            description = "Nodes that may fail together. Replicas go to different zones. Default: one for all.")
+    String zone = "default";
+
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST:PORT",
+            description = "For clients and peers. Default: ${DEFAULT-VALUE}.")
+    String listen = "127.0.0.1:7400";
+
+    @Option(
+            names = "--http",
+            paramLabel = "HOST:PORT",
+            description = "For HTTP, gRPC, the console and metrics. Default: the port after --listen.")
+    @Nullable
+    String http;
+
+    @Option(names = "--loops", paramLabel = "N", description = "Event loops. Default: half the cores, and at most 16.")
+    int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 16);
+
+    @Option(
+            names = "--cache-mib",
+            paramLabel = "MIB",
+            description = "How much of the heap storage may take. Default: an eighth, and at most 384.")
+    long cacheMib = Math.clamp((Runtime.getRuntime().maxMemory() >> 20) / 8, 16, 384);
+
+    @Option(
+            names = "--fault-file",
+            paramLabel = "FILE",
+            description = "For tests: lose messages and slow the disk as it says.")
+    @Nullable
+    Path faultFile;
+
+    @Option(
+            names = "--no-warm-up",
+            description = "Save the few seconds of one core that it takes to prepare the JVM for a first wave.")
+    boolean noWarmUp;
+
+    @Mixin
+    ServerSecurity security;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        if (loops < 1 || loops > MAX_LOOPS || cacheMib < 16) {
+            throw new IllegalArgumentException("a node needs 1 to " + MAX_LOOPS + " loops and 16 MiB of cache or more");
+        }
+        String advertised = options.advertised(listen);
+        String httpListen =
+                http != null ? http : ServerOptions.hostOf(listen) + ":" + (ServerOptions.portOf(listen) + 1);
+        Tls tls = security.load(Role.NODE, listen, httpListen);
+        boolean anyHost = Addresses.resolve(httpListen).getAddress().isAnyLocalAddress();
+        String url = (tls == null ? "http://" : "https://") + ServerOptions.hostOf(anyHost ? advertised : httpListen)
+                + ":" + ServerOptions.portOf(httpListen);
+        NodeServer server = new NodeServer(new NodeOptions(
+                options.name,
+                zone,
+                options.dataDir,
+                listen,
+                advertised,
+                httpListen,
+                url,
+                options.registry,
+                loops,
+                cacheMib << 20,
+                tls,
+                faultFile));
+        server.start();
+        if (!noWarmUp) {
+            // It shares nothing with the node but code, so the node does not wait for it, and would outlive its
+            // failure.
+            Thread.ofPlatform()
+                    .name("warm-up")
+                    .daemon()
+                    .uncaughtExceptionHandler((_, cause) -> LoggerFactory.getLogger(Rehearsal.class)
+                            .warn("The warm-up failed. That is a bug, but costs this node only speed", cause))
+                    .start(Rehearsal::play);
+        }
+        ServerOptions.untilSignalled(server::stop);
+        return 0;
+    }
+}

@@ -1,0 +1,68 @@
+package io.streamlift.cli.serve;
+
+import io.streamlift.protocol.tls.Role;
+import io.streamlift.protocol.tls.Tls;
+import io.streamlift.registry.server.RegistryServer;
+import io.streamlift.registry.server.RegistrySettings;
+import io.streamlift.server.RegistryHealth;
+import io.streamlift.server.loop.Halt;
+import io.streamlift.server.net.Addresses;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "run",
+        header = "Run a member of the registry in the foreground.",
+        description = "Start every member with --create the first time, and without it ever after. A member that"
+                + " restarts, even on an empty or old directory, catches up from the leader before it votes. If there"
+                + " is no leader, as after a power cut, it waits for all the others.",
+        footer = {
+            "%nExample:",
+            "  streamlift registry run --name r1 --data-dir /var/lib/streamlift-registry --listen 10.0.0.1:7300 \\",
+            "    --registry 10.0.0.1:7300,10.0.0.2:7300,10.0.0.3:7300 --tls certs/r1 --create"
+        })
+public final class RunRegistryCommand implements Callable<Integer> {
+    @Mixin
+    ServerOptions options;
+
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST:PORT",
+            description = "For nodes and members. Default: ${DEFAULT-VALUE}.")
+    String listen = "127.0.0.1:7300";
+
+    @Option(names = "--http", paramLabel = "HOST:PORT", description = "Serve GET /healthz there. Default: nowhere.")
+    @Nullable
+    String http;
+
+    @Option(names = "--create", description = "Make a new registry, if no member has any data.")
+    boolean create;
+
+    @Option(
+            names = "--trust-this-directory",
+            description = "Vote without waiting for members that are gone for good. Records can be lost if this"
+                    + " directory is an old copy.")
+    boolean vouched;
+
+    @Mixin
+    ServerSecurity security;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Tls tls = security.load(Role.REGISTRY, listen, http);
+        RegistrySettings settings = RegistrySettings.of(
+                        options.name, options.dataDir, listen, options.advertised(listen), options.registry, create)
+                .withVouched(vouched)
+                .withTls(tls);
+        RegistryServer member = RegistryServer.start(settings, reason -> Halt.now(reason, null));
+        if (http != null) {
+            RegistryHealth.serve(Addresses.resolve(http), tls, member);
+        }
+        ServerOptions.untilSignalled(member::close);
+        return 0;
+    }
+}

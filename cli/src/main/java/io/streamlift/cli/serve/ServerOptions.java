@@ -1,0 +1,73 @@
+package io.streamlift.cli.serve;
+
+import io.streamlift.server.loop.Halt;
+import io.streamlift.server.net.Addresses;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Gives a command that runs a server, of either kind, the options and steps that they share. */
+final class ServerOptions {
+    @Option(
+            names = "--name",
+            required = true,
+            paramLabel = "NAME",
+            description = "Unique among the nodes, or among the registry's members.")
+    String name;
+
+    @Option(names = "--data-dir", required = true, paramLabel = "DIR", description = "For this server alone.")
+    Path dataDir;
+
+    @Option(
+            names = "--registry",
+            required = true,
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "Every member of the registry.")
+    List<String> registry;
+
+    @Option(names = "--advertise", paramLabel = "HOST:PORT", description = "Where others reach it. Default: --listen.")
+    @Nullable
+    String advertise;
+
+    /** A clean stop. */
+    interface Stop {
+        void run() throws Exception;
+    }
+
+    /** The address to give to others. */
+    String advertised(String listen) {
+        InetAddress host = Addresses.resolve(listen).getAddress();
+        if (advertise == null && host.isAnyLocalAddress()) {
+            throw new IllegalArgumentException("nobody can connect to " + listen + "; give --advertise too");
+        }
+        String address = Objects.requireNonNullElse(advertise, listen);
+        Addresses.resolve(address);
+        return address;
+    }
+
+    static String hostOf(String address) {
+        return address.substring(0, address.lastIndexOf(':'));
+    }
+
+    static int portOf(String address) {
+        return Addresses.resolve(address).getPort();
+    }
+
+    /** Never returns. SIGTERM or an interrupt from the terminal stops the server cleanly. */
+    static void untilSignalled(Stop stop) throws InterruptedException {
+        Thread.setDefaultUncaughtExceptionHandler((thread, cause) -> Halt.now(thread.getName() + " died", cause));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            try {
+                stop.run();
+            } catch (Exception e) {
+                Halt.now("the clean stop failed", e);
+            }
+        }));
+        new CountDownLatch(1).await();
+    }
+}

@@ -1,0 +1,39 @@
+package io.streamlift.cli.session;
+
+import io.streamlift.client.BlockingClient;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.StreamEntry;
+import io.streamlift.protocol.registry.WaveStatus;
+import java.util.List;
+
+/** One command's connection to a cluster. Every call waits for its answer. */
+public record Session(StreamliftClient client) implements AutoCloseable {
+    public <R extends RegistryReply> R ask(AdminRequest request, Class<R> replyType) {
+        return BlockingClient.await(client.admin().send(request, replyType));
+    }
+
+    public WaveStatus wave(AdminRequest request) {
+        return ask(request, RegistryReply.Wave.class).status();
+    }
+
+    /** What the registry is doing for each stream, or why it does nothing. */
+    public List<String> explain(List<StreamEntry> streams) {
+        return ask(
+                        new AdminRequest.Explain(
+                                streams.stream().map(StreamEntry::stream).toList()),
+                        RegistryReply.Explanations.class)
+                .sentences();
+    }
+
+    public ClusterStatus status() {
+        return BlockingClient.await(client.admin().status());
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+}

@@ -1,0 +1,55 @@
+package io.streamlift.cli.session;
+
+import io.streamlift.client.ClientOptions;
+import io.streamlift.client.Credentials;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.local.LocalCluster;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Gives a command the options that say which cluster it talks to. */
+public final class Target {
+    @Option(names = "--dir", paramLabel = "DIR", description = "The cluster that 'cluster up' made there.")
+    @Nullable
+    Path dir;
+
+    @Option(
+            names = "--connect",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            defaultValue = "${env:STREAMLIFT_CONNECT}",
+            description = "Any of a cluster's nodes. Default: $$STREAMLIFT_CONNECT.")
+    @Nullable
+    List<String> seeds;
+
+    @Option(names = "--timeout", paramLabel = "S", description = "How long to retry a request. Default: 15 s.")
+    double timeoutSeconds = 15;
+
+    @Mixin
+    ClientSecurity security;
+
+    public Session connect() {
+        LocalCluster local = dir == null ? null : LocalCluster.open(dir);
+        List<String> addresses = local != null ? local.addresses() : seeds;
+        if (addresses == null || addresses.isEmpty()) {
+            throw new IllegalArgumentException("say which cluster, with --dir DIR or --connect HOST:PORT");
+        }
+        Duration deadline = Duration.ofMillis(Math.round(timeoutSeconds * 1000));
+        Credentials credentials = local != null ? security.credentials(local) : security.credentials();
+        return new Session(StreamliftClient.connect(
+                ClientOptions.of(addresses).withDeadline(deadline).withCredentials(credentials)));
+    }
+
+    /** Connects for one request to the registry. */
+    public <R extends RegistryReply> R ask(AdminRequest request, Class<R> replyType) {
+        try (Session session = connect()) {
+            return session.ask(request, replyType);
+        }
+    }
+}

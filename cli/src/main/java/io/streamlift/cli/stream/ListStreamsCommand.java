@@ -1,0 +1,176 @@
+package io.streamlift.cli.stream;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.streamlift.cli.session.Output;
+import io.streamlift.cli.session.Session;
+import io.streamlift.cli.session.Target;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.StreamCondition;
+import io.streamlift.protocol.registry.StreamEntry;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.server.inspect.Replica;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "list", header = "List the streams that need attention, one a line.")
+final class ListStreamsCommand implements Runnable {
+    private static final int PAGE_STREAMS = 1000;
+
+    @Option(names = "--degraded", description = "A member is down or retired, but a majority is up.")
+    boolean degraded;
+
+    @Option(names = "--waiting", description = "They cannot serve until some node returns or is retired; says which.")
+    boolean waiting;
+
+    @Option(names = "--lost", description = "No majority can form again. See 'stream recover'.")
+    boolean lost;
+
+    @Option(names = "--moving", description = "They are being copied to sync nodes.")
+    boolean moving;
+
+    @Option(names = "--wave", paramLabel = "ID", description = "That wave has yet to move them; says why, for each.")
+    @Nullable
+    Long wave;
+
+    @Option(names = "--limit", paramLabel = "N", description = "Stop after this many. Default: all of them.")
+    long limit = Long.MAX_VALUE;
+
+    @Mixin
+    Target target;
+
+    @Mixin
+    Output output;
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    record Line(
+            String stream,
+            String condition,
+            int epoch,
+            List<String> quorum,
+            List<String> next,
+            List<String> waitsFor,
+            String why) {}
+
+    /** A stream, with what the registry and its nodes say of it. */
+    private record Finding(StreamEntry stream, String why, List<Replica> replicas) {
+        boolean hasMajority() {
+            return replicas.stream().filter(Replica::votes).count()
+                    > stream.record().factor() / 2;
+        }
+
+        List<String> awaited() {
+            Set<String> awaited = new TreeSet<>();
+            for (Replica replica : replicas) {
+                if (replica.waitsFor() != null) {
+                    awaited.addAll(replica.waitsFor());
+                } else if (!replica.state().equals("retired") && !replica.role().equals("sync")) {
+                    awaited.add(replica.node());
+                }
+            }
+            return List.copyOf(awaited);
+        }
+    }
+
+    @Override
+    public void run() {
+        if (!(degraded || waiting || lost || moving || wave != null)) {
+            throw new IllegalArgumentException(
+                    "choose at least one of --degraded, --waiting, --lost, --moving and --wave");
+        }
+        try (Session session = target.connect()) {
+            ClusterStatus status = session.status();
+            Consumer<Finding> printIfWaiting = found -> {
+                if (!found.hasMajority()) {
+                    print(status, found, "waiting", found.awaited());
+                }
+            };
+            if (lost) {
+                each(session, status, in(StreamCondition.LOST), found -> print(status, found, "lost", List.of()));
+            }
+            if (waiting) {
+                each(session, status, in(StreamCondition.WAITING), printIfWaiting);
+                // The registry sees only who is up. A majority that is up but unproven waits as well.
+                if (status.nodes().stream()
+                        .anyMatch(node -> node.info().state() == NodeInfo.State.UP && !node.proven())) {
+                    each(session, status, in(StreamCondition.DEGRADED), printIfWaiting);
+                }
+            }
+            if (degraded) {
+                each(
+                        session,
+                        status,
+                        in(StreamCondition.DEGRADED),
+                        found -> print(status, found, "degraded", List.of()));
+            }
+            if (moving) {
+                each(session, status, in(StreamCondition.MOVING), found -> print(status, found, "moving", List.of()));
+            }
+            if (wave != null) {
+                long id = wave;
+                each(
+                        session,
+                        status,
+                        after -> new AdminRequest.ListPending(id, after, PAGE_STREAMS),
+                        found -> print(status, found, "pending", List.of()));
+            }
+        }
+    }
+
+    private static Function<@Nullable StreamName, AdminRequest> in(StreamCondition condition) {
+        return after -> new AdminRequest.ListStreams(condition, after, PAGE_STREAMS);
+    }
+
+    private void each(
+            Session session,
+            ClusterStatus status,
+            Function<@Nullable StreamName, AdminRequest> pageAfter,
+            Consumer<Finding> action) {
+        StreamName after = null;
+        do {
+            var page = session.ask(pageAfter.apply(after), RegistryReply.Streams.class);
+            List<StreamEntry> streams = page.streams();
+            List<CompletableFuture<List<Replica>>> inspections = streams.stream()
+                    .map(stream -> Replica.inspectAll(session.client(), status, stream))
+                    .toList();
+            List<String> reasons = streams.isEmpty() ? List.of() : session.explain(streams);
+            for (int i = 0; i < streams.size(); i++) {
+                List<Replica> replicas = inspections.get(i).join();
+                action.accept(new Finding(streams.get(i), Replica.explain(reasons.get(i), replicas), replicas));
+            }
+            after = page.resumeAfter();
+        } while (after != null && limit > 0 && !output.isClosed());
+    }
+
+    private void print(ClusterStatus status, Finding found, String condition, List<String> waitsFor) {
+        if (limit-- <= 0) {
+            return;
+        }
+        StreamName stream = found.stream().stream();
+        StreamRecord record = found.stream().record();
+        List<String> quorum = Replica.names(status, record.quorum());
+        output.print(
+                new Line(
+                        stream.toString(),
+                        condition,
+                        record.epoch(),
+                        quorum,
+                        Replica.names(status, record.next()),
+                        waitsFor,
+                        found.why()),
+                stream + "  " + condition + "  on " + String.join(",", quorum)
+                        + (waitsFor.isEmpty() ? "" : "  waits for " + String.join(",", waitsFor))
+                        + "  (" + found.why() + ")");
+    }
+}

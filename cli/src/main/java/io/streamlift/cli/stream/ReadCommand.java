@@ -1,0 +1,62 @@
+package io.streamlift.cli.stream;
+
+import io.streamlift.cli.session.Output;
+import io.streamlift.cli.session.Session;
+import io.streamlift.cli.session.Target;
+import io.streamlift.client.BlockingClient;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.protocol.stream.StoredEvent;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "read",
+        header = "Print a stream's events, one a line.",
+        footer = {"%nThe last ten:", "  streamlift read chat/1 --backward --limit 10 --dir /tmp/c"})
+public final class ReadCommand implements Runnable {
+    private static final int PAGE_EVENTS = 1000;
+
+    @Parameters(paramLabel = "STREAM")
+    String stream;
+
+    @Option(names = "--from", paramLabel = "POSITION", description = "Default: 0, or the end when reading backward.")
+    @Nullable
+    Long from;
+
+    @Option(names = "--limit", paramLabel = "N", description = "Default: all of them.")
+    long limit = Long.MAX_VALUE;
+
+    @Option(names = "--backward", description = "Newest first.")
+    boolean backward;
+
+    @Mixin
+    Target target;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public void run() {
+        try (Session session = target.connect()) {
+            BlockingClient client = session.client().blocking();
+            long next = Objects.requireNonNullElse(from, backward ? StreamliftClient.END : 0);
+            long left = limit;
+            do {
+                int count = Math.clamp(left, 0, PAGE_EVENTS);
+                List<StoredEvent> page =
+                        backward ? client.readBackward(stream, next, count) : client.read(stream, next, count);
+                if (page.isEmpty()) {
+                    return;
+                }
+                page.forEach(event -> EventView.print(event, output));
+                left -= page.size();
+                next = page.getLast().position() + (backward ? -1 : 1);
+            } while (left > 0 && next >= 0 && !output.isClosed());
+        }
+    }
+}

@@ -1,0 +1,157 @@
+package io.streamlift.cli.stream;
+
+import io.streamlift.cli.session.Output;
+import io.streamlift.cli.session.Session;
+import io.streamlift.cli.session.Target;
+import io.streamlift.client.BlockingClient;
+import io.streamlift.client.Keeper;
+import io.streamlift.client.Kept;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.protocol.cluster.Retention;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands under {@code stream} that delete events, or limit which are kept. */
+final class RetentionCommands {
+    private RetentionCommands() {}
+
+    record View(
+            String stream,
+            long firstPosition,
+            long nextPosition,
+            @Nullable Long maxAgeSeconds,
+            @Nullable Long maxCount,
+            boolean deleted) {}
+
+    /** Does one thing to a stream, and prints what it keeps afterwards. */
+    abstract static class Base implements Runnable {
+        @Parameters(paramLabel = "STREAM")
+        String stream;
+
+        @Option(names = "--expect", paramLabel = "POSITION", description = "Only if this is its next position.")
+        long expected = StreamliftClient.ANY_POSITION;
+
+        @Mixin
+        Target target;
+
+        @Mixin
+        Output output;
+
+        abstract CompletableFuture<Kept> ask(Keeper keeper);
+
+        @Override
+        public void run() {
+            try (Session session = target.connect()) {
+                Kept kept = BlockingClient.await(
+                        ask(session.client().retention(stream).expecting(expected)));
+                Retention retention = kept.retention();
+                View view = new View(
+                        stream,
+                        kept.firstPosition(),
+                        kept.nextPosition(),
+                        orNull(Math.ceilDiv(retention.maxAgeMillis(), 1_000)),
+                        orNull(retention.maxCount()),
+                        retention.deleted());
+                output.print(view, stream + (retention.deleted() ? " is deleted for good." : sentence(view)));
+            }
+        }
+
+        private static @Nullable Long orNull(long limit) {
+            return limit == Retention.UNLIMITED ? null : limit;
+        }
+
+        private static String sentence(View view) {
+            String held = view.firstPosition == view.nextPosition
+                    ? " has no events, and goes on at " + view.nextPosition
+                    : " has events " + view.firstPosition + " to " + (view.nextPosition - 1);
+            return held + ". It keeps " + (view.maxCount == null ? "all" : "the last " + view.maxCount)
+                    + (view.maxAgeSeconds == null ? " for ever." : " for " + Output.duration(view.maxAgeSeconds) + ".");
+        }
+    }
+
+    @Command(name = "truncate", header = "Delete a stream's events below a position. It cannot be undone.")
+    static final class Truncate extends Base {
+        @Option(names = "--before", required = true, paramLabel = "POSITION", description = "The first to keep.")
+        long before;
+
+        @Override
+        CompletableFuture<Kept> ask(Keeper keeper) {
+            if (before < 0) {
+                throw new IllegalArgumentException("positions count from 0");
+            }
+            return keeper.truncateBefore(before);
+        }
+    }
+
+    @Command(
+            name = "delete",
+            header = "Delete all of a stream's events. It cannot be undone.",
+            description = "Later appends go on at the next position.")
+    static final class Delete extends Base {
+        @Option(names = "--for-good", description = "And refuse every later request for that name.")
+        boolean forGood;
+
+        @Override
+        CompletableFuture<Kept> ask(Keeper keeper) {
+            return forGood ? keeper.deleteForGood() : keeper.delete();
+        }
+    }
+
+    @Command(
+            name = "keep",
+            header = "Show what a stream keeps, or limit it by age and count.",
+            description = "The limits given replace both of the old ones. Lifting one brings nothing back.",
+            footer = {"%nExample:", "  streamlift stream keep chat/1 --max-age 90d --max-count 100000 --dir /tmp/c"})
+    static final class Keep extends Base {
+        private static final Pattern AGE = Pattern.compile("([1-9]\\d{0,8})([smhd])");
+
+        @Option(names = "--max-age", paramLabel = "AGE", description = "Such as 30s, 15m, 12h or 90d.")
+        @Nullable
+        String maxAge;
+
+        @Option(names = "--max-count", paramLabel = "N", description = "Only the last N events.")
+        @Nullable
+        Long maxCount;
+
+        @Option(names = "--everything", description = "Lift both limits.")
+        boolean everything;
+
+        @Override
+        CompletableFuture<Kept> ask(Keeper keeper) {
+            boolean limited = maxAge != null || maxCount != null;
+            if (limited && everything) {
+                throw new IllegalArgumentException("give limits or --everything, not both");
+            }
+            if (maxCount != null && maxCount < 1) {
+                throw new IllegalArgumentException("--max-count must be 1 or more");
+            }
+            return limited || everything
+                    ? keeper.limit(
+                            maxAge == null ? Retention.UNLIMITED : millis(maxAge),
+                            Objects.requireNonNullElse(maxCount, Retention.UNLIMITED))
+                    : keeper.get();
+        }
+
+        private static long millis(String age) {
+            Matcher parts = AGE.matcher(age);
+            if (!parts.matches()) {
+                throw new IllegalArgumentException("an age is a number and s, m, h or d, not " + age);
+            }
+            TimeUnit unit = switch (parts.group(2)) {
+                case "s" -> TimeUnit.SECONDS;
+                case "m" -> TimeUnit.MINUTES;
+                case "h" -> TimeUnit.HOURS;
+                default -> TimeUnit.DAYS;
+            };
+            return unit.toMillis(Long.parseLong(parts.group(1)));
+        }
+    }
+}

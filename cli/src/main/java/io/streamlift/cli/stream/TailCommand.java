@@ -1,0 +1,49 @@
+package io.streamlift.cli.stream;
+
+import io.streamlift.cli.session.Output;
+import io.streamlift.cli.session.Session;
+import io.streamlift.cli.session.Target;
+import io.streamlift.client.EventCursor;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.protocol.stream.StoredEvent;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "tail",
+        header = "Print a stream's events as they are committed.",
+        description = "Each event comes once and in order, whichever nodes fail and wherever the stream moves.")
+public final class TailCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "STREAM")
+    String stream;
+
+    @Option(names = "--from", paramLabel = "POSITION", description = "Begin in history. Default: only new events.")
+    long from = StreamliftClient.END;
+
+    @Option(names = "--limit", paramLabel = "N", description = "Stop after this many. Default: never.")
+    long limit = Long.MAX_VALUE;
+
+    @Mixin
+    Target target;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        try (Session session = target.connect();
+                EventCursor cursor = session.client().blocking().subscribe(stream, from)) {
+            for (long left = limit; left > 0 && !output.isClosed(); ) {
+                List<StoredEvent> events = cursor.poll(Duration.ofMinutes(1));
+                events.stream().limit(left).forEach(event -> EventView.print(event, output));
+                left -= events.size();
+            }
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,164 @@
+package io.streamlift.cli.trial;
+
+import static java.util.Objects.requireNonNull;
+
+import io.streamlift.client.BlockingClient;
+import io.streamlift.client.ClientOptions;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.local.LocalCluster;
+import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.workload.display.Display;
+import io.streamlift.workload.measure.Latencies;
+import io.streamlift.workload.report.Recording;
+import io.streamlift.workload.report.Summary;
+import io.streamlift.workload.report.Verdict;
+import io.streamlift.workload.report.Words;
+import io.streamlift.workload.run.MainJob;
+import io.streamlift.workload.run.Onlooker;
+import io.streamlift.workload.run.Runner;
+import io.streamlift.workload.run.Site;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "demo",
+        header = "Watch streams grow from one node to three under load, and survive a dead disk.",
+        description =
+                "Starts a cluster of real processes, loads it at factor 1, and takes every stream to factor 3 while"
+                        + " clients keep writing. Then it kills one of the original owners, deletes its disk, and reads every"
+                        + " event back. Takes about a minute, and exits 0 only if nothing was lost.")
+public final class DemoCommand implements Callable<Integer> {
+    private static final boolean SMALL_MACHINE = Runtime.getRuntime().availableProcessors() < 8;
+
+    @Option(names = "--streams", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    int streams = 100_000;
+
+    @Option(
+            names = "--hot-rate",
+            paramLabel = "N",
+            description = "Appends/s to the hot stream. Default: ${DEFAULT-VALUE}.")
+    int hotRate = 4000;
+
+    @Option(
+            names = "--rate",
+            paramLabel = "N",
+            description = "Appends/s to the others. Default here: ${DEFAULT-VALUE}.")
+    int rate = SMALL_MACHINE ? 500 : 6000;
+
+    @Option(names = "--seconds", paramLabel = "S", description = "The length of a phase. Default: ${DEFAULT-VALUE}.")
+    int seconds = 8;
+
+    @Option(names = "--dir", paramLabel = "DIR", description = "Make the cluster under DIR. Default: a temporary one.")
+    @Nullable
+    Path dir;
+
+    @Option(names = "--stay", description = "Leave the cluster running afterwards, under light load, until Ctrl-C.")
+    boolean stay;
+
+    @Spec
+    CommandSpec command;
+
+    @Override
+    public Integer call() throws IOException {
+        PrintWriter out = command.commandLine().getOut();
+        MainJob job = new MainJob(streams, SMALL_MACHINE ? 3 : 5, rate, hotRate, seconds);
+        Display display = Display.on(out);
+        Onlooker guide = new Onlooker() {
+            private String console = "";
+
+            @Override
+            public void started(LocalCluster cluster) {
+                console = survivorOf(job, cluster).http();
+                display.say("Watch it in the console: " + console);
+            }
+
+            @Override
+            public void ended(LocalCluster cluster, Recording recording) {
+                report(recording, out);
+                if (stay) {
+                    stay(cluster, console, out);
+                }
+            }
+        };
+        return passed(Runner.run(job.demo(), new Site.Own(dir, false, false, null), display, guide)
+                        .verdict())
+                ? 0
+                : 1;
+    }
+
+    /** A node other than the one that the demo will destroy. */
+    private static LocalProcess survivorOf(MainJob job, LocalCluster cluster) {
+        try (StreamliftClient client = StreamliftClient.connect(ClientOptions.of(cluster.addresses()))) {
+            ClusterView view = BlockingClient.await(client.view());
+            String doomed = requireNonNull(
+                            view.node(view.slotOf(job.hotStreamOfDemo()).get(0)))
+                    .name();
+            return cluster.nodes().stream()
+                    .filter(node -> !node.name().equals(doomed))
+                    .findFirst()
+                    .orElseThrow();
+        }
+    }
+
+    private static void stay(LocalCluster cluster, String console, PrintWriter out) {
+        out.println();
+        out.println("The cluster stays up until Ctrl-C, which deletes it. People are posting to " + Chatter.PREFIX
+                + "0 and its neighbours.");
+        out.println("Watch " + console + " and try:");
+        out.println("  bin/streamlift wave start --prefix " + Chatter.PREFIX + " --factor 3 --dir " + cluster.dir());
+        out.println(
+                "  bin/streamlift cluster stop " + cluster.nodes().getLast().name() + " --kill --dir " + cluster.dir());
+        out.flush();
+        try (StreamliftClient client = StreamliftClient.connect(ClientOptions.of(cluster.addresses()))) {
+            Chatter.untilInterrupted(client);
+        }
+    }
+
+    /** The format excuses a stream that had only the dead node. After this wave there must be none. */
+    private static boolean passed(Verdict verdict) {
+        return verdict.passed() && verdict.lostStreams() == 0;
+    }
+
+    private static void report(Recording recording, PrintWriter out) {
+        out.println();
+        out.println(row("Appends", "count", "failed", "p50", "p99", "slowest"));
+        out.println(row("before the wave", recording.phase(MainJob.BEFORE)));
+        out.println(row("during the wave", recording.waves().getFirst().span()));
+        out.println(row("after the wave", recording.phase(MainJob.AFTER)));
+        out.println(row("losing a node", recording.phase(MainJob.CRASH)));
+        out.println();
+        Verdict verdict = recording.verdict();
+        if (passed(verdict)) {
+            out.println("PASSED: all " + Words.count(verdict.eventsRead()) + " events of "
+                    + Words.count(verdict.streamsRead()) + " streams are still there, byte for byte.");
+        } else if (verdict.passed()) {
+            out.println("FAILED: " + Words.count(verdict.lostStreams()) + " streams were lost.");
+        } else {
+            Summary.verdict(verdict).forEach(out::println);
+        }
+        out.flush();
+    }
+
+    private static String row(String label, Recording.Span span) {
+        Latencies appends = span.tally().all().appends();
+        return row(
+                label,
+                Words.count(appends.count()),
+                Words.count(appends.failed()),
+                Words.millis(appends.millisAt(0.5)),
+                Words.millis(appends.millisAt(0.99)),
+                Words.millis(appends.millisAt(1)));
+    }
+
+    private static String row(String label, String count, String failed, String p50, String p99, String slowest) {
+        return Words.format("  %-16s %9s %7s %10s %10s %10s", label, count, failed, p50, p99, slowest);
+    }
+}

@@ -1,0 +1,125 @@
+package io.streamlift.cli.trial;
+
+import io.streamlift.faults.FaultRun;
+import io.streamlift.faults.RunOptions;
+import io.streamlift.faults.check.Verdict;
+import io.streamlift.faults.nemesis.Episode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "faults",
+        description = "Harm a cluster under load, and check what its clients saw against every promise.",
+        subcommands = {FaultsCommand.Run.class, FaultsCommand.Check.class})
+public final class FaultsCommand {
+    private FaultsCommand() {}
+
+    private static int show(Verdict verdict, CommandSpec spec) {
+        spec.commandLine().getOut().println(verdict.report().stripTrailing());
+        return verdict.passed() ? 0 : 1;
+    }
+
+    @Command(
+            name = "run",
+            description = {
+                "Start a local cluster, harm it under load and waves, heal it, read it back and check the record.",
+                "With --connect, only load and check a running cluster, while you supply the faults."
+            },
+            footer = {
+                "%nExamples:",
+                "  streamlift faults run --seed 7",
+                "  streamlift faults run --minutes 1 --episodes storm,old_disk"
+            })
+    static final class Run implements Callable<Integer> {
+        @Spec
+        CommandSpec spec;
+
+        @Option(
+                names = "--seed",
+                paramLabel = "N",
+                description = "Fixes the faults and the mix of requests. Default: 1.")
+        long seed = 1;
+
+        @Option(
+                names = "--minutes",
+                paramLabel = "M",
+                description = "Default: 30, or until each episode has been played.")
+        double minutes = 30;
+
+        @Option(names = "--nodes", paramLabel = "N", description = "Default: 6.")
+        int nodes = 6;
+
+        @Option(names = "--streams", paramLabel = "N", description = "In use at any time. Default: 4,000.")
+        int streams = 4_000;
+
+        @Option(names = "--rate", paramLabel = "N", description = "Requests a second. Default: 3,000.")
+        int rate = 3_000;
+
+        @Option(
+                names = "--episodes",
+                split = ",",
+                paramLabel = "NAME",
+                description = "Default: all of ${COMPLETION-CANDIDATES}.")
+        @Nullable
+        List<Episode> episodes;
+
+        @Option(names = "--untimed", description = "Leave out the promises about time, on a small or busy machine.")
+        boolean untimed;
+
+        @Option(
+                names = "--connect",
+                split = ",",
+                paramLabel = "HOST:PORT",
+                description = "The nodes of a running cluster. The run's streams stay in it.")
+        @Nullable
+        List<String> seeds;
+
+        @Option(
+                names = "--out",
+                paramLabel = "DIR",
+                description = "For the record, the verdict and the logs. Default: a new temporary directory.")
+        @Nullable
+        Path out;
+
+        @Override
+        public Integer call() throws IOException, InterruptedException {
+            RunOptions options = new RunOptions(
+                    seed,
+                    Duration.ofSeconds(Math.round(minutes * 60)),
+                    streams,
+                    rate,
+                    episodes != null ? episodes : List.of(Episode.values()),
+                    !untimed);
+            Path dir = out != null ? out : Files.createTempDirectory("streamlift-faults");
+            PrintWriter progress = spec.commandLine().getErr();
+            progress.println("Recording in " + dir);
+            FaultRun run = new FaultRun(options, dir, progress::println);
+            return show(seeds != null ? run.onRunningCluster(seeds) : run.onLocalCluster(nodes), spec);
+        }
+    }
+
+    @Command(name = "check", description = "Check the saved record of a run again.")
+    static final class Check implements Callable<Integer> {
+        @Spec
+        CommandSpec spec;
+
+        @Parameters(paramLabel = "DIR", description = "The run's --out.")
+        Path dir;
+
+        @Override
+        public Integer call() {
+            return show(FaultRun.check(dir), spec);
+        }
+    }
+}

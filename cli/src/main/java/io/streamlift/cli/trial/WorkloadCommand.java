@@ -1,0 +1,203 @@
+package io.streamlift.cli.trial;
+
+import static io.streamlift.cli.session.Usage.require;
+
+import io.streamlift.cli.session.ClientSecurity;
+import io.streamlift.workload.display.Display;
+import io.streamlift.workload.format.Scaling;
+import io.streamlift.workload.format.Share;
+import io.streamlift.workload.format.WorkloadFile;
+import io.streamlift.workload.report.HtmlReport;
+import io.streamlift.workload.report.JsonReport;
+import io.streamlift.workload.report.Merger;
+import io.streamlift.workload.report.Recording;
+import io.streamlift.workload.report.Summary;
+import io.streamlift.workload.run.Plan;
+import io.streamlift.workload.run.Runner;
+import io.streamlift.workload.run.Site;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "workload",
+        header = "Run a file of traffic, waves and faults, and check every answer.",
+        description = "workloads/FORMAT.md describes the files, and docs/workloads.md the runs and their reports.")
+public final class WorkloadCommand {
+    @Spec
+    CommandSpec command;
+
+    static final class Load {
+        @Parameters(paramLabel = "FILE", description = "A workload, such as workloads/hearthline.json.")
+        Path file;
+
+        @Option(names = "--scale", paramLabel = "S", description = "Multiplies streams, nodes and rates. Default: 1.")
+        double scale = 1;
+
+        @Option(names = "--depth", paramLabel = "K", description = "Multiplies the length of histories. Default: 1.")
+        double depth = 1;
+
+        @Option(names = "--nodes", paramLabel = "N", description = "Start this many nodes, whatever the scale.")
+        @Nullable
+        Integer nodes;
+
+        @Option(
+                names = "--connect",
+                paramLabel = "HOST:PORT",
+                split = ",",
+                description = "Use the running cluster with these nodes, instead of starting one.")
+        List<String> seeds = List.of();
+
+        @Option(
+                names = "--share",
+                paramLabel = "i/n",
+                description = "With --connect: be runner i of n, counted from 0. Runner 0 starts the waves.")
+        String share = "0/1";
+
+        @Mixin
+        ClientSecurity security;
+
+        Plan plan(boolean paced, long cap) throws IOException {
+            if (!Files.isRegularFile(file)) {
+                throw new IllegalArgumentException("there is no file " + file);
+            }
+            return Plan.of(WorkloadFile.read(file), new Scaling(scale, depth, nodes), paced, cap);
+        }
+    }
+
+    static final class Conduct {
+        @Option(names = "--no-pacing", description = "Let waves copy with no regard for the latency of appends.")
+        boolean unpaced;
+
+        @Option(names = "--cap-mib", paramLabel = "MIB", description = "The most MiB/s that a node copies for a wave.")
+        double capMib;
+
+        @Option(
+                names = "--dir",
+                paramLabel = "DIR",
+                description = "Make the cluster under DIR. Default: a temporary one.")
+        @Nullable
+        Path dir;
+
+        @Option(names = "--keep", description = "Leave the cluster's data and logs behind.")
+        boolean keep;
+
+        @Option(names = "--drop-caches", description = "Drop the page cache before the first phase, if permitted.")
+        boolean dropCaches;
+
+        @Option(names = "--profile", paramLabel = "DIR", description = "Put a JFR profile of each process in DIR.")
+        @Nullable
+        Path profiles;
+
+        @Option(
+                names = "--start-at",
+                paramLabel = "TIME",
+                description = "With --connect: begin the first phase then, in Unix seconds or as 2027-01-31T12:00:00Z.")
+        @Nullable
+        String startAt;
+
+        @Option(names = "--preloaded", description = "With --connect: 'workload preload' has loaded this share.")
+        boolean preloaded;
+
+        @Option(names = "--secure", description = "Give the cluster TLS, and the load a token.")
+        boolean secure;
+
+        Site site(Load load) {
+            Share share = Share.parse(load.share);
+            if (load.seeds.isEmpty()) {
+                require(
+                        share.of() == 1 && startAt == null && !preloaded,
+                        "--share, --start-at and --preloaded need --connect");
+                return new Site.Own(dir, keep, dropCaches, profiles, secure);
+            }
+            require(
+                    dir == null && !keep && !dropCaches && profiles == null && !secure,
+                    "--dir, --keep, --drop-caches, --profile and --secure do not go with --connect");
+            require(share.of() == 1 || startAt != null, "runners that share a workload need --start-at");
+            return new Site.Running(
+                    load.seeds,
+                    share,
+                    startAt == null ? null : instantOf(startAt),
+                    preloaded,
+                    load.security.credentials());
+        }
+
+        private static Instant instantOf(String time) {
+            return time.matches("\\d{1,12}") ? Instant.ofEpochSecond(Long.parseLong(time)) : Instant.parse(time);
+        }
+    }
+
+    static final class Destination {
+        @Option(
+                names = "--report",
+                required = true,
+                paramLabel = "R.json",
+                description = "Where to write the report. A page with plots goes beside it, as R.html.")
+        Path json;
+
+        /** Found out now, not after an hour's run. */
+        void prepare() throws IOException {
+            Path parent = Files.createDirectories(json.toAbsolutePath().resolveSibling(""));
+            require(Files.isWritable(parent) && !Files.isDirectory(json), "cannot write " + json);
+        }
+
+        int write(Recording recording, PrintWriter out) throws IOException {
+            Path page = json.resolveSibling(json.getFileName().toString().replaceFirst("\\.json$", "") + ".html");
+            Files.writeString(json, JsonReport.of(recording));
+            Files.writeString(page, HtmlReport.of(recording));
+            out.println("\nThe report is in " + json + ", and its plots in " + page + ".\n");
+            out.println(Summary.text(recording));
+            out.flush();
+            return recording.verdict().passed() ? 0 : 1;
+        }
+    }
+
+    @Command(
+            header = "Run a workload on a cluster of its own, or on a running one.",
+            description = "Exits 0 only if every action and fault was carried out and every check holds.",
+            footer = "%n  streamlift workload run workloads/hearthline.json --scale 0.002 --report r.json")
+    int run(@Mixin Load load, @Mixin Conduct conduct, @Mixin Destination report) throws IOException {
+        require(conduct.capMib >= 0, "--cap-mib cannot be negative");
+        Plan plan = load.plan(!conduct.unpaced, (long) Math.ceil(conduct.capMib * (1 << 20)));
+        Site site = conduct.site(load);
+        report.prepare();
+        return report.write(Runner.run(plan, site, Display.on(out())), out());
+    }
+
+    @Command(
+            header = "Load a running cluster with a workload's history, and stop.",
+            description = "Afterwards runners can agree on a start without guessing how long loading takes.")
+    void preload(@Mixin Load load) throws IOException {
+        require(!load.seeds.isEmpty(), "preload needs --connect");
+        Site.Running site =
+                new Site.Running(load.seeds, Share.parse(load.share), null, false, load.security.credentials());
+        Runner.preload(load.plan(true, 0), site, Display.on(out()));
+    }
+
+    @Command(header = "Add up the reports of the runners that shared a workload.")
+    int merge(@Parameters(paramLabel = "PART.json", arity = "1..*") List<Path> parts, @Mixin Destination report)
+            throws IOException {
+        List<Recording> recordings = new ArrayList<>();
+        for (Path part : parts) {
+            require(Files.isRegularFile(part), "there is no file " + part);
+            recordings.add(JsonReport.read(part));
+        }
+        report.prepare();
+        return report.write(Merger.merge(recordings), out());
+    }
+
+    private PrintWriter out() {
+        return command.commandLine().getOut();
+    }
+}

@@ -1,0 +1,44 @@
+package io.streamlift.cli.wave;
+
+import io.streamlift.cli.session.Output;
+import io.streamlift.cli.session.Session;
+import io.streamlift.cli.session.Target;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.WaveStatus;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import picocli.CommandLine.Option;
+
+/** Gives a command that starts or shows a wave {@code --watch}. */
+public final class Watch {
+    private static final long POLL_MILLIS = 500;
+    private static final int POLLS_IN_RATE = 20;
+
+    @Option(names = "--watch", description = "Show progress until the wave ends. Interrupting leaves it running.")
+    boolean enabled;
+
+    private record Sample(long nanos, long upgraded) {}
+
+    /** Makes a request that is answered by a wave. When watching, fails unless every stream reaches the goal. */
+    public int show(Target target, AdminRequest request, Output output) throws InterruptedException {
+        try (Session session = target.connect()) {
+            WaveStatus wave = session.wave(request);
+            Deque<Sample> recent = new ArrayDeque<>();
+            while (enabled && !wave.hasEnded()) {
+                WaveView view = WaveView.of(wave, rate(recent, new Sample(System.nanoTime(), wave.upgraded())));
+                output.progress(view, view.line());
+                Thread.sleep(POLL_MILLIS);
+                wave = session.wave(new AdminRequest.GetWave(wave.id()));
+            }
+            WaveView view = WaveView.of(wave);
+            output.print(view, view.line());
+            return !enabled || (wave.state() == WaveStatus.State.DONE && wave.lost() == 0) ? 0 : 1;
+        }
+    }
+
+    private static double rate(Deque<Sample> recent, Sample now) {
+        recent.addLast(now);
+        Sample then = recent.size() > POLLS_IN_RATE ? recent.removeFirst() : recent.getFirst();
+        return Math.max(0, now.upgraded - then.upgraded) * 1e9 / Math.max(1, now.nanos - then.nanos);
+    }
+}

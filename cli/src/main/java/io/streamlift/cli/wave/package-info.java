@@ -1,0 +1,2 @@
+/** Commands that start, watch and steer waves. */
+package io.streamlift.cli.wave;
