@@ -18,6 +18,8 @@ import io.streamlift.protocol.cluster.StreamRecord;
  *
  * <p>A change is a compare-and-set on the record. Like any new epoch it ends the ballot, and the request is answered
  * only by a round of the next one, by when no other node can serve a read under the old record.
+ *
+ * <p>A registry write fences nobody. So a change that relies on where the stream ends first closes it, as a move goes joint.
  */
 final class Keeper {
     private final ShardContext shard;
@@ -79,54 +81,75 @@ final class Keeper {
         });
     }
 
-    /**
-     * Stops appends if the change must wait for those already written, and says whether it did. Each that commits moves
-     * the old count on, and what that takes must not come back under a looser one.
-     */
-    boolean holdAppendsFor(Request.Retain request) {
-        boolean waits = request.ifEpoch() == replica.record().epoch() && loosensCount(request);
-        if (waits) {
-            shard.proposals.announce(replica);
-        }
-        return waits;
-    }
-
     /** Serves a request whose round has been confirmed. */
     void serve(Call call, Request.Retain request) {
         StreamRecord record = replica.record();
-        long end = replica.log().committed().position();
+        StreamLog log = replica.log();
+        long end = log.committed().position();
         boolean conditional = request.expected() != Request.ANY_POSITION;
-        if (request.ifEpoch() != record.epoch()
-                || (conditional
-                        && (request.expected() != end || replica.log().last().position() != end))) {
+        if (request.ifEpoch() != record.epoch()) {
             call.answer(new Response.Retained(call.id(), record, firstKept(), end));
+        } else if (conditional && (request.expected() != end || log.last().position() != end)) {
+            call.answer(new Response.Retained(call.id(), record, firstKept(), end));
+            if (replica.state().isClosed()) {
+                shard.proposals.fence(replica);
+            }
         } else if (request.wanted().firstPosition() > end) {
             call.fail(ErrorCode.INVALID, "the stream ends at " + end);
         } else if (shard.registrar.isOverloaded()) {
             call.fail(ErrorCode.REFUSED, "the node is overloaded");
-        } else {
+        } else if (replica.state().isClosed() || !(conditional || loosensCount(request))) {
             // What the old limits have taken must stay gone under the new.
-            change(call, request.wanted().from(firstKept()), conditional || loosensCount(request));
+            change(call, request.wanted().from(firstKept()));
+        } else if (record.isMoving()) {
+            // In this epoch a joint ballot belongs to the move. The client asks again in the next.
+            change(call, record.retention());
+        } else {
+            close(call);
         }
     }
 
-    private void change(Call call, Retention wanted, boolean holdsAppends) {
+    /** Only the registry can open a closed stream again, so it must first be seen to work. */
+    private void close(Call call) {
+        int epoch = replica.record().epoch();
+        changesOut++;
+        shard.registrar.witness(works -> {
+            changesOut--;
+            if (!works) {
+                call.fail(ErrorCode.REFUSED, "the registry did not answer");
+                return;
+            }
+            if (replica.record().epoch() == epoch) {
+                leader.close();
+            }
+            serveAgain(call);
+        });
+    }
+
+    private void change(Call call, Retention wanted) {
         int epoch = replica.record().epoch();
         changesOut++;
         call.markWritten();
         shard.stats.count(Stat.RETENTION_CHANGES);
-        shard.proposals.propose(replica, wanted, holdsAppends, record -> {
+        shard.proposals.propose(replica, wanted, record -> {
             changesOut--;
             if (record == null || record.epoch() <= epoch) {
                 call.fail(ErrorCode.UNKNOWN, "the registry did not take the change");
-            } else if (leader.isResigned()) {
-                call.redirect(record, NodeList.NOBODY);
             } else {
-                leader.serve(call);
+                serveAgain(call);
             }
         });
     }
 
+    private void serveAgain(Call call) {
+        if (leader.isResigned()) {
+            call.redirect(replica.record(), NodeList.NOBODY);
+        } else {
+            leader.serve(call);
+        }
+    }
+
+    /** Each append that commits moves the old count on, and what that takes must not come back under a looser one. */
     private boolean loosensCount(Request.Retain request) {
         return countOf(request.wanted()) > countOf(replica.record().retention());
     }

@@ -96,6 +96,16 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         seekBallot(false);
     }
 
+    /** Seeks a ballot that takes no appends, if it leads under one that does. */
+    void close() {
+        if (term != null && !resigned && !term.ballot().joint()) {
+            shard.stats.count(Stat.STREAMS_CLOSED);
+            endBallot();
+            seekBallot(true);
+            shard.proposals.announce(replica);
+        }
+    }
+
     public void serve(Call call) {
         enqueue(call);
         leaders.keepTicking(this);
@@ -176,6 +186,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
             appends.forgetIds();
         }
         noteHeadway();
+        shard.proposals.settle(replica);
         reads.takeAll().forEach(this::enqueue);
         progressed();
     }
@@ -350,6 +361,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
                 && term != null
                 && term.isIdle()
                 && !replica.record().isMoving()
+                && !replica.state().isClosed()
                 && (preferred == shard.self() || !shard.peers.isAlive(preferred));
     }
 

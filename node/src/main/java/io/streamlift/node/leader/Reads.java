@@ -62,14 +62,7 @@ final class Reads {
                 case Request.Read read ->
                     Pages.serve(shard, replica, call, read, keeper.get().firstKept());
                 case Request.Append append -> answerConflict(call, append, ready.end());
-                case Request.Retain retain -> {
-                    long last = replica.log().last().position();
-                    if (!term.hasCommitted(last) && keeper.get().holdAppendsFor(retain)) {
-                        pending.add(new Pending(call, ready.round(), last));
-                    } else {
-                        keeper.get().serve(call, retain);
-                    }
-                }
+                case Request.Retain retain -> keeper.get().serve(call, retain);
                 case Request.Subscribe _ -> subscribe.accept((Subscription) call);
             }
         }

@@ -9,7 +9,8 @@ import io.streamlift.protocol.wire.WireWriter;
 /**
  * One attempt to lead a stream. Ballots are ordered by their fields, in the order given.
  *
- * @param joint whether it needs a majority of the record's next quorum as well as of its present one
+ * @param joint whether it is the last kind of its epoch, taken before the registry is asked to end that. In a move it needs
+ *     a majority of the next quorum too; otherwise it closes the stream to appends
  * @param boot keeps a restarted node from ever using a ballot twice
  */
 public record Ballot(int epoch, boolean joint, int term, int node, int boot) implements Comparable<Ballot> {

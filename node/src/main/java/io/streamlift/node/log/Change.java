@@ -30,7 +30,7 @@ public sealed interface Change {
     record Prove(int boot) implements Change {}
 
     /** Notes that in this boot the registry is asked to change the record. Only a later epoch ends the doubt. */
-    record Propose(int boot, boolean holdsAppends) implements Change {}
+    record Propose(int boot) implements Change {}
 
     static Change read(WireReader in) {
         int tag = in.u8();
@@ -42,7 +42,7 @@ public sealed interface Change {
             case 4 -> new Doubt(NodeList.read(in));
             case 5 -> new Prove(in.varint());
             case 6 -> new Skip(Point.read(in, Ballot.NONE), in.varlong());
-            case 7 -> new Propose(in.varint(), in.bool());
+            case 7 -> new Propose(in.varint());
             default -> throw new MalformedException("unknown change " + tag);
         };
     }
@@ -80,10 +80,9 @@ public sealed interface Change {
                 end.write(out, Ballot.NONE);
                 out.varint(lastTimeMillis);
             }
-            case Propose(var boot, var holdsAppends) -> {
+            case Propose(var boot) -> {
                 out.u8(7);
                 out.varint(boot);
-                out.bool(holdsAppends);
             }
         }
     }

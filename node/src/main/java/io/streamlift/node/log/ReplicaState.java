@@ -31,8 +31,6 @@ public final class ReplicaState {
     /** The boot in which this node first asked for a change to the record of this epoch, or 0. */
     private int proposedBoot;
 
-    private boolean proposalHoldsAppends;
-
     /** Whether storage has been given any chunk. It may have some beyond the end of the log. */
     private boolean hasHistory;
 
@@ -62,7 +60,7 @@ public final class ReplicaState {
             state.hasHistory = in.bool();
             state.stagedEnd = in.varlong();
             state.proposedBoot = in.varint();
-            state.proposalHoldsAppends = state.isRecordInDoubt() && in.bool();
+
             state.log = StreamLog.read(in, state.promised);
             state.sealedFloor = state.log.floor();
         }
@@ -91,9 +89,7 @@ public final class ReplicaState {
         scratch.bool(hasHistory);
         scratch.varint(stagedEnd);
         scratch.varint(proposedBoot);
-        if (isRecordInDoubt()) {
-            scratch.bool(proposalHoldsAppends);
-        }
+
         log.write(scratch, promised);
         long truncateBelow = log.floor() > sealedFloor ? log.floor() : 0;
         sealedFloor = log.floor();
@@ -166,10 +162,7 @@ public final class ReplicaState {
                 waitsFor = NodeList.EMPTY;
                 provenBoot = boot;
             }
-            case Change.Propose(var boot, var holdsAppends) -> {
-                proposedBoot = isRecordInDoubt() ? proposedBoot : boot;
-                proposalHoldsAppends |= holdsAppends;
-            }
+            case Change.Propose(var boot) -> proposedBoot = proposedBoot == 0 ? boot : proposedBoot;
         }
     }
 
@@ -177,7 +170,6 @@ public final class ReplicaState {
         check(newer.epoch() >= record.epoch(), "epochs only rise", newer, record);
         if (newer.epoch() > record.epoch()) {
             proposedBoot = 0;
-            proposalHoldsAppends = false;
         }
         record = Shared.RECORDS.of(newer);
     }
@@ -206,17 +198,18 @@ public final class ReplicaState {
                 || (promiseIsOwn && !inSync && record.factor() > 1);
     }
 
-    /** Whether the registry may have made, or may yet make, a change that this node asked for. */
+    /** Whether the registry may have made, or may yet make, a change of retention in this epoch. */
     public boolean isRecordInDoubt() {
-        return proposedBoot != 0;
+        return proposedBoot != 0 || isClosed();
+    }
+
+    /** Whether the promise is a joint ballot with no next quorum: one that takes no appends, and that only a new epoch ends. */
+    public boolean isClosed() {
+        return promised.joint() && promised.epoch() == record.epoch() && !record.isMoving();
     }
 
     public int proposedBoot() {
         return proposedBoot;
-    }
-
-    public boolean proposalHoldsAppends() {
-        return proposalHoldsAppends;
     }
 
     /** Whether nothing was ever stored. */

@@ -11,6 +11,9 @@ import io.streamlift.protocol.registry.RecordChange;
  * Changes of retention on their way through the registry. The record that one leaves is settled, so no job would ever
  * tell the quorum of it if the answer were lost. The proposer therefore keeps its record in doubt, durably, until it has
  * learnt a later epoch: after that the change has either been made or never can be.
+ *
+ * <p>A change that relies on where the stream ends is proposed only under a closed ballot. That puts the doubt on a
+ * majority, so whoever takes over inherits it, and takes no append until it has settled it.
  */
 public final class Proposals {
     private static final long RETRY_MILLIS = 250;
@@ -24,19 +27,18 @@ public final class Proposals {
         this.shard = shard;
     }
 
-    /** Holds appends back for a change that is about to be proposed. If it never is, the doubt is settled like any. */
+    /** Leaves a stream closed for a change that is about to be proposed. If it never is, the doubt is settled like any. */
     public void announce(Replica replica) {
         begin(replica);
-        shard.replicas.propose(replica, true);
         end(replica, ANNOUNCED_MILLIS);
     }
 
     /** Asks for the change in the replica's epoch. {@code done} runs once any answer has been learnt. */
-    public void propose(Replica replica, Retention wanted, boolean holdsAppends, Registrar.Outcome done) {
+    public void propose(Replica replica, Retention wanted, Registrar.Outcome done) {
         RecordChange change =
                 new RecordChange.Retain(replica.stream(), replica.record().epoch(), wanted);
         begin(replica);
-        shard.replicas.propose(replica, holdsAppends);
+        shard.replicas.propose(replica);
         // The registry witnesses the disk with the change, so a disk from before the doubt is then known to be old.
         shard.replicas.afterDurable(replica, () -> send(replica, change, done));
     }
@@ -46,9 +48,13 @@ public final class Proposals {
      * still be on its way. A change to the same retention takes the epoch from it.
      */
     public void settle(Replica replica) {
-        if (!replica.state().isRecordInDoubt() || replica.proposalsOut > 0) {
-            return;
+        if (replica.state().isRecordInDoubt() && replica.proposalsOut == 0) {
+            fence(replica);
         }
+    }
+
+    /** Ends the doubt, whatever is under way. */
+    public void fence(Replica replica) {
         begin(replica);
         if (shard.registrar.isOverloaded()) {
             end(replica, RETRY_MILLIS);
@@ -61,12 +67,12 @@ public final class Proposals {
 
     /** Whether a change may have been made, and even answered, in a boot of which the disk has lost the end. */
     public boolean holdsReads(ReplicaState state) {
-        return state.isRecordInDoubt() && state.proposedBoot() != shard.membership.boot();
+        return state.proposedBoot() != 0 && state.proposedBoot() != shard.membership.boot();
     }
 
     /** The same, or whether a change may yet be made that relies on the stream ending where it does. */
     public boolean holdsAppends(ReplicaState state) {
-        return state.proposalHoldsAppends() || holdsReads(state);
+        return state.isClosed() || holdsReads(state);
     }
 
     private void send(Replica replica, RecordChange change, Registrar.Outcome done) {

@@ -173,8 +173,8 @@ public final class Replicas {
     }
 
     /** Puts the record in doubt. See {@link Proposals}. */
-    void propose(Replica replica, boolean holdsAppends) {
-        change(replica, new Change.Propose(membership.boot(), holdsAppends));
+    void propose(Replica replica) {
+        change(replica, new Change.Propose(membership.boot()));
     }
 
     /** Runs the task once every change to the replica so far is durable. */

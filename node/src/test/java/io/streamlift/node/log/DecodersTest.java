@@ -80,7 +80,7 @@ class DecodersTest {
     void journalChanges() {
         List<Change> changes = new ArrayList<>(CHANGES);
         changes.add(new Change.Skip(POINT, 5));
-        changes.add(new Change.Propose(2, true));
+        changes.add(new Change.Propose(2));
         changes.add(new Change.Drop(3, RECORD));
         for (Change change : changes) {
             WireWriter out = new WireWriter();
