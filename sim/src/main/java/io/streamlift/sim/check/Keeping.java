@@ -2,6 +2,7 @@ package io.streamlift.sim.check;
 
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
@@ -9,9 +10,7 @@ import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.sim.world.Violation;
 import io.streamlift.sim.world.World;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * P8 for one stream: what must be gone, and what may be. Answers pass through here on their way to {@link
@@ -32,8 +31,8 @@ public final class Keeping {
     private final StreamHistory history;
     private final List<Past> past = new ArrayList<>();
 
-    /** With what had gone when they were first asked for. What the old limits take after that, the new may keep. */
-    private final Map<RetentionChange.Limits, Long> limitsAsked = new HashMap<>();
+    /** Those that are open, and those that ended unknown in the record's present epoch. */
+    private final List<Change> changes = new ArrayList<>();
 
     private Retention recorded = Retention.EVERYTHING;
 
@@ -41,10 +40,6 @@ public final class Keeping {
     private long confirmedSinceNanos;
 
     private long goneBelow;
-    private long truncationAsked;
-    private boolean forGoodAsked;
-    private int openDeletions;
-    private long lastDeletionEndedNanos = -1;
 
     Keeping(World world, StreamHistory history) {
         this.world = world;
@@ -64,42 +59,40 @@ public final class Keeping {
                 confirmed && recorded.deleted());
     }
 
-    public void called(RetentionChange change) {
-        truncationAsked = Math.max(truncationAsked, change.before());
-        forGoodAsked |= change.forGood();
-        openDeletions += change.before() == Request.END ? 1 : 0;
-        if (change.limits() != null) {
-            limitsAsked.merge(change.limits(), goneBelow, Math::min);
-        }
+    /** A call begins. */
+    public Change called(RetentionChange wanted, long expected) {
+        changes.add(new Change(wanted, expected, outset()));
+        return changes.getLast();
     }
 
-    /** The call has ended, in whatever way. */
-    public void ended(RetentionChange change) {
-        if (change.before() == Request.END) {
-            openDeletions--;
-            lastDeletionEndedNanos = world.nowNanos();
+    /** The call has ended. Only if it ended unknown may it take effect later. */
+    public void ended(Change change, Response answer) {
+        change.endedNanos = world.nowNanos();
+        ErrorCode code = answer instanceof Response.Failure failure ? failure.code() : null;
+        if (code != ErrorCode.UNKNOWN) {
+            changes.remove(change);
         }
+        boolean denied = answer instanceof Response.WrongPosition || code == ErrorCode.REFUSED;
+        require(!denied || !change.tookEffect, change + " took effect, but was answered " + answer);
     }
 
-    /** The registry has changed the stream's record. */
+    /** The registry has given the stream's record a new epoch, which shuts out what was asked of the old one. */
     public void recorded(Retention next) {
-        if (next.equals(recorded)) {
-            return;
+        if (!next.equals(recorded)) {
+            adopt(next);
         }
+        changes.removeIf(change -> change.endedNanos != Change.OPEN);
+    }
+
+    private void adopt(Retention next) {
         require(recorded.mayBecome(next), "its retention went from " + recorded + " to " + next);
-        require(!next.deleted() || forGoodAsked, "it was deleted for good, which nobody asked for");
-        require(
-                limitsOf(next).equals(limitsOf(recorded)) || limitsAsked.containsKey(limitsOf(next)),
-                "nobody asked for " + next);
+        List<Change> causes =
+                changes.stream().filter(change -> accountsFor(change, next)).toList();
+        require(!causes.isEmpty(), "nobody asked for " + next + " after " + recorded + ", only for " + changes);
+        causes.getFirst().tookEffect |= causes.size() == 1;
         long first = next.firstPosition();
-        require(
-                first <= truncationAsked
-                        || mayHaveBeenDeleted(first - 1)
-                        || mayBeGoneBelow(first, 0)
-                        || limitsAllow(next, first),
-                "it was truncated before " + first + ", which nobody asked for");
         if (!limitsOf(next).equals(limitsOf(recorded))) {
-            goneBelow = Math.min(goneBelow, Math.max(first, limitsAsked.getOrDefault(limitsOf(next), goneBelow)));
+            goneBelow = Math.min(goneBelow, Math.max(first, causes.getFirst().outset.goneBelow));
         }
         past.add(new Past(recorded, world.nowNanos(), history.highestPossibleEnd()));
         recorded = next;
@@ -108,7 +101,9 @@ public final class Keeping {
     }
 
     /** A change, or a question, was answered. */
-    public void retained(Outset outset, RetentionChange change, long expected, Response.Retained answer) {
+    public void retained(Change call, Response.Retained answer) {
+        Outset outset = call.outset;
+        RetentionChange change = call.wanted;
         Retention now = answer.record().retention();
         long end = answer.nextPosition();
         requireAlive(outset);
@@ -120,7 +115,7 @@ public final class Keeping {
         history.toldEnd(outset.end, end);
         long least = change.before() != Request.END
                 ? change.before()
-                : Math.max(expected, Math.min(outset.end, history.knownEnd()));
+                : Math.max(call.expected, Math.min(outset.end, history.knownEnd()));
         require(
                 now.firstPosition() >= least
                         && (change.limits() == null || change.limits().equals(limitsOf(now))),
@@ -136,12 +131,10 @@ public final class Keeping {
     }
 
     /** A change was told that the stream ends elsewhere. */
-    public void conflicted(Outset outset, long expected, long end) {
-        requireAlive(outset);
-        require(
-                expected != Request.ANY_POSITION && expected != end,
-                "expecting " + expected + " met a conflict at " + end);
-        history.toldEnd(outset.end, end);
+    public void conflicted(Change change, long end) {
+        requireAlive(change.outset);
+        require(change.isConditional() && change.expected != end, change + " met a conflict at " + end);
+        history.toldEnd(change.outset.end, end);
     }
 
     /** Any request was answered "deleted". */
@@ -238,10 +231,21 @@ public final class Keeping {
                                 >= retention.maxAgeMillis());
     }
 
-    /** "Delete all" takes nothing that was sent after it had ended. */
-    private boolean mayHaveBeenDeleted(long position) {
-        Append append = history.appendAt(position);
-        return openDeletions > 0 || (append == null ? 0 : append.begunNanos) <= lastDeletionEndedNanos;
+    /** Whether that one change can have made the record so. It may also write down what the old limits had taken. */
+    private boolean accountsFor(Change change, Retention next) {
+        RetentionChange wanted = change.wanted;
+        long first = next.firstPosition();
+        if (wanted.forGood() != next.deleted()
+                || !limitsOf(next).equals(wanted.limits() == null ? limitsOf(recorded) : wanted.limits())
+                || (change.isConditional() && first > change.expected)) {
+            return false;
+        }
+        if (wanted.before() != Request.END) {
+            return first == wanted.before() || (first > wanted.before() && mayBeGoneBelow(first, 0));
+        }
+        // "Delete all" takes nothing that was sent after it had ended.
+        Append last = history.appendAt(first - 1);
+        return last == null || last.begunNanos <= change.endedNanos || mayBeGoneBelow(first, 0);
     }
 
     private void requireShowable(Outset outset, long position) {

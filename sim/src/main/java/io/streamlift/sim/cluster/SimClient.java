@@ -10,6 +10,7 @@ import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.wire.Hello;
 import io.streamlift.sim.check.Append;
+import io.streamlift.sim.check.Change;
 import io.streamlift.sim.check.Keeping;
 import io.streamlift.sim.check.StreamHistory;
 import io.streamlift.sim.world.Clock;
@@ -134,21 +135,20 @@ public final class SimClient {
 
     public void retain(SimStream stream, long expected, RetentionChange change, Consumer<Response> done) {
         Keeping keeping = stream.history().keeping();
-        Keeping.Outset outset = keeping.outset();
-        keeping.called(change);
-        call(stream, change, to -> core.retain(stream.name(), expected, change, timeoutMillis, to), response -> {
+        Change asked = keeping.called(change, expected);
+        call(stream, asked, to -> core.retain(stream.name(), expected, change, timeoutMillis, to), response -> {
             switch (response) {
                 case Response.Retained retained -> {
-                    keeping.retained(outset, change, expected, retained);
+                    keeping.retained(asked, retained);
                     cluster.count(change.forGood() ? "deletions_for_good" : "retention_answers");
                 }
-                case Response.WrongPosition conflict -> keeping.conflicted(outset, expected, conflict.nextPosition());
+                case Response.WrongPosition conflict -> keeping.conflicted(asked, conflict.nextPosition());
                 // It asked to truncate up to an end that has been lost since, as was permitted.
                 case Response.Failure failure
                 when failure.code() == ErrorCode.INVALID && stream.history().isForgiven() -> {}
                 default -> requireExcusable(stream, response);
             }
-            keeping.ended(change);
+            keeping.ended(asked, response);
             done.accept(response);
         });
     }

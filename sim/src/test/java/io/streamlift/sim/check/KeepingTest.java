@@ -3,6 +3,7 @@ package io.streamlift.sim.check;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
@@ -79,6 +80,34 @@ class KeepingTest {
     }
 
     @Test
+    void aConditionalDeletionReachesPastItsPosition() {
+        keeping.called(new RetentionChange(Request.END, null, false), END);
+        append();
+
+        breaks("nobody asked", () -> keeping.recorded(Retention.EVERYTHING.from(END + 1)));
+        keeping.recorded(Retention.EVERYTHING.from(END));
+    }
+
+    @Test
+    void aChangeThatWasDeniedTakesEffect() {
+        keeping.ended(keeping.called(new RetentionChange(4, null, false), END), failure(ErrorCode.REFUSED));
+        breaks("nobody asked", () -> keeping.recorded(Retention.EVERYTHING.from(4)));
+
+        Change change = keeping.called(new RetentionChange(4, null, false), END);
+        keeping.recorded(Retention.EVERYTHING.from(4));
+        breaks("took effect", () -> keeping.ended(change, new Response.WrongPosition(0, END + 1)));
+    }
+
+    @Test
+    void aChangeThatEndedUnknownOutlivesItsEpoch() {
+        keeping.ended(keeping.called(new RetentionChange(4, null, false), END), failure(ErrorCode.UNKNOWN));
+        keeping.ended(keeping.called(new RetentionChange(6, null, false), END), failure(ErrorCode.UNKNOWN));
+        keeping.recorded(Retention.EVERYTHING.from(4));
+
+        breaks("nobody asked", () -> keeping.recorded(Retention.EVERYTHING.from(6)));
+    }
+
+    @Test
     void aStreamIsSaidToBeDeletedTooEarlyOrNotAtAll() {
         breaks("said to be deleted", keeping::saidDeleted);
         change(new RetentionChange(Request.END, null, true), new Retention(END, 0, 0, true));
@@ -96,13 +125,16 @@ class KeepingTest {
     }
 
     private void change(RetentionChange change, Retention outcome) {
-        Keeping.Outset outset = keeping.outset();
-        keeping.called(change);
+        Change asked = keeping.called(change, Request.ANY_POSITION);
         keeping.recorded(outcome);
         StreamRecord record = new StreamRecord(2, NodeList.of(1), NodeList.EMPTY, outcome);
-        keeping.retained(
-                outset, change, Request.ANY_POSITION, new Response.Retained(0, record, outcome.firstKept(END), END));
-        keeping.ended(change);
+        Response.Retained answer = new Response.Retained(0, record, outcome.firstKept(events.size()), events.size());
+        keeping.retained(asked, answer);
+        keeping.ended(asked, answer);
+    }
+
+    private static Response failure(ErrorCode code) {
+        return new Response.Failure(0, code, "");
     }
 
     private static RetentionChange limits(long maxAgeMillis, long maxCount) {
