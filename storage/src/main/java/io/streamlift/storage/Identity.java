@@ -10,5 +10,6 @@ import org.jspecify.annotations.Nullable;
  * @param cluster null until the first boot
  * @param boot the last boot number the registry issued to this directory, or 0
  * @param registryPosition the highest the node had seen when this was saved
+ * @param nothingToTrim true only while no node runs on the directory, and no replica in it has limits left to apply
  */
-public record Identity(UUID token, @Nullable UUID cluster, int boot, long registryPosition) {}
+public record Identity(UUID token, @Nullable UUID cluster, int boot, long registryPosition, boolean nothingToTrim) {}

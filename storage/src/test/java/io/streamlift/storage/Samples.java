@@ -57,7 +57,7 @@ public final class Samples {
     }
 
     public static Identity identity(int boot) {
-        return new Identity(new UUID(1, 2), boot == 0 ? null : new UUID(3, 4), boot, 10L * boot);
+        return new Identity(new UUID(1, 2), boot == 0 ? null : new UUID(3, 4), boot, 10L * boot, boot % 2 == 1);
     }
 
     /** A copy with a few bits flipped, bytes replaced, or its length changed. */

@@ -17,6 +17,7 @@ import io.streamlift.storage.Identity;
 import io.streamlift.storage.NodeStorage;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /** Keeps a running node in touch with the registry: it sends heartbeats and acts on the answers. */
@@ -35,8 +36,9 @@ public final class Agent {
     private final Shunning shunning;
     private final Jobs jobs;
     private final Sweeper sweeper;
+    private final Reaper reaper;
     private final ActivityMeter activity;
-    private final Identity identity;
+    private final UUID token;
     private long sequence;
     private long journalPosition;
     private long registryPosition;
@@ -53,13 +55,14 @@ public final class Agent {
         this.shards = shards;
         this.home = shards.home();
         this.storage = storage;
-        this.identity = identity;
+        this.token = identity.token();
         this.retired = retired;
         comparison = new Comparison(shards, booted.toCompare());
         witnessing = new Witnessing(shards);
         shunning = new Shunning(shards, comparison, booted.shunned());
         jobs = new Jobs(shards);
         sweeper = new Sweeper(shards);
+        reaper = new Reaper(shards, identity.nothingToTrim());
         activity = new ActivityMeter(stats, home.nowMillis());
         registryPosition = identity.registryPosition();
         savedMillis = home.nowMillis();
@@ -68,7 +71,7 @@ public final class Agent {
     public void start() {
         comparison.tick();
         sweeper.start();
-        new Reaper(shards).start();
+        reaper.start();
         home.storage.scrub(this::mend);
         beat();
     }
@@ -97,10 +100,12 @@ public final class Agent {
         jobs.update(List.of());
         shards.ask(
                 Shard::stop,
-                () -> report(true, _ -> {
-                    saveRegistryPosition();
-                    done.run();
-                }));
+                () -> report(
+                        true,
+                        _ -> reaper.isFinished(nothingToTrim -> {
+                            save(nothingToTrim);
+                            done.run();
+                        })));
     }
 
     private void beat() {
@@ -178,12 +183,13 @@ public final class Agent {
         }
         jobs.update(pulse.jobs());
         if (home.nowMillis() - savedMillis > SAVE_MILLIS) {
-            saveRegistryPosition();
+            save(false);
         }
     }
 
-    private void saveRegistryPosition() {
+    private void save(boolean nothingToTrim) {
         savedMillis = home.nowMillis();
-        storage.save(new Identity(identity.token(), identity.cluster(), identity.boot(), registryPosition));
+        storage.save(new Identity(
+                token, home.membership.view().cluster(), home.membership.boot(), registryPosition, nothingToTrim));
     }
 }

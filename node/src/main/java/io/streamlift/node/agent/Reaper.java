@@ -4,15 +4,18 @@ import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.log.Summary;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.shard.Trimmer;
+import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.SealedState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Goes slowly round all the sealed states for those that have something to trim, since an idle stream has no timer. It
- * stops when a whole pass has met no stream with limits, and starts again when a shard learns of one.
+ * stops when a whole pass has met no stream with limits, and starts again when a shard learns of one. A clean stop records
+ * that it had stopped, so only a start after a crash owes a pass for want of knowing.
  */
 final class Reaper {
     private static final int PAGE = 512;
@@ -24,39 +27,53 @@ final class Reaper {
 
     private final Shards shards;
     private final ShardContext home;
-    private int passesLeft = 1;
+    private int passesLeft;
+    private boolean inPass;
 
-    Reaper(Shards shards) {
+    Reaper(Shards shards, boolean nothingToTrim) {
         this.shards = shards;
         this.home = shards.home();
+        passesLeft = nothingToTrim ? 0 : 1;
     }
 
     void start() {
-        home.host.schedule(PASS_PAUSE_MILLIS, this::consider);
+        inPass = false;
+        home.host.schedule(PASS_PAUSE_MILLIS, () -> gatherNews(this::consider));
     }
 
-    private void consider() {
+    /** Tells whether no replica has limits left to apply. The answer lasts only if the shards have stopped. */
+    void isFinished(Consumer<Boolean> answer) {
+        gatherNews(() -> answer.accept(passesLeft == 0 && !inPass));
+    }
+
+    private void gatherNews(Runnable done) {
         boolean[] news = new boolean[shards.count()];
         shards.ask(
-                (shard, done) -> {
+                (shard, taken) -> {
                     news[shard.context().index] = shard.trimmer().takeNews();
-                    done.run();
+                    taken.run();
                 },
                 () -> {
                     for (boolean each : news) {
                         passesLeft = each ? PASSES_AFTER_NEWS : passesLeft;
                     }
-                    if (passesLeft > 0) {
-                        passesLeft--;
-                        page(null);
-                    } else {
-                        start();
-                    }
+                    done.run();
                 });
+    }
+
+    private void consider() {
+        if (passesLeft > 0) {
+            passesLeft--;
+            inPass = true;
+            page(null);
+        } else {
+            start();
+        }
     }
 
     private void page(@Nullable StreamName after) {
         home.storage.scanStates(after, PAGE, states -> {
+            home.stats.add(Stat.REPLICAS_SCANNED, states.size());
             List<StreamName> due = new ArrayList<>();
             for (SealedState sealed : states) {
                 if (!Summary.of(sealed.stream(), sealed.state())

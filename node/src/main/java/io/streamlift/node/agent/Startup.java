@@ -26,6 +26,7 @@ public final class Startup {
 
     /** How starting ends. */
     public interface Listener {
+        /** {@code identity} is what the directory held before this boot. */
         void booted(RegistryReply.Booted booted, Identity identity, long journalPosition);
 
         void refused(String reason);
@@ -97,10 +98,10 @@ public final class Startup {
             switch (reply) {
                 case RegistryReply.Booted booted
                 when !request.damaged() -> {
-                    Identity saved = new Identity(
-                            identity.token(), booted.view().cluster(), booted.boot(), identity.registryPosition());
-                    storage.save(saved);
-                    listener.booted(booted, saved, request.position());
+                    UUID cluster = booted.view().cluster();
+                    storage.save(
+                            new Identity(identity.token(), cluster, booted.boot(), identity.registryPosition(), false));
+                    listener.booted(booted, identity, request.position());
                 }
                 case RegistryReply.Booted _ -> startAfresh("it is damaged", identity.cluster());
                 case RegistryReply.Retired(var reason) -> startAfresh(reason, identity.cluster());
@@ -127,7 +128,7 @@ public final class Startup {
     }
 
     private Identity newIdentity(@Nullable UUID cluster) {
-        Identity identity = new Identity(tokens.get(), cluster, 0, 0);
+        Identity identity = new Identity(tokens.get(), cluster, 0, 0, true);
         storage.save(identity);
         return identity;
     }

@@ -183,6 +183,43 @@ class RetentionTest {
     }
 
     @Test
+    void aCleanStartVisitsNoStreamIfNoneHasLimits() {
+        writeAndGrow("kept");
+        a.stop();
+        cluster.runFor(ofSeconds(5));
+        a.start();
+        cluster.runFor(ofMinutes(2));
+
+        assertThat(a.isServing()).isTrue();
+        assertThat(cluster.counters().getOrDefault("replicas_scanned_total", 0L))
+                .isZero();
+    }
+
+    @Test
+    void aLimitSetJustBeforeACleanStopIsAppliedAfterIt() {
+        stream.appendAndAwaitAck("x".repeat(20_000), "small");
+        stream.retainAndAwait(limits(10_000, Retention.UNLIMITED));
+        a.stop();
+        cluster.runFor(ofSeconds(5));
+        a.start();
+
+        cluster.verifySpaceComesBack();
+    }
+
+    @Test
+    void aLimitSetAfterACleanStartIsAppliedAfterACrash() {
+        stream.appendAndAwaitAck("x".repeat(20_000), "small");
+        a.stop();
+        cluster.runFor(ofSeconds(5));
+        a.start();
+        stream.retainAndAwait(limits(10_000, Retention.UNLIMITED));
+        a.crash();
+        a.start();
+
+        cluster.verifySpaceComesBack();
+    }
+
+    @Test
     void aReplicaThatMissedTheLiftingOfALimitDoesNotLetTheEventsExpire() {
         cluster.registry()
                 .administer(new AdminRequest.SetGracePeriod(ofMinutes(60).toMillis()));

@@ -67,6 +67,7 @@ public final class IdentityFile {
         }
         out.varint(identity.boot());
         out.varint(identity.registryPosition());
+        out.bool(identity.nothingToTrim());
         out.fixed32(Checksums.of(out.array(), 0, out.size()));
         return out.toByteArray();
     }
@@ -84,7 +85,9 @@ public final class IdentityFile {
                     "the data directory has format " + format + ", and this version reads only " + FORMAT));
         }
         try {
-            return new Identity(in.uuid(), in.bool() ? in.uuid() : null, in.varint(), in.varlong());
+            // Earlier versions wrote no last field.
+            return new Identity(
+                    in.uuid(), in.bool() ? in.uuid() : null, in.varint(), in.varlong(), in.hasMore() && in.bool());
         } catch (MalformedException e) {
             throw new DamagedException("the identity file is malformed", e);
         }
