@@ -34,6 +34,9 @@ public interface ShardStorage {
     /** Fetches sealed states, in order; null stands for a stream that has none. */
     void load(List<StreamName> streams, Consumer<List<byte @Nullable []>> loaded);
 
+    /** As {@link #load}, but in the background, and much quicker for names that rise and lie close together. */
+    void loadRising(List<StreamName> streams, Consumer<List<byte @Nullable []>> loaded);
+
     /**
      * Fetches consecutive whole chunks that overlap the positions {@code from} up to {@code toExclusive}, all of which
      * have been sealed. It starts at the low end, or at the high end if {@code backward}, and stops once it has

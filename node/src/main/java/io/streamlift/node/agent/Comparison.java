@@ -7,6 +7,7 @@ import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.NodeList;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,19 +73,35 @@ final class Comparison {
         cursor.atEnd = answer.resumeAfter() == null;
         cursor.question = new PeerMessage.Compare(home.membership.boot(), answer.resumeAfter());
         ask(peer, cursor);
-        shards.share(
-                answer.summaries(),
-                Summary::stream,
-                (shard, share, done) -> shard.auditor().compare(share, done),
-                () -> {
-                    if (cursor.pagesOpen-- == MAX_PAGES_OPEN) {
-                        ask(peer, cursor);
-                    }
-                    if (cursor.atEnd && cursor.pagesOpen == 0) {
-                        home.stats.count(Stat.PEERS_COMPARED);
-                        finish(peer);
-                    }
-                });
+        compare(answer.summaries(), () -> {
+            if (cursor.pagesOpen-- == MAX_PAGES_OPEN) {
+                ask(peer, cursor);
+            }
+            if (cursor.atEnd && cursor.pagesOpen == 0) {
+                home.stats.count(Stat.PEERS_COMPARED);
+                finish(peer);
+            }
+        });
+    }
+
+    /** Replicas whose sealed state agrees, as nearly all do, are never brought into memory. */
+    private void compare(List<Summary> theirs, Runnable done) {
+        home.storage.loadRising(theirs.stream().map(Summary::stream).toList(), states -> {
+            List<Summary> differing = new ArrayList<>();
+            for (int i = 0; i < theirs.size(); i++) {
+                Summary other = theirs.get(i);
+                Summary sealed = Summary.of(other.stream(), states.get(i));
+                if (other.castsDoubtOn(sealed)
+                        || other.record().epoch() > sealed.record().epoch()) {
+                    differing.add(other);
+                }
+            }
+            shards.share(
+                    differing,
+                    Summary::stream,
+                    (shard, share, one) -> shard.auditor().compare(share, one),
+                    done);
+        });
     }
 
     private void ask(int peer, Cursor cursor) {

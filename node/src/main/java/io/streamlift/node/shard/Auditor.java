@@ -25,25 +25,16 @@ public final class Auditor {
 
     /**
      * P5 in bulk: holds a peer's summaries against this node's replicas, and doubts each that may have forgotten
-     * something. {@code done} runs once the doubts are durable. Replicas that agree are never brought into memory.
+     * something. {@code done} runs once the doubts are durable.
      */
     public void compare(List<Summary> theirs, Runnable done) {
-        shard.storage.load(theirs.stream().map(Summary::stream).toList(), states -> {
-            Runnable one = Countdown.of(theirs.size(), () -> shard.journal.afterAllDurable(done));
-            for (int i = 0; i < theirs.size(); i++) {
-                Summary other = theirs.get(i);
-                Summary sealed = Summary.of(other.stream(), states.get(i));
-                if (other.castsDoubtOn(sealed)
-                        || other.record().epoch() > sealed.record().epoch()) {
-                    shard.cache.with(other.stream(), replica -> {
-                        compare(other, replica);
-                        one.run();
-                    });
-                } else {
-                    one.run();
-                }
-            }
-        });
+        Runnable one = Countdown.of(theirs.size(), () -> shard.journal.afterAllDurable(done));
+        for (Summary other : theirs) {
+            shard.cache.with(other.stream(), replica -> {
+                compare(other, replica);
+                one.run();
+            });
+        }
     }
 
     private void compare(Summary other, Replica replica) {

@@ -91,6 +91,12 @@ final class Shard implements ShardStorage {
     }
 
     @Override
+    public void loadRising(List<StreamName> streams, Consumer<List<byte @Nullable []>> loaded) {
+        List<StreamName> fixed = List.copyOf(streams);
+        read(workers.background(), () -> states.loadRising(fixed), loaded);
+    }
+
+    @Override
     public void readHistory(
             StreamName stream,
             long from,

@@ -5,6 +5,7 @@ import static io.streamlift.protocol.Invariants.check;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Numbers names in the order they first come. It is all primitive arrays: with an object for each name, sorting and
@@ -26,6 +27,35 @@ final class NameIndex {
 
         byte[] name(int number) {
             return Arrays.copyOfRange(names, offsets[number], offsets[number + 1]);
+        }
+
+        /** The numbers, in the order of their names. */
+        int[] sorted(IntStream numbers) {
+            long[] keys = numbers.asLongStream().toArray();
+            sort(keys, 0, keys.length, 0);
+            return Arrays.stream(keys).mapToInt(NameIndex::numberIn).toArray();
+        }
+
+        /** Sorts names that agree before {@code depth} by their next few bytes, and then those that agree in these too. */
+        private void sort(long[] keys, int from, int to, int depth) {
+            for (int i = from; i < to; i++) {
+                int number = numberIn(keys[i]);
+                long part = 0;
+                // No name holds a 0, so padding with it puts a name before those that it begins.
+                for (int at = offsets[number] + depth, end = at + SORT_BYTES; at < end; at++) {
+                    part = part << Byte.SIZE | (at < offsets[number + 1] ? names[at] & 0xff : 0);
+                }
+                keys[i] = (part << NUMBER_BITS | number) ^ Long.MIN_VALUE;
+            }
+            Arrays.sort(keys, from, to);
+            for (int start = from, end = from + 1; end <= to; end++) {
+                if (end == to || keys[end] >> NUMBER_BITS != keys[start] >> NUMBER_BITS) {
+                    if (numberIn(keys[start]) != numberIn(keys[end - 1])) {
+                        sort(keys, start, end, depth + SORT_BYTES);
+                    }
+                    start = end;
+                }
+            }
         }
     }
 
@@ -81,39 +111,6 @@ final class NameIndex {
 
     Snapshot snapshot() {
         return new Snapshot(names.array(), offsets, size);
-    }
-
-    /** The numbers, in the order of their names. */
-    int[] sorted() {
-        long[] keys = new long[size];
-        Arrays.setAll(keys, number -> number);
-        sort(keys, 0, size, 0);
-        int[] numbers = new int[size];
-        Arrays.setAll(numbers, i -> numberIn(keys[i]));
-        return numbers;
-    }
-
-    /** Sorts names that agree before {@code depth} by their next few bytes, and then those that agree in these too. */
-    private void sort(long[] keys, int from, int to, int depth) {
-        byte[] bytes = names.array();
-        for (int i = from; i < to; i++) {
-            int number = numberIn(keys[i]);
-            long part = 0;
-            // No name holds a 0, so padding with it puts a name before those that it begins.
-            for (int at = offsets[number] + depth, end = at + SORT_BYTES; at < end; at++) {
-                part = part << Byte.SIZE | (at < offsets[number + 1] ? bytes[at] & 0xff : 0);
-            }
-            keys[i] = (part << NUMBER_BITS | number) ^ Long.MIN_VALUE;
-        }
-        Arrays.sort(keys, from, to);
-        for (int start = from, end = from + 1; end <= to; end++) {
-            if (end == to || keys[end] >> NUMBER_BITS != keys[start] >> NUMBER_BITS) {
-                if (end - start > 1) {
-                    sort(keys, start, end, depth + SORT_BYTES);
-                }
-                start = end;
-            }
-        }
     }
 
     private static int numberIn(long key) {

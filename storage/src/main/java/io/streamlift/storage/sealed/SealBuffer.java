@@ -7,12 +7,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Seals that are not on disk yet. It keeps no order, since most buffers are sorted only once, when they are spilled.
+ * Seals that are not on disk yet. It keeps no order unless asked, since most buffers are sorted only once, when they are spilled.
  * One thread adds, and any number read; none holds the lock for longer than one stream takes.
  */
 final class SealBuffer {
@@ -41,6 +40,8 @@ final class SealBuffer {
     private int[] unsettled = new int[16];
 
     private int unsettledCount;
+    private final NameOrder allInOrder = new NameOrder();
+    private final NameOrder unsettledInOrder = new NameOrder();
 
     /** Only keeps the compiler from removing the reads that warm the cache. */
     private int touched;
@@ -90,7 +91,7 @@ final class SealBuffer {
 
     /**
      * The least names after one; if {@code unsettledOnly}, of those that have been unsettled here, whether or not they
-     * still are. Looking at every name for every page is far cheaper than keeping them all in order.
+     * still are.
      */
     List<StreamName> firstAfter(byte[] after, int limit, boolean unsettledOnly) {
         NameIndex.Snapshot known;
@@ -101,18 +102,9 @@ final class SealBuffer {
             numbers = unsettled;
             count = unsettledOnly ? unsettledCount : known.size();
         }
-        NavigableSet<byte[]> least = new TreeSet<>(Arrays::compareUnsigned);
-        byte[] bound = null;
-        for (int i = 0; i < count; i++) {
-            int number = unsettledOnly ? numbers[i] : i;
-            if ((bound == null || known.compare(number, bound) < 0) && known.compare(number, after) > 0) {
-                least.add(known.name(number));
-                if (least.size() > limit) {
-                    bound = least.removeLast();
-                }
-            }
-        }
-        return least.stream().map(StreamName::decode).toList();
+        return unsettledOnly
+                ? unsettledInOrder.firstAfter(after, limit, known, count, i -> numbers[i])
+                : allInOrder.firstAfter(after, limit, known, count, i -> i);
     }
 
     int streamCount() {
@@ -127,7 +119,7 @@ final class SealBuffer {
 
     /** The streams' numbers, in name order. */
     int[] sorted() {
-        return names.sorted();
+        return names.snapshot().sorted(IntStream.range(0, names.size()));
     }
 
     /** Brings some of the streams into the processor's cache together, which is much quicker than one by one. */

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** Reads sealed states. Damage here is thrown as {@link DamagedException}, since a state holds promises. */
 public final class States {
     private static final int READ_AHEAD_BYTES = 16 << 10;
+    /** Stepping over this many entries costs about what a search of every run does. */
+    private static final int STEPS_BEFORE_SEARCH = 256;
 
     private final SealedStore store;
 
@@ -33,6 +35,30 @@ public final class States {
         List<byte @Nullable []> states = new ArrayList<>(streams.size());
         streams.forEach(stream -> states.add(load(stream)));
         return states;
+    }
+
+    /** As {@link ShardStorage#loadRising}. One walk takes the place of a search and a read for each name. */
+    public List<byte @Nullable []> loadRising(List<StreamName> streams) {
+        return store.read(layers -> {
+            List<byte @Nullable []> states = new ArrayList<>(streams.size());
+            MergedCursor runs = null;
+            StreamName last = null;
+            for (StreamName stream : streams) {
+                SealBuffer.Latest buffered = layers.bufferedState(stream);
+                if (buffered != null) {
+                    states.add(buffered.state());
+                    continue;
+                }
+                byte[] name = stream.utf8();
+                if (runs == null || stream.compareTo(requireNonNull(last)) < 0 || !stepTo(runs, name)) {
+                    runs = new MergedCursor(layers.states(), name, false, READ_AHEAD_BYTES);
+                }
+                last = stream;
+                Entry entry = runs.entry();
+                states.add(entry != null && entry.compareName(name) == 0 ? stateAt(runs) : null);
+            }
+            return states;
+        });
     }
 
     /** As {@link ShardStorage#scanStates}. */
@@ -83,6 +109,25 @@ public final class States {
         return entry == null ? null : intact(entry.value(), entry);
     }
 
+    /** Moves on to the name, or to the next that there is, unless that is far. */
+    private static boolean stepTo(MergedCursor runs, byte[] name) {
+        Entry entry = runs.entry();
+        for (int steps = 0; entry != null && entry.compareName(name) < 0; entry = runs.next()) {
+            if (++steps > STEPS_BEFORE_SEARCH) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static byte[] stateAt(MergedCursor runs) {
+        Entry entry = requireNonNull(runs.entry());
+        int at = runs.fetch();
+        return intact(
+                entry.isIntact(runs.buffer(), at) ? Arrays.copyOfRange(runs.buffer(), at, at + entry.length()) : null,
+                entry);
+    }
+
     private static byte[] intact(byte @Nullable [] state, Entry entry) {
         if (state == null) {
             throw new DamagedException("the state of " + entry.stream() + " fails its checksum");
@@ -129,13 +174,7 @@ public final class States {
 
         /** The newest state of the last name, which no buffer has. */
         byte[] storedState() {
-            Entry entry = requireNonNull(runs.entry());
-            int at = runs.fetch();
-            return intact(
-                    entry.isIntact(runs.buffer(), at)
-                            ? Arrays.copyOfRange(runs.buffer(), at, at + entry.length())
-                            : null,
-                    entry);
+            return stateAt(runs);
         }
 
         private void refill() {

@@ -26,6 +26,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -176,6 +177,16 @@ class StoreModelTest {
                     List.of(stream),
                     states -> assertThat(possible(since, stream))
                             .anyMatch(replica -> replica.call() == callOf(states.getFirst())));
+            // Mostly rising, but the walk must also find its way back.
+            List<StreamName> some = Stream.concat(
+                            STREAMS.stream().filter(_ -> random.nextInt(3) == 0).sorted(), Stream.of(stream))
+                    .toList();
+            shard.loadRising(some, states -> {
+                for (int i = 0; i < some.size(); i++) {
+                    int call = callOf(states.get(i));
+                    assertThat(possible(since, some.get(i))).anyMatch(replica -> replica.call() == call);
+                }
+            });
             long end = possible(since, stream).getFirst().end();
             long from = random.nextLong(end + 1);
             long to = random.nextBoolean() ? end : random.nextLong(from, end + 3);
