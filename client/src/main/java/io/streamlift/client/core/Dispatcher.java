@@ -34,6 +34,9 @@ final class Dispatcher {
     /** Enough to ask three members and an outsider. A turn from {@link Rations} pays for that many attempts. */
     private static final int ATTEMPTS_IN_A_ROUND = 4;
 
+    /** Nodes that were all away come back when the registry does, and so within about this long of each other. */
+    private static final long GATHERING_MILLIS = 1_000;
+
     /** The sequence number keeps calls that are due together in the order they were paused. */
     private record Pause(long untilMillis, long sequence, Call call, boolean rationed) {}
 
@@ -55,6 +58,8 @@ final class Dispatcher {
     private long nextViewMillis = Long.MIN_VALUE;
     private long holdOffUntilMillis = Long.MIN_VALUE;
     private boolean holdingOff;
+    private long gatheringUntilMillis;
+    private boolean gathering;
     private boolean closed;
 
     Dispatcher(Transport transport, List<String> seedAddresses, int maxRoutes, SplittableRandom random) {
@@ -94,7 +99,7 @@ final class Dispatcher {
             missDeadline(call);
             return;
         }
-        int node = holdingOff ? NodeList.NOBODY : choose(call);
+        int node = holdingOff || awaitsItsLeader(call) ? NodeList.NOBODY : choose(call);
         if (node == NodeList.NOBODY) {
             parked.add(call);
         } else {
@@ -146,6 +151,18 @@ final class Dispatcher {
         long longest = Math.min(call.maxPauseMillis(), Math.max(4, 1L << Math.min(call.setbacks - 1, 20)));
         long until = transport.nowMillis() + random.nextLong(longest / 2, longest + 1);
         paused.add(new Pause(Math.min(until, call.deadlineMillis), pauses++, call, rationed));
+    }
+
+    /**
+     * A node that was down is about to be usable. If no other is, it must not be given all the calls that have waited:
+     * it would take over its peers' streams just as they return. So those calls wait a moment longer for their leaders.
+     */
+    void nodeReturning() {
+        if (links.anyUsable(0, node -> true) == NodeList.NOBODY) {
+            gathering = true;
+            gatheringUntilMillis = transport.nowMillis() + GATHERING_MILLIS;
+            links.probeSoon();
+        }
     }
 
     void unpark() {
@@ -234,6 +251,14 @@ final class Dispatcher {
         }
     }
 
+    private boolean awaitsItsLeader(Call call) {
+        if (!gathering || !(call instanceof StreamCall streamCall)) {
+            return false;
+        }
+        int first = router.firstChoice(streamCall);
+        return !links.isUsable(first) && links.mayReturn(first);
+    }
+
     private int choose(Call call) {
         ClusterView view = links.view();
         if (view == null) {
@@ -253,6 +278,10 @@ final class Dispatcher {
     private void tick(long now) {
         if (holdingOff && now >= holdOffUntilMillis) {
             holdingOff = false;
+            unpark();
+        }
+        if (gathering && now >= gatheringUntilMillis) {
+            gathering = false;
             unpark();
         }
         links.tick(now);

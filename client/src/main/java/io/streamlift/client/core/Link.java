@@ -90,6 +90,10 @@ final class Link {
         }
     }
 
+    void probeSoon() {
+        probeGapTicks = 0;
+    }
+
     void keep(long id, Tail tail) {
         tails.put(id, tail);
     }
@@ -303,6 +307,9 @@ final class Link {
             if (!reply.accepted()) {
                 giveUp(reply.refusal());
                 return;
+            }
+            if (down) {
+                dispatcher.nodeReturning();
             }
             open = true;
             down = false;

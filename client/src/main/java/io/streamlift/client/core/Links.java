@@ -104,6 +104,16 @@ final class Links {
         return link != null ? link : add(node, false);
     }
 
+    /** Whether the node is one that this client has lost, and goes on looking for. */
+    boolean mayReturn(int node) {
+        return existing(node) != null && mayConnect(node);
+    }
+
+    /** Has every node that is down looked for at the next tick, however long it has been away. */
+    void probeSoon() {
+        all.forEach(Link::probeSoon);
+    }
+
     boolean mayConnect(int node) {
         return view != null && !view.isRetired(node) && dispatcher.isConnecting();
     }

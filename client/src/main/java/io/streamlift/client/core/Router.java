@@ -25,22 +25,42 @@ final class Router {
 
     /** Returns {@link NodeList#NOBODY} only if no node at all is thought to be alive. */
     int choose(StreamCall call, ClusterView view) {
-        Route cached = cache.get(call.stream);
-        if (cached != null && (cached.epoch() > call.route.epoch() || call.route.equals(Route.NONE))) {
-            call.route = cached;
-        }
+        recall(call);
         int node = firstUntried(call, view);
         if (node == NodeList.NOBODY && !call.tried.isEmpty()) {
             call.tried = NodeList.EMPTY;
             node = firstUntried(call, view);
         }
+        if (node == NodeList.NOBODY) {
+            // It starts afresh when the nodes return. Insisting would set each member against the leader it knows.
+            call.insist = false;
+        }
         return node;
+    }
+
+    /** The leader last heard of, or else the slot's home. Nobody, if the quorum is known and its leader is not. */
+    int firstChoice(StreamCall call) {
+        recall(call);
+        return firstOn(call);
+    }
+
+    private void recall(StreamCall call) {
+        Route cached = cache.get(call.stream);
+        if (cached != null && (cached.epoch() > call.route.epoch() || call.route.equals(Route.NONE))) {
+            call.route = cached;
+        }
+    }
+
+    private int firstOn(StreamCall call) {
+        Route route = call.route;
+        boolean bySlot = route.leader() == NodeList.NOBODY && route.quorum().isEmpty();
+        return bySlot ? links.homeOf(call.stream) : route.leader();
     }
 
     private int firstUntried(StreamCall call, ClusterView view) {
         Route route = call.route;
         boolean bySlot = route.quorum().isEmpty();
-        int first = route.leader() == NodeList.NOBODY && bySlot ? links.homeOf(call.stream) : route.leader();
+        int first = firstOn(call);
         boolean hasTurn = call.vouchedFor || !call.tried.contains(first);
         call.vouchedFor = false;
         if (hasTurn && links.isUsable(first)) {
