@@ -33,12 +33,6 @@ import org.apache.ratis.util.LifeCycle;
  * latest snapshot at every start.
  */
 final class RatisStateMachine extends BaseStateMachine {
-    /** About a million record changes. */
-    private static final long SNAPSHOT_BYTES = 32 << 20;
-
-    /** Bounds the replay at a start. Size alone would not: the ticks that count a wave are tiny, and slow. */
-    private static final long SNAPSHOT_WORK_NANOS = TimeUnit.SECONDS.toNanos(5);
-
     /** The leader's own process gets the very object back, so replies are never encoded for Ratis. */
     record Replies(List<RegistryReply> replies) implements Message {
         @Override
@@ -52,7 +46,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private final LiveState state;
     private final Path liveDirectory;
     private final Snapshots snapshots;
-    private final long snapshotEntries;
+    private final ReplayDebt debt;
     private final BiConsumer<String, Throwable> onFailure;
     private final AtomicBoolean checkpointing = new AtomicBoolean();
     private final AtomicInteger snapshotHolds = new AtomicInteger();
@@ -60,14 +54,11 @@ final class RatisStateMachine extends BaseStateMachine {
     /** Who waits for which index. Reads and batches come one at a time, and give up after a while. */
     private final Queue<Reader> readers = new ConcurrentLinkedQueue<>();
 
-    private long entriesSinceSnapshot;
-    private long bytesSinceSnapshot;
-    private long workNanosSinceSnapshot;
     private long reportedIndex = RaftLog.INVALID_LOG_INDEX;
 
     RatisStateMachine(LiveState state, Path directory, long snapshotEntries, BiConsumer<String, Throwable> onFailure) {
         this.state = state;
-        this.snapshotEntries = snapshotEntries;
+        debt = new ReplayDebt(snapshotEntries, System.nanoTime());
         this.onFailure = onFailure;
         liveDirectory = directory.resolve("state");
         snapshots = new Snapshots(directory.resolve("checkpoint"));
@@ -199,16 +190,10 @@ final class RatisStateMachine extends BaseStateMachine {
 
     /** A checkpoint flushes RocksDB, which would hold up commands for far too long if it were made on their thread. */
     private void considerCheckpoint(int entryBytes, long workNanos) {
-        workNanosSinceSnapshot += workNanos;
-        entriesSinceSnapshot++;
-        bytesSinceSnapshot += entryBytes;
-        boolean due = entriesSinceSnapshot >= snapshotEntries
-                || bytesSinceSnapshot >= SNAPSHOT_BYTES
-                || workNanosSinceSnapshot >= SNAPSHOT_WORK_NANOS;
-        if (due && snapshotHolds.get() == 0 && checkpointing.compareAndSet(false, true)) {
-            entriesSinceSnapshot = 0;
-            bytesSinceSnapshot = 0;
-            workNanosSinceSnapshot = 0;
+        long now = System.nanoTime();
+        debt.add(entryBytes, workNanos);
+        if (debt.isDue(now) && snapshotHolds.get() == 0 && checkpointing.compareAndSet(false, true)) {
+            debt.clear(now);
             TermIndex applied = getLastAppliedTermIndex();
             Thread.ofPlatform().name("registry-checkpoint").daemon().start(() -> checkpoint(applied));
         }
