@@ -6,15 +6,18 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.streamlift.protocol.tls.Tls;
 import io.streamlift.registry.server.RegistryServer;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
 
 /** {@code GET /healthz} of a registry member: 200 once it votes, and until then 503 with what it is waiting for. */
 public final class RegistryHealth {
-    record Health(boolean leader, String obstacle) {}
+    private static final JsonFactory JSON = new JsonFactory();
 
     private RegistryHealth() {}
 
@@ -39,11 +42,17 @@ public final class RegistryHealth {
 
     private static void answer(HttpExchange exchange, RegistryServer member) throws IOException {
         try (exchange) {
-            Health health = new Health(member.isLeader(), member.obstacle());
-            byte[] body = JsonMapper.shared().writeValueAsBytes(health);
+            String obstacle = member.obstacle();
+            ByteArrayOutputStream body = new ByteArrayOutputStream();
+            try (JsonGenerator out = JSON.createGenerator(ObjectWriteContext.empty(), body)) {
+                out.writeStartObject();
+                out.writeBooleanProperty("leader", member.isLeader());
+                out.writeStringProperty("obstacle", obstacle);
+                out.writeEndObject();
+            }
             exchange.getResponseHeaders().set("Content-Type", "application/json");
-            exchange.sendResponseHeaders(health.obstacle.isEmpty() ? 200 : 503, body.length);
-            exchange.getResponseBody().write(body);
+            exchange.sendResponseHeaders(obstacle.isEmpty() ? 200 : 503, body.size());
+            body.writeTo(exchange.getResponseBody());
         }
     }
 }

@@ -15,7 +15,7 @@ import java.util.concurrent.Executor;
 /**
  * A whole request. What is wrong with it is thrown as {@link ApiException}.
  *
- * @param thread the connection's, on which to write out what the client returns, so as not to hold up the client's own
+ * @param thread the connection's worker, on which to read and write JSON, so as to hold up neither sockets nor the client
  */
 record ApiRequest(HttpRequest head, byte[] body, Executor thread) {
     /** The bearer token, or empty. Nothing that a browser would add by itself is taken for one. */

@@ -136,9 +136,9 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
         out.writeStringProperty("role", replica.role());
         out.writeStringProperty("state", replica.state());
         if (replica.waitsFor() != null) {
-            out.writePOJOProperty("epoch", replica.epoch());
-            out.writePOJOProperty("committed_end", replica.committedEnd());
-            out.writePOJOProperty("end", replica.end());
+            Json.numberOrNull(out, "epoch", replica.epoch());
+            Json.numberOrNull(out, "committed_end", replica.committedEnd());
+            Json.numberOrNull(out, "end", replica.end());
             Json.strings(out, "waits_for", replica.waitsFor());
         }
     }

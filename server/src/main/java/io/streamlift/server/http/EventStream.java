@@ -22,6 +22,7 @@ import io.streamlift.server.access.Caller;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -29,7 +30,7 @@ import java.util.function.Consumer;
  * A tail as server-sent events, each with its position as its id. A batch counts against the subscription's window
  * until the socket has taken it, so a slow reader slows its own subscription and holds little memory.
  *
- * <p>The listener's methods move to the connection's thread, in order.
+ * <p>The listener's methods move by way of the connection's worker to its thread, in order.
  */
 final class EventStream implements SubscriptionListener {
     static final String CONTENT_TYPE = "text/event-stream";
@@ -38,6 +39,7 @@ final class EventStream implements SubscriptionListener {
     private static final int KEEP_ALIVE_SECONDS = 15;
 
     private final Channel channel;
+    private final Executor worker;
     private final Traffic traffic;
     private final Consumer<StreamliftException> failedToOpen;
     private Runnable unwatch = () -> {};
@@ -45,8 +47,9 @@ final class EventStream implements SubscriptionListener {
     private boolean open;
 
     /** Until the tail is open nothing has been sent, so {@code failedToOpen} can still answer with a status. */
-    EventStream(Channel channel, Traffic traffic, Consumer<StreamliftException> failedToOpen) {
+    EventStream(Channel channel, Executor worker, Traffic traffic, Consumer<StreamliftException> failedToOpen) {
         this.channel = channel;
+        this.worker = worker;
         this.traffic = traffic;
         this.failedToOpen = failedToOpen;
     }
@@ -72,24 +75,26 @@ final class EventStream implements SubscriptionListener {
 
     @Override
     public void onOpen(long from) {
-        channel.eventLoop().execute(() -> begin(from));
+        inTurn(() -> begin(from));
     }
 
     @Override
     public void onEvents(EventBatch batch) {
         Runnable release = batch.hold();
-        channel.eventLoop().execute(() -> {
+        worker.execute(() -> {
             ByteArrayOutputStream text = new ByteArrayOutputStream();
             for (StoredEvent event : batch.events()) {
                 text.writeBytes(message("id: " + event.position(), Json.object(out -> EventJson.write(event, out))));
             }
-            var _ = send(text.toByteArray()).addListener(_ -> release.run());
+            channel.eventLoop().execute(() -> {
+                var _ = send(text.toByteArray()).addListener(_ -> release.run());
+            });
         });
     }
 
     @Override
     public void onError(StreamliftException error) {
-        channel.eventLoop().execute(() -> {
+        inTurn(() -> {
             if (open) {
                 var _ = send(message(
                         "event: error", ApiException.of(error, false).toReply().body()));
@@ -100,6 +105,11 @@ final class EventStream implements SubscriptionListener {
                 failedToOpen.accept(error);
             }
         });
+    }
+
+    /** Runs a step on the connection's thread, after the batches that the worker has been given. */
+    private void inTurn(Runnable step) {
+        worker.execute(() -> channel.eventLoop().execute(step));
     }
 
     private void begin(long from) {

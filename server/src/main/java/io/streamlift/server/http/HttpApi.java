@@ -14,7 +14,9 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.DefaultEventExecutorGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutorGroup;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.server.access.Gate;
 import io.streamlift.server.metrics.NodeMetrics;
@@ -26,7 +28,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** One node's HTTP port. */
+/**
+ * One node's HTTP port. Its threads only move bytes and answer what is open to all, and workers do the rest. So the
+ * health check never waits behind a large body, or behind the first requests of a JVM that has just started.
+ */
 public final class HttpApi implements AutoCloseable {
     /** With the native port's, this leaves files for storage under a usual limit of 20,000. */
     private static final int MAX_CONNECTIONS = 3_000;
@@ -36,6 +41,10 @@ public final class HttpApi implements AutoCloseable {
 
     private final Traffic traffic = new Traffic();
     private final EventLoopGroup threads;
+
+    /** Their queues are bounded by the connections, each of which has one request or one tail's window in them. */
+    private final EventExecutorGroup workers;
+
     private final Routes routes;
     private final Optional<SslContext> tls;
     private final SiteCheck siteCheck;
@@ -63,10 +72,10 @@ public final class HttpApi implements AutoCloseable {
         routes = new Routes(gate, client, serving, () -> metrics(serving.getAsBoolean(), stats));
         siteCheck =
                 new SiteCheck(!gate.isSecured() && address.getAddress().isLoopbackAddress(), address.getHostString());
+        int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+        workers = new DefaultEventExecutorGroup(count, new DefaultThreadFactory("http-worker", true));
         threads = new MultiThreadIoEventLoopGroup(
-                Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
-                new DefaultThreadFactory("http", true),
-                NioIoHandler.newFactory());
+                count, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
         ChannelFuture bound = new ServerBootstrap()
                 .group(threads)
                 .channel(NioServerSocketChannel.class)
@@ -97,6 +106,7 @@ public final class HttpApi implements AutoCloseable {
     @Override
     public void close() {
         threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        workers.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
     private NodeMetrics metrics(boolean serving, Supplier<NodeMetrics> stats) {
@@ -118,6 +128,6 @@ public final class HttpApi implements AutoCloseable {
                         new IdleStateHandler(0, 0, IDLE_SECONDS),
                         new HttpServerCodec(),
                         new HttpServerExpectContinueHandler(),
-                        new HttpConnection(channel, siteCheck, routes, traffic));
+                        new HttpConnection(channel, workers.next(), siteCheck, routes, traffic));
     }
 }

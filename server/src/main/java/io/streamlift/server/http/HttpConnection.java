@@ -27,6 +27,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +51,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                     + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 
     private final Channel channel;
+    private final Executor worker;
     private final SiteCheck siteCheck;
     private final Routes routes;
     private final Traffic traffic;
@@ -100,8 +102,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    HttpConnection(Channel channel, SiteCheck siteCheck, Routes routes, Traffic traffic) {
+    HttpConnection(Channel channel, Executor worker, SiteCheck siteCheck, Routes routes, Traffic traffic) {
         this.channel = channel;
+        this.worker = worker;
         this.siteCheck = siteCheck;
         this.routes = routes;
         this.traffic = traffic;
@@ -169,7 +172,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     /** Bodies on their way share one bound, which a caller with no token must not be able to fill. */
     private void refuseIfStranger(Arrival arrival) {
-        var _ = routes.identify(new ApiRequest(arrival.head, new byte[0], channel.eventLoop()))
+        var _ = routes.identify(new ApiRequest(arrival.head, new byte[0], worker))
                 .whenCompleteAsync(
                         (_, failure) -> {
                             if (failure != null && arrival.equals(arriving)) {
@@ -192,7 +195,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private CompletableFuture<? extends Reply> route(Arrival arrival) {
-        ApiRequest request = new ApiRequest(arrival.head, arrival.body.toByteArray(), channel.eventLoop());
+        ApiRequest request = new ApiRequest(arrival.head, arrival.body.toByteArray(), worker);
         siteCheck.admit(request);
         return routes.answer(request);
     }
@@ -202,7 +205,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         switch (reply) {
             case Reply.Whole whole -> sendWhole(arrival, whole);
             case Reply.Tail tail ->
-                new EventStream(channel, traffic, failure -> sendWhole(arrival, replyTo(arrival.head, failure)))
+                new EventStream(channel, worker, traffic, failure -> sendWhole(arrival, replyTo(arrival.head, failure)))
                         .start(tail);
         }
     }

@@ -9,16 +9,19 @@ import java.util.Locale;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
-import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
 
 /** JSON in and out, token by token. No tree is built, so no number in an event is ever rounded. */
 final class Json {
     static final String CONTENT_TYPE = "application/json";
 
-    private static final JsonMapper MAPPER = new JsonMapper();
+    private static final JsonFactory FACTORY = new JsonFactory();
     private static final DateTimeFormatter TIME = DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSX", Locale.ROOT)
             .withZone(ZoneOffset.UTC);
 
@@ -26,7 +29,7 @@ final class Json {
 
     /** Reads a text that holds exactly one value, or throws {@link ApiException}. */
     static <T> T parse(byte[] text, Function<JsonInput, T> reader) {
-        try (JsonParser parser = MAPPER.createParser(text)) {
+        try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), text)) {
             if (parser.nextToken() == null) {
                 throw ApiException.malformed("the body is empty");
             }
@@ -43,7 +46,7 @@ final class Json {
     /** What the writer writes, all on one line. */
     static byte[] write(Consumer<JsonGenerator> writer) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        try (JsonGenerator out = MAPPER.createGenerator(bytes)) {
+        try (JsonGenerator out = FACTORY.createGenerator(ObjectWriteContext.empty(), bytes)) {
             writer.accept(out);
         }
         return bytes.toByteArray();
@@ -71,6 +74,14 @@ final class Json {
         out.writeArrayPropertyStart(name);
         items.forEach(out::writeString);
         out.writeEndArray();
+    }
+
+    static void numberOrNull(JsonGenerator out, String name, @Nullable Number number) {
+        if (number == null) {
+            out.writeNullProperty(name);
+        } else {
+            out.writeNumberProperty(name, number.longValue());
+        }
     }
 
     static void time(JsonGenerator out, String name, long millis) {

@@ -123,8 +123,7 @@ final class Routes {
     }
 
     private CompletableFuture<Reply> asCaller(ApiRequest request, Function<Caller, CompletableFuture<Reply>> answer) {
-        CompletableFuture<Caller> caller = identify(request);
-        return caller.isDone() ? caller.thenCompose(answer) : caller.thenComposeAsync(answer, request.thread());
+        return identify(request).thenComposeAsync(answer, request.thread());
     }
 
     private Reply nodeMetrics() {

@@ -14,8 +14,10 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -31,10 +33,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HttpApiTest {
     private final StreamliftClient client = StreamliftClient.connect("127.0.0.1:1");
     private final AtomicBoolean serving = new AtomicBoolean(true);
+    private final CompletableFuture<Boolean> clientIsWanted = new CompletableFuture<>();
+    private volatile CompletableFuture<StreamliftClient> clientIsReady = CompletableFuture.completedFuture(client);
     private final HttpApi api = new HttpApi(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             Gate.open(),
-            () -> client,
+            () -> {
+                this.clientIsWanted.complete(true);
+                return this.clientIsReady.join();
+            },
             serving::get,
             () -> NodeMetrics.none().with(Map.of("tails", 2L, "tails_total", 5L)),
             _ -> {});
@@ -61,6 +68,28 @@ class HttpApiTest {
         assertThat(get("/v1/streams/a")).startsWith("503").contains("starting");
         assertThat(get("/metrics")).startsWith("200").contains("streamlift_serving 0");
         assertThat(get("/")).startsWith("200 <!doctype html>");
+    }
+
+    @Test
+    void theHealthCheckDoesNotWaitBehindOtherRequests() throws Exception {
+        List<CompletableFuture<HttpResponse<String>>> stuck = new ArrayList<>();
+        clientIsReady = new CompletableFuture<>();
+        try {
+            // More connections than there are threads, so that each thread has one.
+            for (int i = 0; i < 8; i++) {
+                URI uri = URI.create("http://127.0.0.1:" + api.address().getPort() + "/v1/streams/a");
+                stuck.add(http.sendAsync(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString()));
+            }
+            clientIsWanted.join();
+
+            for (int i = 0; i < 8; i++) {
+                assertThat(raw("GET /healthz", "Host: localhost")).startsWith("HTTP/1.1 200");
+            }
+            assertThat(stuck).noneMatch(CompletableFuture::isDone);
+        } finally {
+            clientIsReady.complete(client);
+        }
+        assertThat(stuck).allMatch(answer -> answer.join().statusCode() == 503);
     }
 
     @Test
