@@ -17,6 +17,7 @@ import io.streamlift.cli.trial.SimCommand;
 import io.streamlift.cli.trial.WorkloadCommand;
 import io.streamlift.cli.wave.RebalanceCommand;
 import io.streamlift.cli.wave.WaveCommand;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
@@ -36,8 +37,9 @@ import picocli.CommandLine.ScopeType;
             "  streamlift wave start --prefix chat/ --factor 3 --watch --dir /tmp/c",
             "  streamlift stream info chat/1 --dir /tmp/c",
             "  streamlift cluster down --dir /tmp/c"
-        },
-        subcommands = {
+        })
+public final class Main {
+    private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
             AppendCommand.class,
@@ -54,9 +56,8 @@ import picocli.CommandLine.ScopeType;
             SimCommand.class,
             FaultsCommand.class,
             BenchCommand.class,
-            WorkloadCommand.class,
-        })
-public final class Main {
+            WorkloadCommand.class);
+
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -67,13 +68,23 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
-        System.exit(commandLine().execute(args));
+        // Building every command's parser takes a third of a second, which a server's start would wait for.
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(command -> args.length > 0
+                        && command.getAnnotation(Command.class).name().equals(args[0]))
+                .toList();
+        System.exit(commandLine(named.isEmpty() ? COMMANDS : named).execute(args));
     }
 
     /** The parser with every command, for running one in this process. */
     public static CommandLine commandLine() {
-        return new CommandLine(new Main())
-                .setCaseInsensitiveEnumValuesAllowed(true)
+        return commandLine(COMMANDS);
+    }
+
+    private static CommandLine commandLine(List<Class<?>> commands) {
+        CommandLine root = new CommandLine(new Main());
+        commands.forEach(root::addSubcommand);
+        return root.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(110)
                 .setExecutionExceptionHandler(Main::explain);

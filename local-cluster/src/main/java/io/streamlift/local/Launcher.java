@@ -106,6 +106,7 @@ final class Launcher {
                 "--sun-misc-unsafe-memory-access=allow",
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",
+                "-XX:-UseDynamicNumberOfCompilerThreads",
                 "-XX:ErrorFile=" + home.resolve("crash.log"),
                 "-XX:ActiveProcessorCount=" + processors,
                 "-Xmx" + heapMib + "m"));

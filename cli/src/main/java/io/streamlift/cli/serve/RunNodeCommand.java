@@ -2,6 +2,7 @@ package io.streamlift.cli.serve;
 
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
+import io.streamlift.server.Compilers;
 import io.streamlift.server.NodeOptions;
 import io.streamlift.server.NodeServer;
 import io.streamlift.server.net.Addresses;
@@ -78,6 +79,7 @@ public final class RunNodeCommand implements Callable<Integer> {
         if (loops < 1 || loops > MAX_LOOPS || cacheMib < 16) {
             throw new IllegalArgumentException("a node needs 1 to " + MAX_LOOPS + " loops and 16 MiB of cache or more");
         }
+        Compilers.giveWay();
         String advertised = options.advertised(listen);
         String httpListen =
                 http != null ? http : ServerOptions.hostOf(listen) + ":" + (ServerOptions.portOf(listen) + 1);

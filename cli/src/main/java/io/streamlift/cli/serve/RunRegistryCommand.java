@@ -4,6 +4,7 @@ import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
 import io.streamlift.registry.server.RegistryServer;
 import io.streamlift.registry.server.RegistrySettings;
+import io.streamlift.server.Compilers;
 import io.streamlift.server.RegistryHealth;
 import io.streamlift.server.loop.Halt;
 import io.streamlift.server.net.Addresses;
@@ -53,6 +54,7 @@ public final class RunRegistryCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        Compilers.giveWay();
         Tls tls = security.load(Role.REGISTRY, listen, http);
         RegistrySettings settings = RegistrySettings.of(
                         options.name, options.dataDir, listen, options.advertised(listen), options.registry, create)

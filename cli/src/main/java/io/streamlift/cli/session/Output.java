@@ -19,9 +19,13 @@ import tools.jackson.databind.json.JsonMapper;
 /** Gives a command {@code --json}, and prints each result for a person or as one line of JSON. */
 public final class Output {
     private static final String CLEAR_LINE = "\r\033[K";
-    private static final JsonMapper JSON = JsonMapper.builder()
-            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-            .build();
+
+    /** Apart, since it is slow to make and most commands never use it. */
+    private static final class Json {
+        static final JsonMapper MAPPER = JsonMapper.builder()
+                .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+                .build();
+    }
 
     @Option(names = "--json", description = "Print JSON, one line for each result.")
     boolean json;
@@ -33,7 +37,7 @@ public final class Output {
 
     public void print(Object value, String text) {
         PrintWriter out = command.commandLine().getOut();
-        out.println(json ? JSON.writeValueAsString(value) : (progressShown ? CLEAR_LINE : "") + text);
+        out.println(json ? Json.MAPPER.writeValueAsString(value) : (progressShown ? CLEAR_LINE : "") + text);
         out.flush();
     }
 
