@@ -81,7 +81,7 @@ public final class NodeServer {
         MachineLoad machine = new MachineLoad();
         acceptor.repeat(MachineLoad.MEASURE_MILLIS, machine::measure);
         loops = IntStream.range(0, options.loops())
-                .mapToObj(index -> new Loop("shard-" + index, machine::busyShare))
+                .mapToObj(index -> new Loop("shard-" + index, machine::excessShare))
                 .toList();
         registry = new RegistryLink(options.registry(), options.tls());
         gate = new Gate(options.tls(), registry::ask);

@@ -12,7 +12,6 @@ import java.util.function.DoubleSupplier;
  */
 final class Linger {
     private static final double WANTED_BUSY_SHARE = 0.45;
-    private static final double WANTED_MACHINE_SHARE = 0.55;
     private static final double IDLE_SHARE = 0.05;
     private static final long MAX_SPACING_NANOS = 2_000_000;
     private static final long WINDOW_NANOS = 20_000_000;
@@ -20,14 +19,14 @@ final class Linger {
     /** About what parking oversleeps by. */
     private static final long SLACK_NANOS = 60_000;
 
-    private final DoubleSupplier machineShare;
+    private final DoubleSupplier machineExcess;
     private long spacingNanos;
     private long turnBeganNanos = System.nanoTime();
     private long windowBeganNanos = turnBeganNanos;
     private long workedNanos;
 
-    Linger(DoubleSupplier machineShare) {
-        this.machineShare = machineShare;
+    Linger(DoubleSupplier machineExcess) {
+        this.machineExcess = machineExcess;
     }
 
     /** Waits until the next turn is due. Only on the loop. */
@@ -48,9 +47,8 @@ final class Linger {
     private void steer(long now) {
         double busyShare = (double) workedNanos / (now - windowBeganNanos);
         // A loop with little to do is not what makes the machine busy, and gains nothing by waiting.
-        double excess = Math.max(
-                busyShare - WANTED_BUSY_SHARE,
-                Math.min(busyShare - IDLE_SHARE, machineShare.getAsDouble() - WANTED_MACHINE_SHARE));
+        double excess =
+                Math.max(busyShare - WANTED_BUSY_SHARE, Math.min(busyShare - IDLE_SHARE, machineExcess.getAsDouble()));
         long change = (long) (excess * (spacingNanos + 4 * SLACK_NANOS) / 2);
         spacingNanos = Math.clamp(spacingNanos + change, 0, MAX_SPACING_NANOS);
         workedNanos = 0;

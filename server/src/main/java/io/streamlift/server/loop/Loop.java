@@ -29,12 +29,12 @@ public final class Loop implements Executor {
     private final Turns thread;
 
     public Loop(String name) {
-        this(name, () -> 0);
+        this(name, () -> -1);
     }
 
-    /** {@code machineShare} tells how busy the machine is, as {@link MachineLoad} does. */
-    public Loop(String name, DoubleSupplier machineShare) {
-        linger = new Linger(machineShare);
+    /** {@code machineExcess} tells how much too busy the machine is, as {@link MachineLoad} does. */
+    public Loop(String name, DoubleSupplier machineExcess) {
+        linger = new Linger(machineExcess);
         thread = new Turns(name);
         thread.execute(() -> {}); // Netty starts the thread on its first task.
     }

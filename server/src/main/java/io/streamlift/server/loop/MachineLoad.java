@@ -11,17 +11,34 @@ public final class MachineLoad {
     /** How often {@link #measure} is to be called. */
     public static final long MEASURE_MILLIS = 500;
 
+    private static final double WANTED_SHARE = 0.55;
+    /** A node with one core has no other to run its compiler and collector on, so it leaves room for their bursts. */
+    private static final double WANTED_OF_LONE_CORE = 0.4;
+
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    private volatile double busyShare;
+    private final boolean loneCore = Runtime.getRuntime().availableProcessors() == 1;
+    private long measuredNanos = System.nanoTime();
+    private long usedNanos = system.getProcessCpuTime();
+    private volatile double excessShare = -WANTED_SHARE;
 
     /** Reads files, so not on a shard's loop. */
     public void measure() {
         double load = system.getCpuLoad();
-        busyShare = load > 0 ? load : 0;
+        double excess = (load > 0 ? load : 0) - WANTED_SHARE;
+        excessShare = loneCore ? Math.max(excess, ownShare() - WANTED_OF_LONE_CORE) : excess;
     }
 
-    /** From 0 to 1, and 0 where the platform does not tell. */
-    public double busyShare() {
-        return busyShare;
+    /** How much busier the processors are than they should be, as a share of them. Negative if there is time to spare. */
+    public double excessShare() {
+        return excessShare;
+    }
+
+    private double ownShare() {
+        long now = System.nanoTime();
+        long used = system.getProcessCpuTime();
+        double share = (double) (used - usedNanos) / (now - measuredNanos);
+        measuredNanos = now;
+        usedNanos = used;
+        return share;
     }
 }
