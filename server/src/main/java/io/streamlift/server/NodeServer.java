@@ -49,6 +49,8 @@ import org.slf4j.LoggerFactory;
 public final class NodeServer {
     private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
     private static final long STOP_SECONDS = 30;
+    private static final long PROOF_PATIENCE_MILLIS = 30_000;
+    private static final long PROOF_CHECK_MILLIS = 500;
 
     private final NodeOptions options;
     private final DiskStorage storage;
@@ -116,6 +118,22 @@ public final class NodeServer {
                 loops.size(),
                 options.registry());
         node.start();
+    }
+
+    /**
+     * Runs a brief task once the node serves and has compared its replicas with its peers', which a dead peer may put
+     * off for good, so at most {@link #PROOF_PATIENCE_MILLIS} after it serves.
+     */
+    public void afterProof(Runnable task) {
+        var _ = serving.thenRun(() -> awaitProof(PROOF_PATIENCE_MILLIS, task));
+    }
+
+    private void awaitProof(long leftMillis, Runnable task) {
+        if (leftMillis <= 0 || node.stats().snapshot().getOrDefault("peers_to_compare", 0L) == 0) {
+            task.run();
+        } else {
+            acceptor.schedule(PROOF_CHECK_MILLIS, () -> awaitProof(leftMillis - PROOF_CHECK_MILLIS, task));
+        }
     }
 
     /** Hands streams over, flushes and takes leave of the registry. If that cannot be done, it is as if it crashed. */

@@ -102,14 +102,15 @@ public final class RunNodeCommand implements Callable<Integer> {
                 faultFile));
         server.start();
         if (!noWarmUp) {
-            // It shares nothing with the node but code, so the node does not wait for it, and would outlive its
-            // failure.
-            Thread.ofPlatform()
+            // It shares nothing with the node but code and processors, so it goes after the node's recovery, and the
+            // node would outlive its failure.
+            Thread warmUp = Thread.ofPlatform()
                     .name("warm-up")
                     .daemon()
                     .uncaughtExceptionHandler((_, cause) -> LoggerFactory.getLogger(Rehearsal.class)
                             .warn("The warm-up failed. That is a bug, but costs this node only speed", cause))
-                    .start(Rehearsal::play);
+                    .unstarted(Rehearsal::play);
+            server.afterProof(warmUp::start);
         }
         ServerOptions.untilSignalled(server::stop);
         return 0;
