@@ -115,6 +115,11 @@ final class Launcher {
             // keeps them for minutes after the load has gone. See journal/collectors.md.
             flags.addAll(List.of("-XX:+UseZGC", "-XX:ZCollectionIntervalMinor=10", "-XX:ZUncommitDelay=20"));
         }
+        if (!entry.registry()) {
+            // Less inlining takes two thirds off the compiler's work, and a loop runs no slower. See
+            // journal/one-core.md.
+            flags.addAll(List.of("-XX:MaxInlineLevel=6", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
+        }
         flags.addAll(overrides);
         return flags;
     }
