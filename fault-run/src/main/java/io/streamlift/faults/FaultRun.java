@@ -7,10 +7,13 @@ import io.streamlift.faults.check.Verdict;
 import io.streamlift.faults.history.Entry;
 import io.streamlift.faults.history.Promise;
 import io.streamlift.faults.history.Recorder;
+import io.streamlift.faults.load.Access;
 import io.streamlift.faults.load.Clients;
+import io.streamlift.faults.load.Extensions;
 import io.streamlift.faults.load.Operator;
 import io.streamlift.faults.load.Population;
 import io.streamlift.faults.load.ReadBack;
+import io.streamlift.faults.load.Stream;
 import io.streamlift.faults.load.Traffic;
 import io.streamlift.faults.load.Waves;
 import io.streamlift.faults.nemesis.Nemesis;
@@ -21,6 +24,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -44,16 +48,25 @@ public final class FaultRun {
         return Checker.check(dir.resolve("record"));
     }
 
-    /** Starts a cluster and harms it. Its files are kept only if a promise broke. */
+    /** Starts a plain cluster and harms it. Its files are kept only if a promise broke. */
     public Verdict onLocalCluster(int nodes) throws IOException, InterruptedException {
+        return onLocalCluster(nodes, false);
+    }
+
+    public Verdict onLocalCluster(int nodes, boolean secured) throws IOException, InterruptedException {
         if (nodes < 4) {
             throw new IllegalArgumentException(
                     "a fault run needs at least 4 nodes, so that repair has somewhere to go");
         }
         ClusterOptions shape =
                 ClusterOptions.of(nodes).withLoops(2).withHeapMib(1024).withFaults();
-        try (LocalCluster cluster = LocalCluster.start(dir.resolve("cluster"), shape)) {
-            record(cluster.addresses(), cluster);
+        try (LocalCluster cluster = LocalCluster.start(dir.resolve("cluster"), shape, secured)) {
+            Access access = secured
+                    ? new Access(
+                            cluster.dir().resolve("certs/ca.pem"),
+                            cluster.admin().token())
+                    : Access.PLAIN;
+            record(cluster.addresses(), access, cluster);
             cluster.kill(cluster.processes());
             Verdict verdict = judge();
             if (verdict.passed()) {
@@ -64,8 +77,8 @@ public final class FaultRun {
     }
 
     /** Only loads the cluster. Faults come from outside, must end within the duration, and must destroy no disk. */
-    public Verdict onRunningCluster(List<String> seeds) throws IOException, InterruptedException {
-        record(seeds, null);
+    public Verdict onRunningCluster(List<String> seeds, Access access) throws IOException, InterruptedException {
+        record(seeds, access, null);
         return judge();
     }
 
@@ -75,21 +88,24 @@ public final class FaultRun {
         return verdict;
     }
 
-    private void record(List<String> seeds, @Nullable LocalCluster cluster) throws IOException, InterruptedException {
+    private void record(List<String> seeds, Access access, @Nullable LocalCluster cluster)
+            throws IOException, InterruptedException {
         try (Recorder recorder = new Recorder(dir.resolve("record"), watcher);
-                Operator operator = new Operator(seeds, recorder)) {
+                Operator operator = new Operator(seeds, access, recorder)) {
             String description = String.format(
-                    "seed %d, %d s, %d nodes, %d streams, %d requests/s, %s",
+                    "seed %d, %d s, %d nodes, %d streams, %d requests/s, %s%s%s",
                     options.seed(),
                     options.duration().toSeconds(),
                     seeds.size(),
                     options.streams(),
                     options.requestsPerSecond(),
-                    cluster == null ? "faults from outside" : "local faults");
+                    cluster == null ? "faults from outside" : "local faults",
+                    options.extended() ? ", extended" : "",
+                    access.isSecured() ? ", secured" : "");
             recorder.add(new Entry.Began(
                     recorder.now(), Instant.now().toString(), description, options.timed() && cluster != null));
             try {
-                drive(seeds, cluster, operator, recorder);
+                drive(seeds, access, cluster, operator, recorder);
                 recorder.add(new Entry.Finished(recorder.now()));
             } catch (IOException | RuntimeException e) {
                 // What was recorded until now may well show the cause, so it is still checked.
@@ -101,35 +117,52 @@ public final class FaultRun {
         }
     }
 
-    private void drive(List<String> seeds, @Nullable LocalCluster cluster, Operator operator, Recorder recorder)
+    private void drive(
+            List<String> seeds, Access access, @Nullable LocalCluster cluster, Operator operator, Recorder recorder)
             throws IOException, InterruptedException {
         SplittableRandom random = new SplittableRandom(options.seed());
         Population population =
                 new Population("faults-" + Long.toString(System.currentTimeMillis(), 36), options.streams());
         operator.awaitHealth();
         List<String> urls = operator.nodes().stream().map(NodeInfo::http).toList();
-        try (Clients clients = new Clients(seeds, urls, cluster == null, recorder)) {
+        try (Clients clients = new Clients(
+                        new Clients.Reach(seeds, urls, access, cluster == null), options.extended(), recorder);
+                Extensions more = options.extended()
+                        ? new Extensions(recorder, operator, clients, population, options.seed())
+                        : null) {
             Traffic traffic = new Traffic(recorder, clients, population);
             Waves waves = new Waves(recorder, operator, population);
-            traffic.createStreams(random.split());
+            traffic.createStreams(population.all(), random.split());
+            if (more != null) {
+                traffic.createStreams(more.streams(), more.seeds());
+            }
             Nemesis nemesis = cluster == null ? null : new Nemesis(cluster, operator, population, recorder);
             try {
                 waves.start(random.split());
                 traffic.start(options.requestsPerSecond(), random.split());
+                if (more != null) {
+                    more.start(options.requestsPerSecond());
+                }
                 recorder.announce("phase", "load and waves are running");
                 if (nemesis == null) {
                     Thread.sleep(options.duration());
                     operator.awaitHealth();
                 } else {
-                    nemesis.run(options.episodes(), options.duration(), random.split());
+                    nemesis.run(
+                            options.episodes(), options.duration(), random.split(), more == null ? null : more.seeds());
                 }
             } finally {
                 recorder.announce("phase", "ending the load and the waves");
                 traffic.stop();
+                if (more != null) {
+                    more.stop();
+                }
                 waves.stop();
             }
             recorder.announce("phase", "reading everything back");
-            new ReadBack(recorder, operator, clients).run(population, traffic);
+            List<Stream> streams = new ArrayList<>(population.all());
+            streams.addAll(more == null ? List.of() : more.streams());
+            new ReadBack(recorder, operator, clients).run(streams, traffic);
             if (nemesis != null) {
                 nemesis.checkSurvivors();
             }

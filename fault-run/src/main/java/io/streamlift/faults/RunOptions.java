@@ -9,13 +9,27 @@ import java.util.List;
  *
  * @param episodes each is played at least once, however short the duration; ignored when driving another's cluster
  * @param timed whether to check the promises about time, which only a machine with cores to spare can keep
+ * @param extended whether to add gRPC, deleting and retention, episodes aimed at them and, if the cluster is secured,
+ *     intruders; without it, a seed has the load and the episodes that it always had
  */
 public record RunOptions(
-        long seed, Duration duration, int streams, int requestsPerSecond, List<Episode> episodes, boolean timed) {
+        long seed,
+        Duration duration,
+        int streams,
+        int requestsPerSecond,
+        List<Episode> episodes,
+        boolean timed,
+        boolean extended) {
     public RunOptions {
         if (streams < 1 || requestsPerSecond < 1 || episodes.isEmpty()) {
             throw new IllegalArgumentException("a run needs some streams, some requests and some episodes");
         }
         episodes = List.copyOf(episodes);
+    }
+
+    /** A run that is not extended. */
+    public RunOptions(
+            long seed, Duration duration, int streams, int requestsPerSecond, List<Episode> episodes, boolean timed) {
+        this(seed, duration, streams, requestsPerSecond, episodes, timed, false);
     }
 }

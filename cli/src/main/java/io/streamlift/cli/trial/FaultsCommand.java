@@ -3,6 +3,7 @@ package io.streamlift.cli.trial;
 import io.streamlift.faults.FaultRun;
 import io.streamlift.faults.RunOptions;
 import io.streamlift.faults.check.Verdict;
+import io.streamlift.faults.load.Access;
 import io.streamlift.faults.nemesis.Episode;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -39,6 +41,7 @@ public final class FaultsCommand {
             footer = {
                 "%nExamples:",
                 "  streamlift faults run --seed 7",
+                "  streamlift faults run --seed 8 --extended --secure",
                 "  streamlift faults run --minutes 1 --episodes storm,old_disk"
             })
     static final class Run implements Callable<Integer> {
@@ -77,6 +80,20 @@ public final class FaultsCommand {
         @Option(names = "--untimed", description = "Leave out the promises about time, on a small or busy machine.")
         boolean untimed;
 
+        @Option(names = "--extended", description = "Add gRPC, deleting and retention; if secured, intruders too.")
+        boolean extended;
+
+        @Option(names = "--secure", description = "Give the local cluster TLS and tokens.")
+        boolean secure;
+
+        @Option(names = "--tls", paramLabel = "FILE", description = "With --connect, a secured cluster's ca.pem.")
+        @Nullable
+        Path authority;
+
+        @Option(names = "--token-file", paramLabel = "FILE", description = "With --tls, a token with admin on ''.")
+        @Nullable
+        Path tokenFile;
+
         @Option(
                 names = "--connect",
                 split = ",",
@@ -100,12 +117,26 @@ public final class FaultsCommand {
                     streams,
                     rate,
                     episodes != null ? episodes : List.of(Episode.values()),
-                    !untimed);
+                    !untimed,
+                    extended);
+            Access access = access();
             Path dir = out != null ? out : Files.createTempDirectory("streamlift-faults");
             PrintWriter progress = spec.commandLine().getErr();
             progress.println("Recording in " + dir);
             FaultRun run = new FaultRun(options, dir, progress::println);
-            return show(seeds != null ? run.onRunningCluster(seeds) : run.onLocalCluster(nodes), spec);
+            return show(seeds != null ? run.onRunningCluster(seeds, access) : run.onLocalCluster(nodes, secure), spec);
+        }
+
+        private Access access() throws IOException {
+            if (authority == null && tokenFile == null && !(secure && seeds != null)) {
+                return Access.PLAIN;
+            }
+            if (authority == null || tokenFile == null || seeds == null) {
+                throw new ParameterException(
+                        spec.commandLine(),
+                        "A running cluster that is secured takes --connect, --tls and --token-file together.");
+            }
+            return new Access(authority, Files.readString(tokenFile).strip());
         }
     }
 

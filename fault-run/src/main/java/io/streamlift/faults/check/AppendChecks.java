@@ -44,7 +44,7 @@ record AppendChecks(Sequence sequence, Findings findings) {
             return;
         }
         sequence.knownBefore(storing.get().start())
-                .filter(known -> known.length() > write.position())
+                .filter(known -> known.value() > write.position())
                 .ifPresent(known -> findings.add(
                         Promise.P1,
                         "an append is ahead of events that were there before it was sent",

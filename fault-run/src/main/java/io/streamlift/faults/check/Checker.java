@@ -10,6 +10,7 @@ import io.streamlift.faults.history.Entry.OfStream;
 import io.streamlift.faults.history.Entry.Read;
 import io.streamlift.faults.history.Entry.Rollback;
 import io.streamlift.faults.history.Entry.TailEnded;
+import io.streamlift.faults.history.Outcome;
 import io.streamlift.faults.history.Promise;
 import io.streamlift.faults.history.RecordFiles;
 import java.nio.file.Path;
@@ -50,6 +51,7 @@ public final class Checker {
                 verdict.add(new Violation(expectation.promise(), CLUSTER, expectation.end(), what, List.of()));
             }
         }
+        run.all(Entry.Probe.class).forEach(probe -> checkProbe(probe, verdict));
         if (run.all(Finished.class).isEmpty()) {
             verdict.add(new Violation(Promise.RECORD, CLUSTER, 0, "the run broke off", List.of()));
         }
@@ -58,13 +60,36 @@ public final class Checker {
                 .forEach(note -> verdict.count(note.topic() + ": " + note.text(), 1));
     }
 
+    /** A node that cannot tell may say to retry. Any other answer to an intruder gives something away. */
+    private static void checkProbe(Entry.Probe probe, Verdict verdict) {
+        Outcome outcome = probe.outcome();
+        verdict.count((probe.rightful() ? "requests with a new token: " : Verdict.INTRUDERS) + outcome, 1);
+        Outcome right = probe.rightful() ? Outcome.OK : Outcome.DENIED;
+        if (outcome != right && outcome != Outcome.REFUSED && outcome != Outcome.UNKNOWN) {
+            String what = "a request with " + probe.who() + " was answered " + outcome;
+            verdict.add(new Violation(Promise.ACCESS, CLUSTER, probe.end(), what, List.of(probe)));
+        }
+    }
+
     private static void checkStream(String stream, History history, RunFacts facts, Verdict verdict) {
         StreamCheck check = new StreamCheck(stream, history, facts);
         check.violations().forEach(verdict::add);
         verdict.count(check.isExcusablyLost() ? "streams lost with a disk at factor 1 or 2" : "streams", 1);
         Set<Long> sent = new HashSet<>();
         for (Entry entry : history.entries()) {
+            if (entry instanceof Entry.Call call && call.via().startsWith(Entry.GRPC)) {
+                verdict.count("over gRPC, " + call.getClass().getSimpleName() + ": " + call.outcome(), 1);
+            }
             switch (entry) {
+                case Entry.Trim trim ->
+                    verdict.count(
+                            Verdict.RETENTION
+                                    + trim.kind()
+                                    + (trim.change().hasCondition() ? " with a condition: " : ": ")
+                                    + trim.outcome(),
+                            1);
+                case Entry.TailOpened opened
+                when opened.via().startsWith(Entry.GRPC) -> verdict.count("over gRPC, tails opened", 1);
                 case Append call ->
                     verdict.count((sent.add(call.event()) ? "appends: " : "retries: ") + call.outcome(), 1);
                 case Read read -> {

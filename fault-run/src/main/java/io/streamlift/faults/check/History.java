@@ -21,7 +21,7 @@ record History(List<Entry> entries) {
         return entries.stream().filter(kind::isInstance).map(kind::cast).toList();
     }
 
-    /** What had been answered when the node came back. Appends that were answered later were then in doubt. */
+    /** What had been answered when the node came back. Appends and changes that were answered later were then in doubt. */
     History until(Rollback rollback) {
         List<Entry> kept = new ArrayList<>();
         for (Entry entry : entries) {
@@ -29,6 +29,8 @@ record History(List<Entry> entries) {
                 kept.add(entry);
             } else if (entry instanceof Append call) {
                 kept.add(call.inDoubt());
+            } else if (entry instanceof Entry.Trim trim) {
+                kept.add(trim.inDoubt());
             }
         }
         return new History(kept);

@@ -28,12 +28,17 @@ record ReadChecks(Sequence sequence, Findings findings) {
         }
     }
 
+    static boolean isDense(Read read) {
+        List<Seen> seen = read.seen();
+        int step = read.backward() ? -1 : 1;
+        return IntStream.range(0, seen.size())
+                .allMatch(i -> seen.get(i).at() == seen.getFirst().at() + (long) step * i);
+    }
+
     private static boolean isTheRunAskedFor(Read read) {
         List<Seen> seen = read.seen();
         long first = seen.getFirst().at();
-        int step = read.backward() ? -1 : 1;
-        boolean dense =
-                IntStream.range(0, seen.size()).allMatch(i -> seen.get(i).at() == first + (long) step * i);
+        boolean dense = isDense(read);
         if (!read.backward()) {
             return dense && first == read.from() && seen.size() <= read.limit();
         }

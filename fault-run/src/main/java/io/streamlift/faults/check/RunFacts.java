@@ -1,5 +1,6 @@
 package io.streamlift.faults.check;
 
+import io.streamlift.faults.history.Entry;
 import io.streamlift.faults.history.Entry.Began;
 import io.streamlift.faults.history.Entry.Harm;
 import io.streamlift.faults.history.Entry.Span;
@@ -10,17 +11,27 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /** What the checks of a stream need to know about the whole run. */
-record RunFacts(boolean timed, List<Harm> harms, NavigableMap<Long, Span> spans) {
+record RunFacts(boolean timed, List<Harm> harms, NavigableMap<Long, Span> spans, NavigableMap<Long, String> episodes) {
     static RunFacts of(History run) {
         NavigableMap<Long, Span> spans = new TreeMap<>();
         run.all(Span.class).forEach(span -> spans.put(span.start(), span));
-        return new RunFacts(run.all(Began.class).stream().anyMatch(Began::timed), run.all(Harm.class), spans);
+        NavigableMap<Long, String> episodes = new TreeMap<>();
+        run.all(Entry.Note.class).stream()
+                .filter(note -> note.topic().equals("episode"))
+                .forEach(note -> episodes.put(note.end(), note.text()));
+        return new RunFacts(run.all(Began.class).stream().anyMatch(Began::timed), run.all(Harm.class), spans, episodes);
     }
 
     /** Disks are harmed one at a time, with a repair between, so a quorum of three or more has no excuse. */
     boolean excusesLoss(List<Integer> quorum, long time) {
         return quorum.size() <= 2
                 && harms.stream().anyMatch(harm -> harm.end() <= time && quorum.contains(harm.node()));
+    }
+
+    /** Whether the span's fault was to the registry, or to a node's link to it, and left every node running. */
+    boolean harmsOnlyTheRegistry(Span span) {
+        Map.Entry<Long, String> episode = episodes.floorEntry(span.start());
+        return !span.calm() && episode != null && episode.getValue().contains("REGISTRY");
     }
 
     Optional<Span> spanAt(long time) {

@@ -8,7 +8,6 @@ import io.streamlift.faults.history.Entry.Seen;
 import io.streamlift.faults.history.Outcome;
 import io.streamlift.faults.history.Promise;
 import java.util.Collection;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -27,11 +26,8 @@ final class Sequence {
     private final NavigableMap<Long, Write> byEvent = new TreeMap<>();
     private final NavigableMap<Long, Write> byPosition = new TreeMap<>();
 
-    /** By time, each answer that showed the stream to be longer than any before it had. */
-    private final NavigableMap<Long, Known> growth = new TreeMap<>();
-
-    /** The stream had at least so many events, as this answer showed. */
-    record Known(long length, Entry witness) {}
+    /** The fewest events that the stream had, as its answers showed. */
+    private final Ratchet growth = new Ratchet();
 
     /** The history is complete if the stream was read back whole, so that an event that nobody saw does not exist. */
     Sequence(History history, boolean complete, Findings findings) {
@@ -44,9 +40,12 @@ final class Sequence {
             if (call.outcome() == Outcome.OK) {
                 see(new Seen(call.position(), call.event()), call);
             } else if (call.outcome() == Outcome.CONFLICT) {
-                learn(call.next(), call);
+                growth.raise(call.next(), call);
             }
         }
+        history.all(Entry.Trim.class).stream()
+                .filter(trim -> trim.next() != Entry.NOWHERE)
+                .forEach(trim -> growth.raise(trim.next(), trim));
         history.all(Read.class).forEach(read -> read.seen().forEach(seen -> see(seen, read)));
         history.all(Delivery.class).forEach(delivery -> delivery.seen().forEach(seen -> see(seen, delivery)));
     }
@@ -55,28 +54,26 @@ final class Sequence {
         return byEvent.values();
     }
 
-    Optional<Known> knownBefore(long time) {
-        return Optional.ofNullable(growth.lowerEntry(time)).map(Map.Entry::getValue);
+    Optional<Ratchet.Mark> knownBefore(long time) {
+        return growth.before(time);
+    }
+
+    long lengthBefore(long time) {
+        return knownBefore(time).map(Ratchet.Mark::value).orElse(0L);
     }
 
     /** When some answer first showed that the stream has an event at this position. */
     OptionalLong firstKnown(long position, long notBefore) {
-        if (knownBefore(notBefore).filter(known -> known.length() > position).isPresent()) {
-            return OptionalLong.of(notBefore);
-        }
-        return growth.tailMap(notBefore, true).entrySet().stream()
-                .filter(step -> step.getValue().length() > position)
-                .mapToLong(Map.Entry::getKey)
-                .findFirst();
+        return growth.passed(position, notBefore);
     }
 
     /** An answer to a request made at {@code start} implies that the stream had no more events than this. */
     void checkAtMost(long length, long start, Entry answer, Promise promise) {
         knownBefore(start)
-                .filter(known -> known.length() > length)
+                .filter(known -> known.value() > length)
                 .ifPresent(known -> findings.add(
                         promise,
-                        "an answer shows at most " + length + " events, though " + known.length()
+                        "an answer shows at most " + length + " events, though " + known.value()
                                 + " were known before it was asked for",
                         answer,
                         known.witness()));
@@ -118,7 +115,7 @@ final class Sequence {
                 .filter(call -> call.start() > witness.end())
                 .ifPresent(call -> findings.add(
                         Promise.REFUSAL, "an event was seen before any call that may have stored it", witness, call));
-        learn(position + write.first().count(), witness);
+        growth.raise(position + write.first().count(), witness);
     }
 
     /** An append is atomic, so one of its events gives the place of them all. */
@@ -148,17 +145,5 @@ final class Sequence {
     private @Nullable Write covering(long position) {
         Map.Entry<Long, Write> floor = byPosition.floorEntry(position);
         return floor != null && position < floor.getValue().next() ? floor.getValue() : null;
-    }
-
-    private void learn(long length, Entry witness) {
-        long time = witness.end();
-        if (knownBefore(time + 1).filter(known -> known.length() >= length).isPresent()) {
-            return;
-        }
-        growth.put(time, new Known(length, witness));
-        Iterator<Known> later = growth.tailMap(time, false).values().iterator();
-        while (later.hasNext() && later.next().length() <= length) {
-            later.remove();
-        }
     }
 }

@@ -2,11 +2,13 @@ package io.streamlift.faults.check;
 
 import io.streamlift.faults.history.Entry;
 import io.streamlift.faults.history.Entry.Append;
+import io.streamlift.faults.history.Entry.Call;
 import io.streamlift.faults.history.Entry.Ending;
 import io.streamlift.faults.history.Entry.Read;
 import io.streamlift.faults.history.Entry.Rollback;
 import io.streamlift.faults.history.Entry.Span;
 import io.streamlift.faults.history.Entry.TailOpened;
+import io.streamlift.faults.history.Entry.Trim;
 import io.streamlift.faults.history.Outcome;
 import io.streamlift.faults.history.Promise;
 import java.util.LinkedHashSet;
@@ -41,21 +43,13 @@ final class StreamCheck {
     }
 
     Set<Violation> violations() {
-        History surviving = history;
-        for (Rollback rollback : history.all(Rollback.class)) {
-            checkAnswers(surviving.until(rollback), false);
-            surviving = surviving.without(rollback);
-        }
-        Sequence sequence = checkAnswers(surviving, wasReadBack());
-        new TailChecks(sequence, findings, run.timed()).run(history);
-        for (Append call : history.all(Append.class)) {
-            checkOutcome(call, call.outcome());
-            boolean failed = isRetryable(call.outcome()) && !isConflictInDoubt(call, sequence);
-            checkDelay(call, call.via(), call.start(), failed);
-        }
-        for (Read read : history.all(Read.class)) {
-            checkOutcome(read, read.outcome());
-            checkDelay(read, read.via(), read.start(), isRetryable(read.outcome()));
+        Sequence sequence = isTrimmed() ? checkTrimmed() : checkKept();
+        for (Call call : history.all(Call.class)) {
+            checkOutcome(call);
+            if (!(call instanceof Trim)) {
+                boolean inDoubt = call instanceof Append append && isConflictInDoubt(append, sequence);
+                checkDelay(call, isRetryable(call.outcome()) && !inDoubt);
+            }
         }
         checkEnding();
         return findings.violations();
@@ -65,6 +59,36 @@ final class StreamCheck {
     boolean isExcusablyLost() {
         return readBack().stream()
                 .anyMatch(read -> read.outcome() == Outcome.LOST && run.excusesLoss(quorum, read.end()));
+    }
+
+    private boolean isTrimmed() {
+        return findings.stream().contains(Entry.TRIMMED);
+    }
+
+    private Sequence checkKept() {
+        History surviving = history;
+        for (Rollback rollback : history.all(Rollback.class)) {
+            checkAnswers(surviving.until(rollback), false);
+            surviving = surviving.without(rollback);
+        }
+        Sequence sequence = checkAnswers(surviving, wasReadBack());
+        new TailChecks(sequence, findings, run.timed(), _ -> 0).run(history);
+        return sequence;
+    }
+
+    /** The documents leave open what is kept of a history that has forked, so it is checked only up to the fork. */
+    private Sequence checkTrimmed() {
+        List<Rollback> forks = history.all(Rollback.class);
+        History branch =
+                RetentionChecks.withoutEmptyConflicts(forks.isEmpty() ? history : history.until(forks.getFirst()));
+        Sequence sequence = new Sequence(branch, false, findings);
+        new AppendChecks(sequence, findings).run();
+        RetentionChecks retention = new RetentionChecks(branch, sequence, findings);
+        retention.run();
+        if (forks.isEmpty()) {
+            new TailChecks(sequence, findings, run.timed(), retention.floor()::mayBeGoneAt).run(history);
+        }
+        return sequence;
     }
 
     private Sequence checkAnswers(History branch, boolean complete) {
@@ -77,9 +101,14 @@ final class StreamCheck {
         return sequence;
     }
 
-    private void checkOutcome(Entry answer, Outcome outcome) {
+    private void checkOutcome(Call answer) {
+        Outcome outcome = answer.outcome();
         if (outcome == Outcome.LOST && !run.excusesLoss(quorum, answer.end())) {
             findings.add(Promise.LOSS, "a stream whose quorum is " + quorum + " was said to be lost", answer);
+        } else if (outcome == Outcome.DENIED) {
+            findings.add(Promise.ACCESS, "a request was denied that its token allows", answer);
+        } else if (outcome == Outcome.DELETED && !isTrimmed()) {
+            findings.add(Promise.P8, "the stream is deleted for good, which nobody asked for", answer);
         } else if (outcome == Outcome.UNEXPECTED) {
             findings.add(Promise.REFUSAL, "a valid request got an answer that no document allows", answer);
         }
@@ -99,13 +128,13 @@ final class StreamCheck {
             return false;
         }
         long end = Long.parseLong(conflict.group(1));
-        long known =
-                sequence.knownBefore(call.start()).map(Sequence.Known::length).orElse(0L);
+        long known = sequence.lengthBefore(call.start());
         boolean calm = run.spanAt(call.start()).filter(Span::calm).isPresent();
         return !calm && known <= end && end < call.expected();
     }
 
-    private void checkDelay(Entry answer, String via, long start, boolean turnedAway) {
+    private void checkDelay(Call answer, boolean turnedAway) {
+        long start = answer.start();
         Span span = run.timed() ? run.spanAt(start).orElse(null) : null;
         if (span == null) {
             return;
@@ -115,8 +144,11 @@ final class StreamCheck {
         if (span.calm() && answer instanceof Append && waited > PROMOTION_MICROS) {
             findings.add(Promise.P4, "with waves but no fault, an append took over 2 s", answer, span);
         }
-        // An HTTP request goes to one node, which may be the very one that is down.
-        boolean steady = findings.stream().contains(Entry.STEADY) && (span.calm() || !via.startsWith("http"));
+        // An HTTP or gRPC request goes to one node, which may be the very one that is down.
+        boolean reachable = answer.via().startsWith(Entry.GRPC)
+                ? run.harmsOnlyTheRegistry(span)
+                : !answer.via().startsWith("http");
+        boolean steady = findings.stream().contains(Entry.STEADY) && (span.calm() || reachable);
         if (steady && (failed || waited > FAILOVER_MICROS)) {
             findings.add(Promise.AVAILABILITY, "a settled stream at factor 3 was not served in 5 s", answer, span);
         }
@@ -132,7 +164,7 @@ final class StreamCheck {
             return;
         }
         Ending ending = endings.getFirst();
-        if (isExcusablyLost()) {
+        if (isExcusablyLost() || readBack().stream().anyMatch(read -> read.outcome() == Outcome.DELETED)) {
             return;
         }
         if (!wasReadBack()) {
@@ -155,7 +187,7 @@ final class StreamCheck {
                 if (page.seen().size() < page.limit()) {
                     return true;
                 }
-                next += page.seen().size();
+                next = page.seen().getLast().at() + 1;
             }
         }
         return false;

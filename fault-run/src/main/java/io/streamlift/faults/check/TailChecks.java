@@ -9,6 +9,7 @@ import io.streamlift.faults.history.Promise;
 import io.streamlift.faults.history.Recorder;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 
 /** Follows each subscription from its opening to its end. What its events hold is for {@link Sequence} to check. */
 final class TailChecks {
@@ -18,11 +19,14 @@ final class TailChecks {
     private final Sequence sequence;
     private final Findings findings;
     private final boolean timed;
+    private final LongUnaryOperator mayBeGone;
     private final Map<Long, Progress> open = new LinkedHashMap<>();
 
     private record Progress(long next, Entry last) {}
 
-    TailChecks(Sequence sequence, Findings findings, boolean timed) {
+    /** A tail may skip only the events below what {@code mayBeGone} gives for the time. */
+    TailChecks(Sequence sequence, Findings findings, boolean timed, LongUnaryOperator mayBeGone) {
+        this.mayBeGone = mayBeGone;
         this.sequence = sequence;
         this.findings = findings;
         this.timed = timed;
@@ -42,7 +46,7 @@ final class TailChecks {
     }
 
     private void opened(TailOpened opened) {
-        if (opened.asked() != Entry.NOWHERE && opened.from() != opened.asked()) {
+        if (opened.asked() != Entry.NOWHERE && !mayFollow(opened.asked(), opened.from(), opened)) {
             findings.add(Promise.P7, "a tail did not start where it asked to", opened);
         }
         if (open.put(opened.tail(), new Progress(opened.from(), opened)) != null) {
@@ -59,7 +63,7 @@ final class TailChecks {
         checkSilence(tail, delivery);
         long next = tail.next();
         for (Seen seen : delivery.seen()) {
-            if (seen.at() != next) {
+            if (!mayFollow(next, seen.at(), delivery)) {
                 findings.add(Promise.P7, "a tail gave position " + seen.at() + " for " + next, delivery, tail.last());
             }
             next = seen.at() + 1;
@@ -77,14 +81,23 @@ final class TailChecks {
         }
         if (tail == null) {
             findings.add(Promise.P7, "a tail neither opened nor failed", ended);
-        } else if (tail.next() < ended.target()) {
+        } else if (owed(tail, ended) < ended.target()) {
             findings.add(Promise.P7, "a tail went silent at position " + tail.next(), ended, tail.last());
         }
     }
 
+    private boolean mayFollow(long next, long given, Entry entry) {
+        return given == next || (given > next && given <= mayBeGone.applyAsLong(entry.end()));
+    }
+
+    private long owed(Progress tail, Entry entry) {
+        return Math.max(tail.next(), mayBeGone.applyAsLong(entry.end()));
+    }
+
     private void checkSilence(Progress tail, Entry entry) {
         if (timed && entry.end() - tail.last().end() > SILENCE_MICROS) {
-            long owedSince = sequence.firstKnown(tail.next(), tail.last().end()).orElse(entry.end());
+            long owedSince =
+                    sequence.firstKnown(owed(tail, entry), tail.last().end()).orElse(entry.end());
             if (entry.end() - owedSince > SILENCE_MICROS) {
                 String what =
                         "a tail owed position " + tail.next() + " for " + Recorder.seconds(entry.end() - owedSince);

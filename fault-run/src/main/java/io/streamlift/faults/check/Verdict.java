@@ -16,6 +16,9 @@ import java.util.TreeMap;
 
 /** What a record holds, and which promises it breaks. Only the earliest few violations of each are kept. */
 public final class Verdict {
+    static final String RETENTION = "retention, ";
+    static final String INTRUDERS = "requests by intruders: ";
+
     private static final int EXAMPLES = 8;
     private static final int FAULTS_SHOWN = 6;
     private static final int LINE_LENGTH = 420;
@@ -47,11 +50,8 @@ public final class Verdict {
         run.all(Began.class).forEach(began -> lines.add(began.description() + "\nbegan " + began.clock() + "\n"));
         counts.forEach((name, count) -> lines.add(String.format(Locale.ROOT, "%,13d  %s", count, name)));
         lines.add("");
-        boolean timed = RunFacts.of(run).timed();
         for (Promise promise : Promise.values()) {
-            boolean unchecked = !timed && (promise == Promise.P4 || promise == Promise.AVAILABILITY);
-            String result =
-                    broken.containsKey(promise) ? "BROKEN x" + broken.get(promise) : unchecked ? "not timed" : "held";
+            String result = broken.containsKey(promise) ? "BROKEN x" + broken.get(promise) : unbroken(promise);
             lines.add(String.format("%-13s %-13s %s", promise, result, promise.summary()));
         }
         examples().forEach(violation -> describe(violation, lines));
@@ -77,6 +77,19 @@ public final class Verdict {
         if (kept.size() > EXAMPLES) {
             kept.removeLast();
         }
+    }
+
+    private String unbroken(Promise promise) {
+        return switch (promise) {
+            case P4, AVAILABILITY -> RunFacts.of(run).timed() ? "held" : "not timed";
+            case P8 -> heldIfTried(RETENTION);
+            case ACCESS -> heldIfTried(INTRUDERS);
+            default -> "held";
+        };
+    }
+
+    private String heldIfTried(String counted) {
+        return counts.keySet().stream().anyMatch(name -> name.startsWith(counted)) ? "held" : "not tried";
     }
 
     private static boolean isEcho(Violation earlier, Violation later) {

@@ -46,10 +46,12 @@ final class Write {
         return first().expected() != Entry.NOWHERE;
     }
 
-    /** The earliest of the calls whose answers leave room for having stored it. */
+    /** The earliest of the calls whose answers leave room for having stored it. "Deleted" means "not any more". */
     Optional<Append> storingCall() {
         return calls.stream()
-                .filter(call -> call.outcome() == Outcome.OK || call.outcome() == Outcome.UNKNOWN)
+                .filter(call -> call.outcome() == Outcome.OK
+                        || call.outcome() == Outcome.UNKNOWN
+                        || call.outcome() == Outcome.DELETED)
                 .min(Comparator.comparingLong(Append::start));
     }
 }

@@ -21,11 +21,26 @@ public sealed interface Entry {
     /** Streams with this in their names are brought to factor 3 before the first fault, and no wave moves them again. */
     String STEADY = "/steady/";
 
+    /** Streams with this in their names are truncated, limited and deleted. No other is. */
+    String TRIMMED = "trimmed-";
+
+    /** How the {@code via} of a gRPC request begins. */
+    String GRPC = "grpc://";
+
     long end();
 
     /** An entry that is checked with the others of its stream. */
     sealed interface OfStream extends Entry {
         String stream();
+    }
+
+    /** A request and its answer. */
+    sealed interface Call extends OfStream {
+        String via();
+
+        long start();
+
+        Outcome outcome();
     }
 
     /** One call. If it is OK, it was given {@code position} up to {@code next}; a conflict gives only {@code next}. */
@@ -41,10 +56,38 @@ public sealed interface Entry {
             long position,
             long next,
             String detail)
-            implements OfStream {
+            implements Call {
         public Append inDoubt() {
-            return new Append(
-                    stream, via, start, end, event, count, expected, Outcome.UNKNOWN, NOWHERE, NOWHERE, detail);
+            return withOutcome(Outcome.UNKNOWN);
+        }
+
+        public Append withOutcome(Outcome other) {
+            return new Append(stream, via, start, end, event, count, expected, other, NOWHERE, NOWHERE, detail);
+        }
+    }
+
+    /** A request about retention. The answer may say that the stream keeps {@code first} up to {@code next}. */
+    record Trim(
+            String stream,
+            String via,
+            long start,
+            long end,
+            Change change,
+            Outcome outcome,
+            long first,
+            long next,
+            String detail)
+            implements Call {
+        public Change.Kind kind() {
+            return change.kind();
+        }
+
+        public boolean mayHaveActed() {
+            return kind() != Change.Kind.LOOK && (outcome == Outcome.OK || outcome == Outcome.UNKNOWN);
+        }
+
+        public Trim inDoubt() {
+            return new Trim(stream, via, start, end, change, Outcome.UNKNOWN, NOWHERE, NOWHERE, detail);
         }
     }
 
@@ -62,7 +105,7 @@ public sealed interface Entry {
             Outcome outcome,
             List<Seen> seen,
             String detail)
-            implements OfStream {}
+            implements Call {}
 
     /** A subscription that asked for one position was told that it starts at {@code from}. */
     record TailOpened(String stream, long tail, String via, long start, long end, long asked, long from)
@@ -94,6 +137,10 @@ public sealed interface Entry {
 
     /** Something that only the run itself could see, such as a process that exited, or a wait that ran out. */
     record Expectation(long end, Promise promise, boolean met, String text) implements Entry {}
+
+    /** A request to a secured cluster, which the caller's token allows only if it is {@code rightful}. */
+    record Probe(long end, String who, String via, String request, boolean rightful, Outcome outcome)
+            implements Entry {}
 
     /** The last entry. */
     record Finished(long end) implements Entry {}

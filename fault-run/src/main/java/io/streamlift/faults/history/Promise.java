@@ -1,6 +1,6 @@
 package io.streamlift.faults.history;
 
-/** What a violation breaks. The first seven are those of docs/guarantees.md; docs/fault-runs.md explains them all. */
+/** What a violation breaks. The first eight are those of docs/guarantees.md; docs/fault-runs.md explains them all. */
 public enum Promise {
     P1("acknowledged events are never lost, reordered or split"),
     P2("reads are gap-free, committed and fresh"),
@@ -9,6 +9,8 @@ public enum Promise {
     P5("an old or empty disk catches up before it votes or answers"),
     P6("a retry is stored once and gets its first answer"),
     P7("a subscriber gets every event once, in order, or an error"),
+    P8("what was deleted is never shown again, and nothing else goes"),
+    ACCESS("a token allows what it grants and no more, until it is revoked"),
     REFUSAL("an append that was turned down is not stored"),
     LOSS("a stream is lost only with a disk, and only at factor 1 or 2"),
     AVAILABILITY("settled streams go on without a minority, and without the registry"),

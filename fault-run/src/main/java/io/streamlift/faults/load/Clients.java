@@ -1,43 +1,80 @@
 package io.streamlift.faults.load;
 
 import io.streamlift.client.ClientOptions;
+import io.streamlift.client.Credentials;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.faults.history.Change;
 import io.streamlift.faults.history.Entry;
 import io.streamlift.faults.history.Entry.Append;
 import io.streamlift.faults.history.Entry.Read;
+import io.streamlift.faults.history.Outcome;
 import io.streamlift.faults.history.Recorder;
 import io.streamlift.protocol.stream.Event;
+import java.io.IOException;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** Several Java clients, each with its own idea of where streams live, and HTTP to every node. All calls are recorded. */
+/**
+ * Several Java clients, each with its own idea of where streams live, and HTTP to every node; in an extended run, gRPC
+ * too. All calls are recorded.
+ */
 public final class Clients implements AutoCloseable {
     static final Duration DEADLINE = Duration.ofSeconds(10);
 
     private static final int JAVA_CLIENTS = 3;
     private static final int HTTP_PERCENT = 6;
+    private static final int GRPC_PERCENT = 12;
 
     private final Recorder recorder;
     private final Payloads payloads = new Payloads();
-    private final HttpClient http =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final Reach reach;
+    private final ClientOptions options;
+    private final HttpClient http;
+    private final List<GrpcLink> links = new ArrayList<>();
     private final List<JavaApi> java = new ArrayList<>();
-    private final List<HttpApi> web;
+    private final List<Api> web;
+    private final List<Api> grpc;
     private final JavaApi reader;
 
-    public Clients(List<String> seeds, List<String> urls, boolean remote, Recorder recorder) {
+    /**
+     * How to get at the cluster.
+     *
+     * @param remote whether a node's machine can vanish and leave its connections open
+     */
+    public record Reach(List<String> seeds, List<String> urls, Access access, boolean remote) {}
+
+    /** Every interface, under another token. Its calls are not recorded here. */
+    record Visitor(JavaApi java, List<Api> web, List<Api> grpc) implements AutoCloseable {
+        Api any(RandomGenerator random) {
+            List<Api> kind = List.of(List.<Api>of(java), web, grpc).get(random.nextInt(3));
+            return kind.get(random.nextInt(kind.size()));
+        }
+
+        @Override
+        public void close() {
+            java.client().close();
+        }
+    }
+
+    public Clients(Reach reach, boolean withGrpc, Recorder recorder) throws IOException {
         this.recorder = recorder;
-        ClientOptions options = ClientOptions.of(seeds).withDeadline(DEADLINE);
+        this.reach = reach;
+        Credentials credentials = reach.access().credentials();
+        this.options = ClientOptions.of(reach.seeds()).withDeadline(DEADLINE).withCredentials(credentials);
         for (int index = 1; index <= JAVA_CLIENTS; index++) {
             java.add(new JavaApi(
                     "java-" + index, StreamliftClient.connect(options.withConnectionsPerNode(index)), payloads));
         }
-        this.web = urls.stream()
-                .map(url -> new HttpApi(url, urls, remote, http, payloads))
-                .toList();
+        HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+        this.http = (credentials.tls() == null ? builder : builder.sslContext(credentials.tls())).build();
+        for (String url : withGrpc ? reach.urls() : List.<String>of()) {
+            links.add(new GrpcLink(url, reach.access()));
+        }
+        this.web = web(reach.access().token());
+        this.grpc = grpc(reach.access().token());
         this.reader = new JavaApi(Entry.READ_BACK, StreamliftClient.connect(options), payloads);
     }
 
@@ -46,14 +83,41 @@ public final class Clients implements AutoCloseable {
         java.forEach(api -> api.client().close());
         reader.client().close();
         http.shutdownNow();
+        links.forEach(GrpcLink::close);
     }
 
+    /** gRPC takes its share from the Java clients, and no number is drawn for it, so a seed means the same without. */
     Api any(RandomGenerator random) {
-        return random.nextInt(100) < HTTP_PERCENT ? anyHttp(random) : java.get(random.nextInt(java.size()));
+        int dice = random.nextInt(100);
+        if (dice < HTTP_PERCENT) {
+            return anyHttp(random);
+        }
+        List<? extends Api> kind = dice < HTTP_PERCENT + GRPC_PERCENT && !grpc.isEmpty() ? grpc : java;
+        return kind.get(random.nextInt(kind.size()));
     }
 
     Api anyHttp(RandomGenerator random) {
         return web.get(random.nextInt(web.size()));
+    }
+
+    Api anyThatOffers(Change.Kind kind, RandomGenerator random) {
+        Api api = any(random);
+        return api.offers(kind) ? api : anyHttp(random);
+    }
+
+    boolean isSecured() {
+        return reach.access().isSecured();
+    }
+
+    Visitor visitor(String token) {
+        StreamliftClient client = StreamliftClient.connect(
+                options.withCredentials(reach.access().with(token).credentials()));
+        return new Visitor(new JavaApi("java", client, payloads), web(token), grpc(token));
+    }
+
+    /** Wherever this one turns up, it is an event that was never written there. */
+    List<Event> unrecordedEvent() {
+        return payloads.events(payloads.reserve(1), 1);
     }
 
     /** A client that is used only at the end, and so must find every stream anew. */
@@ -86,6 +150,39 @@ public final class Clients implements AutoCloseable {
         recorder.add(read);
         stream.learn(answer.outcome(), 0);
         return read;
+    }
+
+    void change(Api api, Stream stream, Change change) {
+        long start = recorder.now();
+        Api.ChangeAnswer answer = api.change(stream.name(), change);
+        // What a stream keeps once it is deleted for good has no meaning.
+        boolean over = change.kind() == Change.Kind.DELETE_FOR_GOOD && answer.outcome() == Outcome.OK;
+        long first = over ? Entry.NOWHERE : answer.first();
+        long next = over ? Entry.NOWHERE : answer.next();
+        recorder.add(new Entry.Trim(
+                stream.name(),
+                api.name(),
+                start,
+                recorder.now(),
+                change,
+                answer.outcome(),
+                first,
+                next,
+                answer.detail()));
+        stream.learn(over ? Outcome.DELETED : answer.outcome(), next);
+        stream.learnFirst(first);
+    }
+
+    private List<Api> web(String token) {
+        return reach.urls().stream()
+                .<Api>map(url -> new HttpApi(url, reach.urls(), reach.remote(), http, token, payloads))
+                .toList();
+    }
+
+    private List<Api> grpc(String token) {
+        return links.stream()
+                .<Api>map(link -> new GrpcApi(link, links, token, payloads))
+                .toList();
     }
 
     private Append send(Api api, Stream stream, long expected, long event, int count) {

@@ -55,7 +55,7 @@ final class EventSource implements Runnable {
 
     /** Returns why the connection ended. */
     private String follow(String url) throws IOException, InterruptedException {
-        HttpRequest.Builder request = HttpApi.request(url, stream, "?from=" + (from == Entry.NOWHERE ? "end" : from))
+        HttpRequest.Builder request = api.request(url, stream, "/events?from=" + (from == Entry.NOWHERE ? "end" : from))
                 .header("Accept", "text/event-stream");
         if (!lastId.isEmpty()) {
             request.header("Last-Event-ID", lastId);

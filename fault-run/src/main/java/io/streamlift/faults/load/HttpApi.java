@@ -1,5 +1,6 @@
 package io.streamlift.faults.load;
 
+import io.streamlift.faults.history.Change;
 import io.streamlift.faults.history.Entry;
 import io.streamlift.faults.history.Entry.Seen;
 import io.streamlift.faults.history.Outcome;
@@ -24,8 +25,10 @@ import tools.jackson.databind.node.ObjectNode;
  * The HTTP API of one node, whose URL is its name. Its tails resume on the others.
  *
  * @param remote whether a node's machine can vanish and leave its connections open; a local process cannot
+ * @param token empty for none
  */
-record HttpApi(String name, List<String> everyUrl, boolean remote, HttpClient http, Payloads payloads) implements Api {
+record HttpApi(String name, List<String> everyUrl, boolean remote, HttpClient http, String token, Payloads payloads)
+        implements Api {
     static final JsonMapper JSON = new JsonMapper();
 
     private record Reply(Outcome outcome, JsonNode body, String detail) {}
@@ -46,7 +49,7 @@ record HttpApi(String name, List<String> everyUrl, boolean remote, HttpClient ht
                 sent.put("metadata", Long.parseLong(new String(event.metadata(), StandardCharsets.UTF_8)));
             }
         }
-        Reply reply = send(request(name, stream, "").POST(HttpRequest.BodyPublishers.ofString(body.toString())));
+        Reply reply = send(request(name, stream, "/events").POST(HttpRequest.BodyPublishers.ofString(body.toString())));
         return new AppendAnswer(
                 reply.outcome(),
                 reply.body().path("first_position").asLong(Entry.NOWHERE),
@@ -56,7 +59,7 @@ record HttpApi(String name, List<String> everyUrl, boolean remote, HttpClient ht
 
     @Override
     public ReadAnswer read(String stream, long from, int limit, boolean backward) {
-        String query = "?limit=" + limit + "&direction=" + (backward ? "backward" : "forward")
+        String query = "/events?limit=" + limit + "&direction=" + (backward ? "backward" : "forward")
                 + (from == Entry.NOWHERE ? "" : "&from=" + from);
         Reply reply = send(request(name, stream, query));
         List<Seen> seen =
@@ -69,9 +72,42 @@ record HttpApi(String name, List<String> everyUrl, boolean remote, HttpClient ht
         return Thread.startVirtualThread(new EventSource(this, stream, from, tail))::interrupt;
     }
 
-    static HttpRequest.Builder request(String url, String stream, String query) {
+    @Override
+    public ChangeAnswer change(String stream, Change change) {
+        ObjectNode body = JSON.createObjectNode();
+        String condition = "";
+        if (change.hasCondition()) {
+            body.put("expected_position", change.expected());
+            condition = "&expected_position=" + change.expected();
+        }
+        if (change.amount() != Change.UNLIMITED || change.kind() == Change.Kind.TRUNCATE) {
+            body.put(change.kind() == Change.Kind.TRUNCATE ? "before" : "max_count", change.amount());
+        }
+        if (change.seconds() != Change.UNLIMITED) {
+            body.put("max_age_seconds", change.seconds());
+        }
+        HttpRequest.BodyPublisher json = HttpRequest.BodyPublishers.ofString(body.toString());
+        Reply reply = send(
+                switch (change.kind()) {
+                    case LOOK -> request(name, stream, "/retention");
+                    case TRUNCATE -> request(name, stream, "/truncate").POST(json);
+                    case LIMIT -> request(name, stream, "/retention").PUT(json);
+                    case DELETE ->
+                        request(name, stream, "?for_good=false" + condition).DELETE();
+                    case DELETE_FOR_GOOD ->
+                        request(name, stream, "?for_good=true" + condition).DELETE();
+                });
+        return new ChangeAnswer(
+                reply.outcome(),
+                reply.body().path("first_position").asLong(Entry.NOWHERE),
+                reply.body().path("next_position").asLong(Entry.NOWHERE),
+                reply.detail());
+    }
+
+    HttpRequest.Builder request(String url, String stream, String rest) {
         String encoded = URLEncoder.encode(stream, StandardCharsets.UTF_8);
-        return HttpRequest.newBuilder(URI.create(url + "/v1/streams/" + encoded + "/events" + query));
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + "/v1/streams/" + encoded + rest));
+        return token.isEmpty() ? request : request.header("Authorization", "Bearer " + token);
     }
 
     Seen identify(JsonNode json) {
@@ -93,16 +129,17 @@ record HttpApi(String name, List<String> everyUrl, boolean remote, HttpClient ht
         try {
             HttpResponse<String> response =
                     http.send(request.timeout(Clients.DEADLINE).build(), HttpResponse.BodyHandlers.ofString());
+            JsonNode body = JSON.readTree(response.body());
             Outcome outcome = switch (response.statusCode()) {
                 case 200 -> Outcome.OK;
+                case 401, 403 -> Outcome.DENIED;
                 case 404 -> Outcome.NO_SUCH_STREAM;
                 case 409 -> Outcome.CONFLICT;
-                case 410 -> Outcome.LOST;
+                case 410 -> body.path("error").asString("").equals("deleted") ? Outcome.DELETED : Outcome.LOST;
                 case 503 -> Outcome.REFUSED;
                 case 504 -> Outcome.UNKNOWN;
                 default -> Outcome.UNEXPECTED;
             };
-            JsonNode body = JSON.readTree(response.body());
             return new Reply(outcome, body, body.path("message").asString(""));
         } catch (JacksonException e) {
             return new Reply(Outcome.UNEXPECTED, JSON.missingNode(), e.toString());

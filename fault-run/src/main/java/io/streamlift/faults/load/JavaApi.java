@@ -3,9 +3,12 @@ package io.streamlift.faults.load;
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.BlockingClient;
 import io.streamlift.client.EventBatch;
+import io.streamlift.client.Keeper;
+import io.streamlift.client.Kept;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.client.SubscriptionListener;
+import io.streamlift.faults.history.Change;
 import io.streamlift.faults.history.Entry;
 import io.streamlift.faults.history.Outcome;
 import io.streamlift.protocol.stream.Event;
@@ -23,8 +26,8 @@ record JavaApi(String name, StreamliftClient client, Payloads payloads) implemen
             case AppendResult.Refused(String reason) -> AppendAnswer.failed(Outcome.REFUSED, reason);
             case AppendResult.Unknown(String reason) -> AppendAnswer.failed(Outcome.UNKNOWN, reason);
             case AppendResult.Lost(String reason) -> AppendAnswer.failed(Outcome.LOST, reason);
-            case AppendResult.Denied denied -> AppendAnswer.failed(Outcome.UNEXPECTED, denied.reason());
-            case AppendResult.Deleted deleted -> AppendAnswer.failed(Outcome.UNEXPECTED, deleted.reason());
+            case AppendResult.Denied denied -> AppendAnswer.failed(Outcome.DENIED, denied.reason());
+            case AppendResult.Deleted deleted -> AppendAnswer.failed(Outcome.DELETED, deleted.reason());
             case AppendResult.Invalid invalid -> AppendAnswer.failed(Outcome.UNEXPECTED, invalid.reason());
         };
     }
@@ -36,14 +39,29 @@ record JavaApi(String name, StreamliftClient client, Payloads payloads) implemen
                     backward ? client.readBackward(stream, orEnd(from), limit) : client.read(stream, from, limit));
             return new ReadAnswer(Outcome.OK, payloads.identify(events), "");
         } catch (StreamliftException e) {
-            Outcome outcome = switch (e.code()) {
-                case NO_SUCH_STREAM -> Outcome.NO_SUCH_STREAM;
-                case LOST -> Outcome.LOST;
-                case REFUSED -> Outcome.REFUSED;
-                case UNKNOWN -> Outcome.UNKNOWN;
-                default -> Outcome.UNEXPECTED;
-            };
-            return new ReadAnswer(outcome, List.of(), String.valueOf(e.getMessage()));
+            return new ReadAnswer(outcome(e), List.of(), String.valueOf(e.getMessage()));
+        }
+    }
+
+    @Override
+    public ChangeAnswer change(String stream, Change change) {
+        Keeper keeper = change.hasCondition()
+                ? client.retention(stream).expecting(change.expected())
+                : client.retention(stream);
+        try {
+            Kept kept = BlockingClient.await(
+                    switch (change.kind()) {
+                        case LOOK -> keeper.get();
+                        case TRUNCATE -> keeper.truncateBefore(change.amount());
+                        case LIMIT -> keeper.limit(change.seconds() * 1000, change.amount());
+                        case DELETE -> keeper.delete();
+                        case DELETE_FOR_GOOD -> keeper.deleteForGood();
+                    });
+            return new ChangeAnswer(Outcome.OK, kept.firstPosition(), kept.nextPosition(), "");
+        } catch (StreamliftException.WrongPosition e) {
+            return new ChangeAnswer(Outcome.CONFLICT, Entry.NOWHERE, e.nextPosition(), "");
+        } catch (StreamliftException e) {
+            return ChangeAnswer.bare(outcome(e), String.valueOf(e.getMessage()));
         }
     }
 
@@ -66,6 +84,18 @@ record JavaApi(String name, StreamliftClient client, Payloads payloads) implemen
             }
         };
         return client.subscribe(stream, orEnd(from), listener)::close;
+    }
+
+    private static Outcome outcome(StreamliftException e) {
+        return switch (e.code()) {
+            case NO_SUCH_STREAM -> Outcome.NO_SUCH_STREAM;
+            case LOST -> Outcome.LOST;
+            case REFUSED -> Outcome.REFUSED;
+            case UNKNOWN -> Outcome.UNKNOWN;
+            case DELETED -> Outcome.DELETED;
+            case DENIED -> Outcome.DENIED;
+            case INVALID, TOO_LARGE -> Outcome.UNEXPECTED;
+        };
     }
 
     private static long orEnd(long from) {

@@ -40,8 +40,9 @@ public final class Operator implements AutoCloseable {
         boolean holds() throws InterruptedException;
     }
 
-    public Operator(List<String> seeds, Recorder recorder) {
-        this.client = StreamliftClient.connect(ClientOptions.of(seeds).withDeadline(Duration.ofSeconds(5)));
+    public Operator(List<String> seeds, Access access, Recorder recorder) {
+        this.client = StreamliftClient.connect(
+                ClientOptions.of(seeds).withDeadline(Duration.ofSeconds(5)).withCredentials(access.credentials()));
         this.recorder = recorder;
     }
 

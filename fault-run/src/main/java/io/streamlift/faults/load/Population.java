@@ -36,7 +36,7 @@ public final class Population {
 
     /** The name of a steady stream that is in constant use. */
     public String busySteadyStream() {
-        return seats.get(MOVING_GROUPS).name();
+        return busySteady().name();
     }
 
     public boolean owns(String stream) {
@@ -47,7 +47,16 @@ public final class Population {
         return group == MOVING_GROUPS ? prefix + Entry.STEADY : prefix + "/group-" + group + "/";
     }
 
-    List<Stream> all() {
+    Stream busySteady() {
+        return seats.get(MOVING_GROUPS);
+    }
+
+    /** Any stream that has a seat. */
+    Stream peek(RandomGenerator random) {
+        return seats.get(random.nextInt(seats.length()));
+    }
+
+    public List<Stream> all() {
         return List.copyOf(all);
     }
 

@@ -38,14 +38,14 @@ public final class ReadBack {
         this.clients = clients;
     }
 
-    public void run(Population population, Traffic traffic) throws InterruptedException {
+    public void run(List<Stream> streams, Traffic traffic) throws InterruptedException {
         boolean still = Operator.eventually(operator::noStreamIsMoving);
         recorder.expect(Promise.RECOVERY, still, "every move ends; the cluster shows " + operator.summary());
         List<Tail> tails = traffic.openTails();
-        forEach(population.all(), this::measure);
+        forEach(streams, this::measure);
         awaitTails(tails);
         tails.stream().filter(tail -> !hasCaughtUp(tail)).forEach(tail -> tail.close(target(tail)));
-        forEach(population.all(), this::finish);
+        forEach(streams, this::finish);
         awaitTails(tails);
         tails.forEach(tail -> tail.close(target(tail)));
     }
@@ -88,7 +88,7 @@ public final class ReadBack {
         Read page;
         do {
             page = read(stream, next, PAGE, false);
-            next += page.seen().size();
+            next = page.seen().isEmpty() ? next : page.seen().getLast().at() + 1;
         } while (page.seen().size() == PAGE);
         if (page.outcome() == Outcome.OK) {
             lengths.put(stream, next);

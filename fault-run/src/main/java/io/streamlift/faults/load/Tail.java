@@ -18,6 +18,7 @@ final class Tail {
     private final long start;
     private volatile Runnable unsubscribe = () -> {};
     private long next = Entry.NOWHERE;
+    private long confirmed = Entry.NOWHERE;
     private boolean closed;
     private boolean failed;
 
@@ -46,8 +47,23 @@ final class Tail {
         }
     }
 
+    /** It is open at the stream's end, but only its first event will say where that was. */
+    synchronized void openedSomewhere() {
+        confirmed = recorder.now();
+    }
+
     synchronized void delivered(List<Seen> seen) {
         if (!closed) {
+            if (isAdrift()) {
+                recorder.add(new Entry.TailOpened(
+                        stream.name(),
+                        id,
+                        via,
+                        start,
+                        confirmed,
+                        asked,
+                        seen.getFirst().at()));
+            }
             next = seen.getLast().at() + 1;
             recorder.add(new Entry.Delivery(stream.name(), id, recorder.now(), seen));
         }
@@ -65,17 +81,22 @@ final class Tail {
     }
 
     synchronized boolean owesNothingBelow(long target) {
-        return hasEnded() || next >= target;
+        return hasEnded() || next >= target || isAdrift();
     }
 
     /** The record will show whether it had reached the target. */
     void close(long target) {
         synchronized (this) {
             if (!hasEnded()) {
-                recorder.add(new Entry.TailEnded(stream.name(), id, recorder.now(), target, ""));
+                recorder.add(new Entry.TailEnded(
+                        stream.name(), id, recorder.now(), target, isAdrift() ? "closed before its first event" : ""));
             }
             closed = true;
         }
         unsubscribe.run();
+    }
+
+    private boolean isAdrift() {
+        return confirmed != Entry.NOWHERE && next == Entry.NOWHERE;
     }
 }

@@ -4,6 +4,7 @@ import io.streamlift.faults.history.Promise;
 import io.streamlift.faults.history.Recorder;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +18,10 @@ final class Tasks {
 
     interface Task {
         void run() throws InterruptedException;
+    }
+
+    interface Chancy {
+        void run(SplittableRandom random) throws InterruptedException;
     }
 
     Tasks(Recorder recorder, int bound) {
@@ -40,6 +45,18 @@ final class Tasks {
     /** Returns false, at once, when it is time to wind down. */
     boolean rest(long millis) throws InterruptedException {
         return !stop.await(millis, TimeUnit.MILLISECONDS);
+    }
+
+    /** Until it is time to wind down, offers the task to the workers at a steady rate, however long each takes. */
+    void pace(int perSecond, SplittableRandom seeds, Tasks workers, Chancy task) throws InterruptedException {
+        long began = recorder.now();
+        long started = 0;
+        while (rest(2)) {
+            for (long due = (recorder.now() - began) * perSecond / 1_000_000; started < due; started++) {
+                SplittableRandom random = seeds.split();
+                workers.offer(() -> task.run(random));
+            }
+        }
     }
 
     void windDown() {

@@ -36,10 +36,10 @@ public final class Traffic {
         this.retries = new Tasks(recorder, MAX_WAITING_RETRIES);
     }
 
-    /** Gives every stream its first events. */
-    public void createStreams(SplittableRandom seeds) throws InterruptedException {
+    /** Gives each stream its first events. */
+    public void createStreams(List<Stream> streams, SplittableRandom seeds) throws InterruptedException {
         Tasks creators = new Tasks(recorder, 200);
-        for (Stream stream : population.all()) {
+        for (Stream stream : streams) {
             SplittableRandom random = seeds.split();
             creators.put(() -> {
                 Append call = clients.append(clients.any(random), stream, 0, 1 + random.nextInt(12));
@@ -56,7 +56,7 @@ public final class Traffic {
             SplittableRandom random = seeds.split();
             drivers.offer(() -> follow(random));
         }
-        drivers.offer(() -> pace(perSecond, seeds));
+        drivers.offer(() -> drivers.pace(perSecond, seeds, requests, this::request));
     }
 
     /** Returns once every request has its answer. The tails stay open, for {@link ReadBack} to close. */
@@ -74,17 +74,6 @@ public final class Traffic {
 
     static boolean isRetryable(Append call) {
         return call.outcome() == Outcome.REFUSED || call.outcome() == Outcome.UNKNOWN;
-    }
-
-    private void pace(int perSecond, SplittableRandom seeds) throws InterruptedException {
-        long began = recorder.now();
-        long started = 0;
-        while (drivers.rest(2)) {
-            for (long due = (recorder.now() - began) * perSecond / 1_000_000; started < due; started++) {
-                SplittableRandom random = seeds.split();
-                requests.offer(() -> request(random));
-            }
-        }
     }
 
     private void request(SplittableRandom random) {

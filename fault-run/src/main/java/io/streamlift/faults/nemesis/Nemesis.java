@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deals episodes from a shuffled deck, so that every kind comes up before any comes twice. The seed fixes their order,
@@ -43,12 +44,24 @@ public final class Nemesis {
         checkIdentities();
     }
 
-    /** Plays every episode once, and goes on until the time is up. Stops early if the cluster does not recover. */
-    public void run(List<Episode> episodes, Duration duration, SplittableRandom random)
+    /**
+     * Plays every episode once, and goes on until the time is up. Stops early if the cluster does not recover.
+     *
+     * @param ambushSeeds if given, one of the {@link Ambushes} comes before the first episode and every fourth after it
+     */
+    public void run(
+            List<Episode> episodes, Duration duration, SplittableRandom random, @Nullable SplittableRandom ambushSeeds)
             throws InterruptedException, IOException {
         long until = recorder.now() + duration.toMillis() * 1000;
+        Ambushes ambushes = ambushSeeds == null ? null : new Ambushes(stage, ambushSeeds);
         Deque<Episode> deck = new ArrayDeque<>();
         for (int played = 0; played < episodes.size() || recorder.now() < until; played++) {
+            if (ambushes != null && played % 4 == 0) {
+                ambushes.playNext();
+                if (!recovers()) {
+                    return;
+                }
+            }
             if (deck.isEmpty()) {
                 deck.addAll(Stage.some(episodes, episodes.size(), random));
             }
@@ -56,16 +69,23 @@ public final class Nemesis {
             Episode episode = deck.remove();
             recorder.announce("episode", episode.name());
             play(episode, random.split());
-            if (!stage.heal() || !stage.operator.awaitHealth()) {
+            if (!recovers()) {
                 return;
             }
-            checkIdentities();
         }
     }
 
     /** No process may have exited since the last episode. */
     public void checkSurvivors() {
         cluster.processes().forEach(stage::expectDown);
+    }
+
+    private boolean recovers() throws InterruptedException {
+        if (!stage.heal() || !stage.operator.awaitHealth()) {
+            return false;
+        }
+        checkIdentities();
+        return true;
     }
 
     private void play(Episode episode, SplittableRandom random) throws InterruptedException, IOException {

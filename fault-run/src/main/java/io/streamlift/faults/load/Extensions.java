@@ -1,0 +1,55 @@
+package io.streamlift.faults.load;
+
+import io.streamlift.faults.history.Recorder;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** The load that an extended run adds. It has a generator of its own, so that it takes no numbers from the rest. */
+public final class Extensions implements AutoCloseable {
+    /** Of the ordinary load's streams and requests, one in so many is added for deleting and retention. */
+    private static final int STREAMS_SHARE = 20;
+
+    private static final int REQUESTS_SHARE = 8;
+
+    private final SplittableRandom random;
+    private final Trimming trimming;
+    private final @Nullable Intruders intruders;
+
+    public Extensions(Recorder recorder, Operator operator, Clients clients, Population population, long seed)
+            throws InterruptedException {
+        this.random = new SplittableRandom(~seed);
+        this.trimming =
+                new Trimming(recorder, clients, population, population.all().size() / STREAMS_SHARE);
+        this.intruders = clients.isSecured() ? new Intruders(recorder, operator, clients, population) : null;
+    }
+
+    public SplittableRandom seeds() {
+        return random.split();
+    }
+
+    public List<Stream> streams() {
+        return trimming.all();
+    }
+
+    public void start(int ordinaryRequestsPerSecond) {
+        trimming.start(Math.max(100, ordinaryRequestsPerSecond / REQUESTS_SHARE), seeds());
+        if (intruders != null) {
+            intruders.start(seeds());
+        }
+    }
+
+    public void stop() throws InterruptedException {
+        trimming.stop();
+        if (intruders != null) {
+            intruders.stop();
+        }
+    }
+
+    @Override
+    public void close() {
+        if (intruders != null) {
+            intruders.close();
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package io.streamlift.faults.nemesis;
+
+import io.streamlift.local.LocalProcess;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * The extra episodes of an extended run. Each leaves a leader with changes of retention that the registry has made, or
+ * is about to, without its knowing, and then has another node take over.
+ */
+final class Ambushes {
+    private final Stage stage;
+    private final SplittableRandom random;
+    private int played;
+
+    Ambushes(Stage stage, SplittableRandom random) {
+        this.stage = stage;
+        this.random = random;
+    }
+
+    void playNext() throws InterruptedException {
+        Thread.sleep(random.nextInt(2_000, 4_000));
+        LocalProcess node = Stage.one(stage.cluster.nodes(), random);
+        if (played++ % 2 == 0) {
+            deafLeader(node);
+        } else {
+            lateRegistry(node);
+        }
+        Thread.sleep(random.nextInt(3_000, 6_000));
+    }
+
+    private void deafLeader(LocalProcess node) throws InterruptedException {
+        stage.recorder.announce("episode", "DEAF_LEADER");
+        stage.say("lose the registry's replies to " + node);
+        stage.cluster.faults().cutRegistryReplies(node);
+        Thread.sleep(random.nextInt(500, 2_000));
+        remove(node);
+    }
+
+    /** The requests wait in the members' sockets, and are taken up only after the successor has acknowledged appends. */
+    private void lateRegistry(LocalProcess node) throws InterruptedException {
+        stage.recorder.announce("episode", "LATE_REGISTRY");
+        stage.cluster.registry().forEach(stage::pause);
+        Thread.sleep(random.nextInt(300, 1_500));
+        remove(node);
+        Thread.sleep(random.nextInt(2_000, 4_000));
+        stage.say("resume the registry");
+        stage.cluster.registry().forEach(LocalProcess::resume);
+    }
+
+    private void remove(LocalProcess node) {
+        switch (random.nextInt(3)) {
+            case 0 -> stage.kill(List.of(node));
+            case 1 -> stage.pause(node);
+            default -> {
+                stage.say("cut " + node + " from the nodes");
+                stage.cluster.faults().cutFromNodes(node);
+            }
+        }
+    }
+}
