@@ -36,7 +36,8 @@ final class GrpcLink implements AutoCloseable {
         }
 
         String detail() {
-            return status.isOk() ? "" : status.getCode() + ": " + status.getDescription();
+            String cause = status.getCause() == null ? "" : " (" + status.getCause() + ")";
+return status.isOk() ? "" : status.getCode() + ": " + status.getDescription() + cause;
         }
     }
 

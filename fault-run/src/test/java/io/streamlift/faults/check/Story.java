@@ -2,6 +2,7 @@ package io.streamlift.faults.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.faults.history.Change;
 import io.streamlift.faults.history.Entry;
 import io.streamlift.faults.history.Entry.Append;
 import io.streamlift.faults.history.Entry.Read;
@@ -29,10 +30,16 @@ final class Story {
     private static final long LAST_EVENT = 99;
 
     final List<Entry> entries = new ArrayList<>();
+    final String stream;
     private final Path dir;
     private long clock;
 
     Story(Path dir) {
+        this(dir, STREAM);
+    }
+
+    Story(Path dir, String stream) {
+        this.stream = stream;
         this.dir = dir;
         add(new Entry.Began(tick(), "", "a story", true));
         acknowledged(0, 1, 0, 0).acknowledged(1, 2, ANY, 1);
@@ -68,7 +75,7 @@ final class Story {
 
     Story conflictInDoubt(long event, long expected, long end) {
         String detail = "the stream ends at " + end + ", but an earlier attempt may yet be stored at " + expected;
-        return add(new Append(STREAM, "java", tick(), tick(), event, 1, expected, Outcome.UNKNOWN, ANY, ANY, detail));
+        return add(new Append(stream, "java", tick(), tick(), event, 1, expected, Outcome.UNKNOWN, ANY, ANY, detail));
     }
 
     Story failed(long event, int count, long expected, Outcome outcome) {
@@ -76,7 +83,7 @@ final class Story {
     }
 
     Story call(String via, long event, int count, long expected, Outcome outcome, long position, long next) {
-        return add(new Append(STREAM, via, tick(), tick(), event, count, expected, outcome, position, next, ""));
+        return add(new Append(stream, via, tick(), tick(), event, count, expected, outcome, position, next, ""));
     }
 
     /** A forward read with a limit of 10. */
@@ -85,19 +92,27 @@ final class Story {
     }
 
     Story read(long from, boolean backward, Outcome outcome, List<Seen> seen) {
-        return add(new Read(STREAM, "java", tick(), tick(), from, 10, backward, outcome, seen, ""));
+        return add(new Read(stream, "java", tick(), tick(), from, 10, backward, outcome, seen, ""));
+    }
+
+    Story change(Change change, Outcome outcome) {
+        return change(change, outcome, ANY, ANY);
+    }
+
+    Story change(Change change, Outcome outcome, long first, long next) {
+        return add(new Entry.Trim(stream, "java", tick(), tick(), change, outcome, first, next, ""));
     }
 
     Story tail(long asked, long from) {
-        return add(new Entry.TailOpened(STREAM, 1, "java", tick(), tick(), asked, from));
+        return add(new Entry.TailOpened(stream, 1, "java", tick(), tick(), asked, from));
     }
 
     Story delivery(long from, long... events) {
-        return add(new Entry.Delivery(STREAM, 1, tick(), run(from, 1, events)));
+        return add(new Entry.Delivery(stream, 1, tick(), run(from, 1, events)));
     }
 
     Story tailEnd(long target, String error) {
-        return add(new Entry.TailEnded(STREAM, 1, tick(), target, error));
+        return add(new Entry.TailEnded(stream, 1, tick(), target, error));
     }
 
     /** Ends as a run does: one more append, and a read-back that finds these events and then that one. */
@@ -109,8 +124,8 @@ final class Story {
     }
 
     Story ending(Outcome outcome, List<Seen> seen, List<Integer> quorum) {
-        add(new Read(STREAM, Entry.READ_BACK, tick(), tick(), 0, 100, false, outcome, seen, ""));
-        return add(new Entry.Ending(STREAM, tick(), quorum, false, List.of())).add(new Entry.Finished(tick()));
+        add(new Read(stream, Entry.READ_BACK, tick(), tick(), 0, 100, false, outcome, seen, ""));
+        return add(new Entry.Ending(stream, tick(), quorum, false, List.of())).add(new Entry.Finished(tick()));
     }
 
     /** Saves the record and checks the files. Each violation is given as its promise and its sentence. */

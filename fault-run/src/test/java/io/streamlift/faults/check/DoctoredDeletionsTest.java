@@ -1,0 +1,188 @@
+package io.streamlift.faults.check;
+
+import static io.streamlift.faults.check.Story.ANY;
+import static io.streamlift.faults.check.Story.SECOND;
+import static io.streamlift.faults.check.Story.run;
+import static io.streamlift.faults.history.Change.LOOK;
+import static io.streamlift.faults.history.Change.UNLIMITED;
+import static io.streamlift.faults.history.Change.delete;
+import static io.streamlift.faults.history.Change.limit;
+import static io.streamlift.faults.history.Change.truncate;
+import static io.streamlift.faults.history.Outcome.CONFLICT;
+import static io.streamlift.faults.history.Outcome.DELETED;
+import static io.streamlift.faults.history.Outcome.NO_SUCH_STREAM;
+import static io.streamlift.faults.history.Outcome.OK;
+import static io.streamlift.faults.history.Outcome.REFUSED;
+import static io.streamlift.faults.history.Outcome.UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.faults.history.Entry;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Every check of P8 can fail. Each story starts with three events, whose numbers are their positions. */
+class DoctoredDeletionsTest {
+    private static final String TAKEN = "P8 events below";
+    private static final String SHOWN = "P8 position";
+    private static final String BEYOND = "P8 a conditional deletion for good took events beyond";
+    private static final String SERVED = "P8 the stream was served after it was deleted";
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void aSoundRecordPasses() {
+        Story story = story().change(truncate(1, ANY), OK, 1, 3).tail(0, 0).delivery(1, 1, 2);
+        from(story, 0, 1, 2).change(delete(false, 2), CONFLICT, ANY, 3).change(delete(false, 3), OK, 3, 3);
+        story.read(0).acknowledged(1, 2, ANY, 1).acknowledged(3, 4, 3, 3).change(limit(2, UNLIMITED), OK, 5, 7);
+        story.read(ANY, true, OK, run(6, -1, 6, 5)).delivery(5, 5, 6).change(delete(true, 7), UNKNOWN);
+        passes(gone(story.failed(7, 1, ANY, DELETED).tailEnd(ANY, "deleted")));
+    }
+
+    @Test
+    void whatWasDeletedMustNotBeShown() {
+        breaks(SHOWN, story().change(truncate(1, ANY), OK).read(0, 0, 1, 2));
+        breaks(SHOWN, story().change(delete(false, ANY), OK).read(2, true, OK, run(2, -1, 2)));
+        breaks(SHOWN, story().change(truncate(1, ANY), OK).tail(0, 0).delivery(0, 0));
+        breaks(SHOWN, story().change(truncate(2, ANY), OK).change(LOOK, OK, 1, 3));
+        breaks(SHOWN, from(story().change(truncate(1, ANY), UNKNOWN), 0, 1, 2).read(0, 0, 1, 2));
+        breaks("P8 a change's answer keeps", story().change(truncate(2, ANY), OK, 1, 3));
+    }
+
+    @Test
+    void aTailThatWasOpenMayStillDeliverThem() {
+        passes(ended(
+                story().tail(0, 0).change(truncate(3, ANY), OK).delivery(0, 0).tailEnd(3, ""), 3));
+    }
+
+    @Test
+    void nothingMayGoThatWasNotAskedTo() {
+        breaks(TAKEN, from(story(), 0, 1, 2));
+        breaks(TAKEN, from(story().change(truncate(1, ANY), OK), 0, 2));
+        breaks(TAKEN, story().change(truncate(1, ANY), OK).read(1));
+        breaks(TAKEN, story().change(truncate(1, ANY), OK).read(ANY, true, OK, run(2, -1, 2)));
+        breaks(TAKEN, story().change(truncate(1, ANY), OK).read(ANY, true, OK, List.of()));
+        breaks(TAKEN, story().change(truncate(1, ANY), OK, 2, 3));
+        breaks(TAKEN, story().change(delete(false, ANY), REFUSED).read(0));
+        breaks(TAKEN, story().change(delete(false, 1), CONFLICT, ANY, 3).read(0));
+        breaks(
+                TAKEN,
+                story().change(delete(false, ANY), OK)
+                        .acknowledged(3, 1, ANY, 3)
+                        .read(0));
+        breaks(
+                "P7 a tail gave position 2 for 0",
+                story().change(truncate(1, ANY), OK).tail(0, 0).delivery(2, 2));
+        breaks(
+                "P7 a tail went silent",
+                story().change(truncate(1, ANY), OK).tail(0, 0).tailEnd(3, ""));
+    }
+
+    @Test
+    void aConditionalDeletionInDoubtMustNotTakeLaterAppends() {
+        breaks(BEYOND, gone(story().change(delete(true, 3), UNKNOWN).acknowledged(3, 1, ANY, 3)));
+        breaks(
+                BEYOND,
+                gone(story().change(delete(true, 3), UNKNOWN)
+                        .failed(3, 1, ANY, UNKNOWN)
+                        .read(3, 3)));
+        breaks(BEYOND, story().change(delete(true, 1), OK));
+        breaks(
+                TAKEN,
+                story().change(delete(false, 3), UNKNOWN)
+                        .acknowledged(3, 1, ANY, 3)
+                        .read(0));
+        passes(gone(story().change(delete(true, 3), UNKNOWN).failed(3, 1, ANY, UNKNOWN)));
+        passes(gone(story().change(delete(true, ANY), UNKNOWN).acknowledged(3, 1, ANY, 3)));
+    }
+
+    @Test
+    void conditionsMustBeJudgedByTheStreamsEnd() {
+        breaks("P8 a change was made though", story().change(delete(false, 1), OK));
+        breaks("P8 a change was told of a conflict", story().change(delete(false, 3), CONFLICT, ANY, 3));
+        breaks("P8 an answer shows at most 1", story().change(delete(false, 3), CONFLICT, ANY, 1));
+    }
+
+    @Test
+    void aDeletionForGoodNeedsACauseAndLasts() {
+        breaks("P8 the stream is deleted for good, which nobody was", gone(story().change(delete(true, 3), REFUSED)));
+        breaks("P8 the stream is deleted for good, which nobody asked", gone(new Story(dir)));
+        breaks(SERVED, story().change(delete(true, 3), OK).read(0));
+        breaks(SERVED, story().change(delete(true, ANY), OK).acknowledged(3, 1, ANY, 3));
+        breaks(SERVED, story().change(delete(true, 3), OK).tail(0, 0).delivery(0, 0));
+        breaks(SERVED, gone(story().change(delete(true, 3), UNKNOWN)).read(0, false, NO_SUCH_STREAM, List.of()));
+        breaks(
+                "P7 a tail went silent",
+                story().tail(3, 3).change(delete(true, 3), OK).tailEnd(Long.MAX_VALUE, ""));
+    }
+
+    @Test
+    void positionsMustNotBeUsedAgain() {
+        Story deleted = story().change(delete(false, 3), OK, 3, 3);
+        breaks("P1 two appends hold position 1", deleted.acknowledged(3, 1, ANY, 1));
+        breaks(
+                "P6 an append is at position 1 and at 3",
+                story().change(delete(false, 3), OK).acknowledged(1, 2, ANY, 3));
+        breaks(
+                "P2 an answer shows at most 0",
+                story().change(delete(false, 3), OK).read(0, false, NO_SUCH_STREAM, List.of()));
+    }
+
+    @Test
+    void aCountKeepsExactlySoManyAndLiftingItBringsNothingBack() {
+        breaks(SHOWN, from(counted(), 0, 1, 2, 3));
+        breaks(TAKEN, from(counted(), 0, 3));
+        breaks(SHOWN, from(counted().change(limit(UNLIMITED, UNLIMITED), OK), 0, 1, 2, 3));
+        Story lifted = counted().change(limit(UNLIMITED, UNLIMITED), OK).acknowledged(4, 1, ANY, 4);
+        breaks(TAKEN, from(lifted, 0, 3, 4));
+        passes(ended(from(counted(), 0, 2, 3), 4));
+    }
+
+    @Test
+    void anAgeTakesTheOldAndOnlyThose() {
+        breaks(SHOWN, story().change(limit(UNLIMITED, 5), OK).pass(7 * SECOND).read(0, 0, 1, 2));
+        breaks(TAKEN, story().change(limit(UNLIMITED, 5), OK).pass(3 * SECOND).read(0));
+        passes(ended(story().change(limit(UNLIMITED, 5), OK).pass(7 * SECOND).read(0), 3));
+    }
+
+    @Test
+    void readsMustStillBeFreshAndGapFree() {
+        breaks("P2 a read is not the gap-free run", story().read(0, false, OK, run(0, 2, 0, 2)));
+        breaks("P2 an answer shows at most 1", story().read(0, 0));
+        breaks("P2 an answer shows at most 1", story().read(ANY, true, OK, run(0, -1, 0)));
+    }
+
+    private Story story() {
+        return new Story(dir, "run/" + Entry.TRIMMED + "1");
+    }
+
+    /** Four events, of which two are kept. */
+    private Story counted() {
+        return story().change(limit(2, UNLIMITED), OK).acknowledged(3, 1, ANY, 3);
+    }
+
+    /** A forward read that asks for one position, and starts at the first of these events. */
+    private static Story from(Story story, long asked, long... events) {
+        return story.read(asked, false, OK, run(events[0], 1, events));
+    }
+
+    private static Story gone(Story story) {
+        return story.ending(DELETED, List.of(), List.of(1, 2, 3));
+    }
+
+    /** Truncates what is left, and ends as a run does. */
+    private static Story ended(Story story, long length) {
+        story.change(truncate(length, ANY), OK).call(Entry.READ_BACK, 99, 1, ANY, OK, length, length + 1);
+        return story.ending(OK, run(length, 1, 99), List.of(1, 2, 3));
+    }
+
+    private static void passes(Story story) {
+        assertThat(story.violations()).isEmpty();
+    }
+
+    private static void breaks(String violation, Story story) {
+        assertThat(story.violations()).anyMatch(found -> found.startsWith(violation));
+    }
+}
