@@ -11,7 +11,12 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /** What the checks of a stream need to know about the whole run. */
-record RunFacts(boolean timed, List<Harm> harms, NavigableMap<Long, Span> spans, NavigableMap<Long, String> episodes) {
+record RunFacts(
+        boolean timed,
+        boolean extended,
+        List<Harm> harms,
+        NavigableMap<Long, Span> spans,
+        NavigableMap<Long, String> episodes) {
     static RunFacts of(History run) {
         NavigableMap<Long, Span> spans = new TreeMap<>();
         run.all(Span.class).forEach(span -> spans.put(span.start(), span));
@@ -19,7 +24,12 @@ record RunFacts(boolean timed, List<Harm> harms, NavigableMap<Long, Span> spans,
         run.all(Entry.Note.class).stream()
                 .filter(note -> note.topic().equals("episode"))
                 .forEach(note -> episodes.put(note.end(), note.text()));
-        return new RunFacts(run.all(Began.class).stream().anyMatch(Began::timed), run.all(Harm.class), spans, episodes);
+        return new RunFacts(
+                run.all(Began.class).stream().anyMatch(Began::timed),
+                !run.all(Entry.Extended.class).isEmpty(),
+                run.all(Harm.class),
+                spans,
+                episodes);
     }
 
     /** Disks are harmed one at a time, with a repair between, so a quorum of three or more has no excuse. */

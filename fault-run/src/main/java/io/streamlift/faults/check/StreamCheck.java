@@ -1,5 +1,6 @@
 package io.streamlift.faults.check;
 
+import io.streamlift.faults.history.Change;
 import io.streamlift.faults.history.Entry;
 import io.streamlift.faults.history.Entry.Append;
 import io.streamlift.faults.history.Entry.Call;
@@ -46,10 +47,8 @@ final class StreamCheck {
         Sequence sequence = isTrimmed() ? checkTrimmed() : checkKept();
         for (Call call : history.all(Call.class)) {
             checkOutcome(call);
-            if (!(call instanceof Trim)) {
-                boolean inDoubt = call instanceof Append append && isConflictInDoubt(append, sequence);
-                checkDelay(call, isRetryable(call.outcome()) && !inDoubt);
-            }
+            boolean inDoubt = call instanceof Append append && isConflictInDoubt(append, sequence);
+            checkDelay(call, isRetryable(call.outcome()) && !inDoubt);
         }
         checkEnding();
         return findings.violations();
@@ -111,6 +110,9 @@ final class StreamCheck {
             findings.add(Promise.P8, "the stream is deleted for good, which nobody asked for", answer);
         } else if (outcome == Outcome.UNEXPECTED) {
             findings.add(Promise.REFUSAL, "a valid request got an answer that no document allows", answer);
+        } else if (answer.via().startsWith(Entry.GRPC) && answer.detail().startsWith("INTERNAL")) {
+            // The outcome is unknown, as with any broken connection, but no fault of a run can garble one.
+            findings.add(Promise.REFUSAL, "a gRPC connection carried what is not HTTP/2", answer);
         }
     }
 
@@ -144,14 +146,20 @@ final class StreamCheck {
         if (span.calm() && answer instanceof Append && waited > PROMOTION_MICROS) {
             findings.add(Promise.P4, "with waves but no fault, an append took over 2 s", answer, span);
         }
-        // An HTTP or gRPC request goes to one node, which may be the very one that is down.
-        boolean reachable = answer.via().startsWith(Entry.GRPC)
-                ? run.harmsOnlyTheRegistry(span)
-                : !answer.via().startsWith("http");
-        boolean steady = findings.stream().contains(Entry.STEADY) && (span.calm() || reachable);
+        boolean steady = findings.stream().contains(Entry.STEADY) && (span.calm() || mustRideOut(answer, span));
         if (steady && (failed || waited > FAILOVER_MICROS)) {
             findings.add(Promise.AVAILABILITY, "a settled stream at factor 3 was not served in 5 s", answer, span);
         }
+    }
+
+    private boolean mustRideOut(Call call, Span fault) {
+        boolean nodesAreUp = run.harmsOnlyTheRegistry(fault);
+        if (call instanceof Trim trim && trim.kind() != Change.Kind.LOOK && nodesAreUp) {
+            return false;
+        }
+        // An HTTP or gRPC request goes to one node, which may be the very one that is down.
+        boolean toOneNode = call.via().startsWith("http") || call.via().startsWith(Entry.GRPC);
+        return !toOneNode || (nodesAreUp && run.extended());
     }
 
     private void checkEnding() {

@@ -41,6 +41,8 @@ public sealed interface Entry {
         long start();
 
         Outcome outcome();
+
+        String detail();
     }
 
     /** One call. If it is OK, it was given {@code position} up to {@code next}; a conflict gives only {@code next}. */
@@ -125,6 +127,9 @@ public sealed interface Entry {
 
     /** The first entry. Limits on time are checked only if the run is {@code timed}. */
     record Began(long end, String clock, String description, boolean timed) implements Entry {}
+
+    /** The run has the load of an extended one, and is held to its limits too. */
+    record Extended(long end) implements Entry {}
 
     /** For people: a fault, a wave, or the state of the cluster. */
     record Note(long end, String topic, String text) implements Entry {}

@@ -1,5 +1,6 @@
 package io.streamlift.faults.load;
 
+import io.streamlift.faults.history.Entry;
 import io.streamlift.faults.history.Recorder;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -18,6 +19,7 @@ public final class Extensions implements AutoCloseable {
 
     public Extensions(Recorder recorder, Operator operator, Clients clients, Population population, long seed)
             throws InterruptedException {
+        recorder.add(new Entry.Extended(recorder.now()));
         this.random = new SplittableRandom(~seed);
         this.trimming =
                 new Trimming(recorder, clients, population, population.all().size() / STREAMS_SHARE);

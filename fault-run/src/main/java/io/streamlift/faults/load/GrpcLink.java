@@ -37,7 +37,7 @@ final class GrpcLink implements AutoCloseable {
 
         String detail() {
             String cause = status.getCause() == null ? "" : " (" + status.getCause() + ")";
-return status.isOk() ? "" : status.getCode() + ": " + status.getDescription() + cause;
+            return status.isOk() ? "" : status.getCode() + ": " + status.getDescription() + cause;
         }
     }
 

@@ -4,15 +4,19 @@ import static io.streamlift.faults.check.Story.ANY;
 import static io.streamlift.faults.check.Story.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.faults.history.Change;
 import io.streamlift.faults.history.Entry;
 import io.streamlift.faults.history.Outcome;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The checks of tokens can fail, and so can that of gRPC while the registry is away. */
+/** The checks of tokens can fail, and so can those of gRPC and of time that an extended run adds. */
 class DoctoredAccessTest {
+    private static final String UNSERVED = "AVAILABILITY a settled stream at factor 3 was not served in 5 s";
+
     @TempDir
     Path dir;
 
@@ -37,10 +41,44 @@ class DoctoredAccessTest {
     }
 
     @Test
-    void grpcMustBeServedWhileOnlyTheRegistryIsHarmed() {
-        assertThat(refusedDuring("KILL_NODE")).isEmpty();
-        assertThat(refusedDuring("KILL_REGISTRY"))
-                .containsExactly("AVAILABILITY a settled stream at factor 3 was not served in 5 s");
+    void httpAndGrpcMustBeServedWhileOnlyTheRegistryIsHarmed() {
+        for (String via : List.of("http://node", Entry.GRPC + "node")) {
+            Consumer<Story> refused = story -> story.call(via, 3, 1, ANY, Outcome.REFUSED, ANY, ANY);
+            assertThat(during("KILL_NODE", refused)).isEmpty();
+            assertThat(during("KILL_REGISTRY", refused)).containsExactly(UNSERVED);
+        }
+    }
+
+    @Test
+    void onlyChangesOfRetentionMayWaitAndOnlyForTheRegistry() {
+        Consumer<Story> truncation = story -> story.change(Change.truncate(1, ANY), Outcome.REFUSED);
+        assertThat(during("KILL_REGISTRY", truncation)).isEmpty();
+        assertThat(during("KILL_NODE", truncation)).containsExactly(UNSERVED);
+        assertThat(during("KILL_REGISTRY", story -> story.change(Change.LOOK, Outcome.REFUSED)))
+                .containsExactly(UNSERVED);
+    }
+
+    @Test
+    void aGrpcConnectionMayBreakButNotBeGarbled() {
+        assertThat(brokenBy("UNAVAILABLE: io exception")).isEmpty();
+        assertThat(brokenBy("INTERNAL: http2 exception"))
+                .containsExactly("REFUSAL a gRPC connection carried what is not HTTP/2");
+    }
+
+    private List<String> brokenBy(String status) {
+        Story story = new Story(dir);
+        story.add(new Entry.Read(
+                story.stream,
+                Entry.GRPC + "node",
+                story.tick(),
+                story.tick(),
+                0,
+                1,
+                false,
+                Outcome.UNKNOWN,
+                List.of(),
+                status));
+        return story.endsWith(0, 1, 2).violations();
     }
 
     private List<String> probed(boolean rightful, Outcome outcome) {
@@ -49,10 +87,10 @@ class DoctoredAccessTest {
         return story.endsWith(0, 1, 2).violations();
     }
 
-    private List<String> refusedDuring(String episode) {
-        Story story = new Story(dir);
+    private List<String> during(String episode, Consumer<Story> request) {
+        Story story = new Story(dir).add(new Entry.Extended(0));
         story.add(new Entry.Note(story.tick(), "episode", episode)).add(new Entry.Span(story.tick(), SECOND, false));
-        story.call(Entry.GRPC + "node", 3, 1, ANY, Outcome.REFUSED, ANY, ANY);
+        request.accept(story);
         return story.pass(SECOND).endsWith(0, 1, 2).violations();
     }
 }
