@@ -148,8 +148,7 @@ public final class FaultRun {
                     Thread.sleep(options.duration());
                     operator.awaitHealth();
                 } else {
-                    nemesis.run(
-                            options.episodes(), options.duration(), random.split(), more == null ? null : more.seeds());
+                    nemesis.run(options.episodes(), options.duration(), random.split(), more);
                 }
             } finally {
                 recorder.announce("phase", "ending the load and the waves");

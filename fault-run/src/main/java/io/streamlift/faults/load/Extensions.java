@@ -41,6 +41,11 @@ public final class Extensions implements AutoCloseable {
         }
     }
 
+    /** For the moment when conditional deletions are likeliest to be left in doubt. Does not wait. */
+    public void volley() {
+        trimming.volley(seeds());
+    }
+
     public void stop() throws InterruptedException {
         trimming.stop();
         if (intruders != null) {

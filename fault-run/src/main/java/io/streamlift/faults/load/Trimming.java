@@ -56,6 +56,25 @@ final class Trimming {
         scenes.offer(() -> scenes.pace(perSecond, seeds, scenes, this::play));
     }
 
+    /** Deletes nearly every stream at once, on a condition that holds, and goes on appending to it for some seconds. */
+    void volley(SplittableRandom seeds) {
+        for (int seat = 0; seat < seats.length(); seat++) {
+            Stream stream = seats.get(seat);
+            SplittableRandom random = seeds.split();
+            Change deletion = Change.delete(!isSteady(seat) && random.nextInt(3) > 0, stream.length());
+            if (deletion.expected() > 0 && !stream.isOver()) {
+                scenes.offer(() -> ask(stream, deletion, random));
+                SplittableRandom later = seeds.split();
+                scenes.offer(() -> {
+                    for (int count = 0; count < 4 && scenes.rest(later.nextInt(2_500)) && !stream.isOver(); count++) {
+                        SplittableRandom own = later.split();
+                        scenes.offer(() -> append(stream, own));
+                    }
+                });
+            }
+        }
+    }
+
     void stop() throws InterruptedException {
         scenes.windDown();
         boolean idle = scenes.awaitIdle(Operator.PATIENCE.multipliedBy(2));

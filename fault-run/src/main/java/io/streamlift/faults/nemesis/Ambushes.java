@@ -1,5 +1,6 @@
 package io.streamlift.faults.nemesis;
 
+import io.streamlift.faults.load.Extensions;
 import io.streamlift.local.LocalProcess;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -11,11 +12,13 @@ import java.util.SplittableRandom;
 final class Ambushes {
     private final Stage stage;
     private final SplittableRandom random;
+    private final Extensions load;
     private int played;
 
-    Ambushes(Stage stage, SplittableRandom random) {
+    Ambushes(Stage stage, Extensions load) {
+        this.load = load;
         this.stage = stage;
-        this.random = random;
+        this.random = load.seeds();
     }
 
     void playNext() throws InterruptedException {
@@ -33,6 +36,7 @@ final class Ambushes {
         stage.recorder.announce("episode", "DEAF_LEADER");
         stage.say("lose the registry's replies to " + node);
         stage.cluster.faults().cutRegistryReplies(node);
+        load.volley();
         Thread.sleep(random.nextInt(500, 2_000));
         remove(node);
     }
@@ -41,6 +45,7 @@ final class Ambushes {
     private void lateRegistry(LocalProcess node) throws InterruptedException {
         stage.recorder.announce("episode", "LATE_REGISTRY");
         stage.cluster.registry().forEach(stage::pause);
+        load.volley();
         Thread.sleep(random.nextInt(300, 1_500));
         remove(node);
         Thread.sleep(random.nextInt(2_000, 4_000));

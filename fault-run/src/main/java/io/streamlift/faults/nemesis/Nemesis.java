@@ -3,6 +3,7 @@ package io.streamlift.faults.nemesis;
 import io.streamlift.faults.history.Entry;
 import io.streamlift.faults.history.Promise;
 import io.streamlift.faults.history.Recorder;
+import io.streamlift.faults.load.Extensions;
 import io.streamlift.faults.load.Operator;
 import io.streamlift.faults.load.Population;
 import io.streamlift.local.LocalCluster;
@@ -47,13 +48,12 @@ public final class Nemesis {
     /**
      * Plays every episode once, and goes on until the time is up. Stops early if the cluster does not recover.
      *
-     * @param ambushSeeds if given, one of the {@link Ambushes} comes before the first episode and every fourth after it
+     * @param extensions if given, one of the {@link Ambushes} comes before the first episode and every fourth after it
      */
-    public void run(
-            List<Episode> episodes, Duration duration, SplittableRandom random, @Nullable SplittableRandom ambushSeeds)
+    public void run(List<Episode> episodes, Duration duration, SplittableRandom random, @Nullable Extensions extensions)
             throws InterruptedException, IOException {
         long until = recorder.now() + duration.toMillis() * 1000;
-        Ambushes ambushes = ambushSeeds == null ? null : new Ambushes(stage, ambushSeeds);
+        Ambushes ambushes = extensions == null ? null : new Ambushes(stage, extensions);
         Deque<Episode> deck = new ArrayDeque<>();
         for (int played = 0; played < episodes.size() || recorder.now() < until; played++) {
             if (ambushes != null && played % 4 == 0) {
