@@ -24,11 +24,14 @@ class ExtendedFaultRunTest {
     @Test
     @Timeout(value = 15, unit = TimeUnit.MINUTES)
     void deletionsGrpcAndTokensKeepTheirPromisesUnderFaults() throws IOException, InterruptedException {
-        RunOptions options = new RunOptions(1, Duration.ZERO, 100, 100, List.of(Episode.KILL_REGISTRY_LEADER), false, true);
+        RunOptions options =
+                new RunOptions(1, Duration.ZERO, 100, 100, List.of(Episode.KILL_REGISTRY_LEADER), false, true);
 
         Verdict verdict = new FaultRun(options, dir, _ -> {}).onLocalCluster(4, true);
 
-        assertThat(verdict.passed()).withFailMessage(() -> dir + "\n" + verdict.report()).isTrue();
+        assertThat(verdict.passed())
+                .withFailMessage(() -> dir + "\n" + verdict.report())
+                .isTrue();
         List<String> mustHappen = List.of(
                 "over gRPC, Append: OK",
                 "over gRPC, Read: OK",
