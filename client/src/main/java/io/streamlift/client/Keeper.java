@@ -4,6 +4,7 @@ import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.Retention;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deleting from one stream, and limiting what it keeps. What has gone never comes back, and positions never restart.
@@ -40,12 +41,12 @@ public final class Keeper {
 
     /** Deletes the events below a position, which must not be beyond the stream's end. */
     public CompletableFuture<Kept> truncateBefore(long position) {
-        return change(new RetentionChange(position, null, false));
+        return truncate(position, null);
     }
 
     /** Deletes every event that the stream has now. Appends go on at the next position. */
     public CompletableFuture<Kept> delete() {
-        return truncateBefore(StreamliftClient.END);
+        return change(new RetentionChange(StreamliftClient.END, null, false));
     }
 
     /** Deletes the stream, and its name with it: from then on every request for it is answered "deleted". */
@@ -63,11 +64,16 @@ public final class Keeper {
         if (maxAgeMillis < 0 || maxCount < 0) {
             return invalid("a limit cannot be negative");
         }
-        return change(new RetentionChange(position, new RetentionChange.Limits(maxAgeMillis, maxCount), false));
+        return truncate(position, new RetentionChange.Limits(maxAgeMillis, maxCount));
+    }
+
+    /** {@link StreamliftClient#END} is -1, so "one before position 0" would otherwise delete the whole stream. */
+    private CompletableFuture<Kept> truncate(long position, RetentionChange.@Nullable Limits limits) {
+        return position < 0 ? invalid("positions count from 0") : change(new RetentionChange(position, limits, false));
     }
 
     private CompletableFuture<Kept> change(RetentionChange change) {
-        return change.before() < StreamliftClient.END || expected < StreamliftClient.ANY_POSITION
+        return expected < StreamliftClient.ANY_POSITION
                 ? invalid("positions count from 0")
                 : client.retain(stream, expected, change);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.Event;
@@ -48,6 +49,21 @@ class SocketsTest {
             }
 
             assertThat(wrong.get()).isEmpty();
+        }
+    }
+
+    @Test
+    void truncatingBeforeMinusOneIsNotTakenForDeletingEverything() throws Exception {
+        try (FakeNode node = new FakeNode(
+                        () -> request -> List.of(new Response.Failure(request.id(), ErrorCode.DENIED, "it was sent")));
+                StreamliftClient client = StreamliftClient.connect(node.address())) {
+            Keeper keeper = client.retention("s");
+
+            assertThatThrownBy(() -> BlockingClient.await(keeper.truncateBefore(-1)))
+                    .hasMessageContaining("from 0");
+            assertThatThrownBy(() -> BlockingClient.await(keeper.truncateAndLimit(-1, 5, 5)))
+                    .hasMessageContaining("from 0");
+            assertThatThrownBy(() -> BlockingClient.await(keeper.delete())).hasMessage("it was sent");
         }
     }
 

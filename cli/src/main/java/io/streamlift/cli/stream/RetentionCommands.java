@@ -84,9 +84,6 @@ final class RetentionCommands {
 
         @Override
         CompletableFuture<Kept> ask(Keeper keeper) {
-            if (before < 0) {
-                throw new IllegalArgumentException("positions count from 0");
-            }
             return keeper.truncateBefore(before);
         }
     }
