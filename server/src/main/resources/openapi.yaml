@@ -56,7 +56,8 @@ paths:
       summary: Read events, or with "Accept text/event-stream" follow them live.
       description: >-
         Needs the read right. A read sees every append that was acknowledged before it began. It stops at about 4 MiB,
-        so only an empty answer means that there is no more. A tail creates the stream if there is none.
+        or sooner on a busy node, so only an empty answer means that there is no more.
+        A tail creates the stream if there is none.
       parameters:
         - name: from
           in: query

@@ -4,7 +4,7 @@ import { once } from "node:events";
 import http2 from "node:http2";
 import { after, test } from "node:test";
 import { binaryEvent } from "@kurrent/kurrentdb-client";
-import { connect, eventually, gauge, nodes, numbered, range, read } from "./cluster.js";
+import { connect, eventually, gauge, http, nodes, numbered, range, read } from "./cluster.js";
 
 const [node] = nodes;
 const client = connect([node]);
@@ -75,4 +75,32 @@ test("callers that never finish a message, or never read one, are cut off before
     calls.forEach((call) => call.close(http2.constants.NGHTTP2_CANCEL));
     await eventually("their memory is given back", async () => (await gauge(node, "grpc_held_bytes")) === 0);
   }
+});
+
+test("readers that ask for more than the heap all at once harm only themselves", async () => {
+  const events = range(0, 1000).map(() => binaryEvent({ type: "small", data: new Uint8Array(1000) }));
+  await client.appendToStream("wide", events);
+  const [readAll, subscribe] = [[5 << 3, 0xe8, 0x07], field(6)];
+  for (const extent of [readAll, subscribe]) {
+    const request = frame(field(1, field(1, name("wide"), field(3)), extent));
+    const calls = range(0, 5000).map(() => open("Read").end(request));
+    calls.forEach((call) => call.on("error", () => {}));
+    const cutOff = () => calls.filter((call) => call.rstCode === http2.constants.NGHTTP2_ENHANCE_YOUR_CALM).length;
+    await eventually("most are cut off", () => cutOff() > calls.length / 2);
+    calls.forEach((call) => call.close(http2.constants.NGHTTP2_CANCEL));
+    await eventually("their memory is given back", async () => (await gauge(node, "grpc_held_bytes")) === 0);
+    assert.equal((await read(client, "wide")).length, events.length);
+  }
+});
+
+test("a slow read that a truncation overtakes ends there, and shows no gap", async () => {
+  for (const letter of "abcdefgh") {
+    await client.appendToStream("overtaken", binaryEvent({ type: "big", data: Buffer.alloc(1_000_000, letter) }));
+  }
+  const call = open("Read").end(frame(field(1, field(1, name("overtaken"), field(3)), [5 << 3, 100])));
+  await once(call, "response");
+  await http(node, "/v1/streams/overtaken/truncate", { before: 7 });
+  const shown = Buffer.concat(await call.toArray());
+  assert.ok(shown.includes("a".repeat(100)));
+  assert.ok(!shown.includes("h".repeat(100)));
 });

@@ -12,10 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An append while its parts arrive. A fault in one is kept for the answer, and what follows it is dropped. */
 final class Draft {
-    /** Roughly what the heap spends on an append, and on an event, beside their contents. */
+    /** Roughly what the heap spends on an append beside its events. */
     private static final int APPEND_OVERHEAD_BYTES = 512;
-
-    private static final int EVENT_OVERHEAD_BYTES = 128;
 
     private final Call call;
     private final Target target;
@@ -44,13 +42,12 @@ final class Draft {
         }
         try {
             Event event = Wire.event(part);
-            int bytes = event.type().length() + event.metadata().length + event.data().length;
-            contentBytes += 2 * Long.BYTES + bytes;
+            contentBytes += 2 * Long.BYTES + event.type().length() + event.metadata().length + event.data().length;
             if (contentBytes > Limits.MAX_APPEND_BYTES) {
                 throw Problem.tooLarge("an append takes " + Limits.MAX_APPEND_BYTES + " bytes at most");
             }
             events.add(event);
-            hold(EVENT_OVERHEAD_BYTES + bytes);
+            hold(event.heapBytes());
         } catch (Problem problem) {
             fault = problem;
         }

@@ -11,7 +11,9 @@ import java.util.List;
 /** A read of any length. The next page is fetched only when the caller has taken the last. */
 final class ReadCall {
     private static final int PAGE_EVENTS = 1_000;
-    private static final int PAGE_BYTES = 256 << 10;
+
+    /** So the client passes on each page of the node's as it comes, and keeps none where the bound cannot see it. */
+    private static final int ONE_PAGE_BYTES = 1;
 
     private final Call call;
     private final Streams streams;
@@ -23,7 +25,7 @@ final class ReadCall {
 
     ReadCall(Call call, Streams streams, Source source, ReadRequest.Query query) {
         this.call = call;
-        this.streams = new Streams(streams.client().withMaxReadBytes(PAGE_BYTES), streams.pass());
+        this.streams = new Streams(streams.client().withMaxReadBytes(ONE_PAGE_BYTES), streams.pass());
         this.source = source;
         this.backward = query.getBackward();
         this.wanted = query.getCount() < 0 ? Long.MAX_VALUE : query.getCount();
@@ -45,8 +47,18 @@ final class ReadCall {
 
     private void fetch() {
         int limit = (int) Math.min(wanted, PAGE_EVENTS);
-        Problem.orElse(call, streams.read(source.stream(), from, limit, backward), events -> {
-            if (!events.isEmpty()) {
+        // Counted at once, since pages can come faster than the call's thread takes them.
+        var page = streams.read(source.stream(), from, limit, backward).thenApply(events -> {
+            call.hold(heapBytes(events));
+            return events;
+        });
+        Problem.orElse(call, page, events -> {
+            call.release(heapBytes(events));
+            if (call.hasEnded()) {
+                return;
+            }
+            // P2: if the next events have gone meanwhile, the read ends here, since it must show no gap.
+            if (!events.isEmpty() && (!found || events.getFirst().position() == from)) {
                 pass(events);
             } else if (found) {
                 call.finish();
@@ -72,5 +84,9 @@ final class ReadCall {
         wanted -= events.size();
         from = events.getLast().position() + (backward ? -1 : 1);
         call.send(source.answers(events), wanted == 0 || from < 0 ? call::finish : this::fetch);
+    }
+
+    private static long heapBytes(List<StoredEvent> events) {
+        return events.stream().mapToLong(stored -> stored.event().heapBytes()).sum();
     }
 }

@@ -67,7 +67,12 @@ final class SubscribeCall implements SubscriptionListener {
     @Override
     public void onEvents(EventBatch batch) {
         Runnable release = batch.hold();
+        call.hold(batch.block().sizeBytes());
         call.thread().execute(() -> {
+            call.release(batch.block().sizeBytes());
+            if (call.hasEnded()) {
+                return;
+            }
             call.send(source.answers(batch.events()), release);
             nextPosition = batch.nextPosition();
             tellIfCaughtUp();

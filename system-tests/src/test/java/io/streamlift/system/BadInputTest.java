@@ -18,17 +18,22 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each kind of bad input gets a clear error, while other clients write on unharmed. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -121,6 +126,47 @@ class BadInputTest {
             socket.getOutputStream().write(Frames.wrap(ClientCodec.encodeRequests(reads)));
             bystanders.awaitProgress();
             assertThat(cluster.readAll("greedy")).hasSize(1);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"application/json, 100", "application/json, 1000000"})
+    void httpReadersThatAskForMoreThanTheHeapAndReadNothingHarmOnlyThemselves(String accepted, int eventBytes)
+            throws Exception {
+        String stream = "long-" + UUID.randomUUID();
+        int eventsInAnAppend = 1_000_000 / eventBytes;
+        for (int i = 0; i < 8; i++) {
+            cluster.blocking.append(
+                    stream,
+                    Stream.generate(() -> Events.binary("", new byte[eventBytes]))
+                            .limit(eventsInAnAppend)
+                            .toList());
+        }
+        byte[] request = ("GET /v1/streams/" + stream + "/events?limit=10000 HTTP/1.1\r\nAccept: " + accepted
+                        + "\r\n\r\n")
+                .getBytes(StandardCharsets.US_ASCII);
+        List<Socket> readers = new ArrayList<>();
+        try {
+            while (readers.size() < 900) {
+                Socket reader = new Socket();
+                readers.add(reader);
+                reader.setReceiveBufferSize(4 << 10);
+                reader.setSoTimeout((int) TestCluster.PATIENCE.toMillis());
+                reader.connect(Addresses.resolve(URI.create(node.http()).getAuthority()));
+            }
+            for (Socket reader : readers) {
+                reader.getOutputStream().write(request);
+            }
+            for (Socket reader : readers) {
+                assertThat(new String(reader.getInputStream().readNBytes(12), StandardCharsets.US_ASCII))
+                        .isIn("HTTP/1.1 200", "HTTP/1.1 503");
+            }
+            bystanders.awaitProgress();
+            assertThat(cluster.readAll(stream)).hasSize(8 * eventsInAnAppend);
+        } finally {
+            for (Socket reader : readers) {
+                reader.close();
+            }
         }
     }
 

@@ -45,7 +45,7 @@ public final class Call {
                 .map(Headers::timeout);
     }
 
-    /** The call's thread. This is the only method that others may use. */
+    /** The call's thread. Others may use only this method and {@link #hold}. */
     public Executor thread() {
         return stream.eventLoop();
     }
@@ -94,7 +94,7 @@ public final class Call {
     }
 
     public boolean hasEnded() {
-        return ended || !stream.isActive();
+        return ended || account.isClosed() || !stream.isActive();
     }
 
     /** Runs the action when both sides have ended the call, or either has broken it off. */

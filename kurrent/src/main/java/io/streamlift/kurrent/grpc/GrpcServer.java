@@ -28,6 +28,13 @@ public final class GrpcServer {
     private static final int MAX_CALLS_A_CONNECTION = 10_000;
 
     private static final int MAX_CALLS = 20_000;
+
+    /** A refused call keeps its memory until the caller ends it too, which a stranger need never do. */
+    private static final int MAX_CALLS_WITH_REFUSED = 25_000;
+
+    /** Beyond that, a connection with more refused calls than this is closed. */
+    private static final int REFUSED_A_CONNECTION = 8;
+
     private static final int CALL_WINDOW_BYTES = 256 << 10;
 
     /** Several calls' worth, so that one that is being held back does not stop the others. */
@@ -58,6 +65,7 @@ public final class GrpcServer {
                 .encoderEnforceMaxRstFramesPerWindow(MAX_CALLS_A_CONNECTION, RESET_WINDOW_SECONDS)
                 .gracefulShutdownTimeoutMillis(0)
                 .build();
+        AtomicInteger refused = new AtomicInteger();
         connection.addLast(
                 new FlushConsolidationHandler(MAX_WRITES_A_FLUSH, true),
                 new IdleStateHandler(SILENCE_SECONDS, 0, 0),
@@ -65,7 +73,7 @@ public final class GrpcServer {
                 new Http2MultiplexHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel stream) {
-                        accept(stream);
+                        accept(stream, refused);
                     }
                 }),
                 new Watch());
@@ -80,9 +88,17 @@ public final class GrpcServer {
         return memory.heldBytes();
     }
 
-    private void accept(Channel stream) {
-        boolean room = calls.incrementAndGet() <= MAX_CALLS;
+    private void accept(Channel stream, AtomicInteger refusedHere) {
+        int open = calls.incrementAndGet();
+        boolean room = open <= MAX_CALLS;
         var _ = stream.closeFuture().addListener(_ -> calls.decrementAndGet());
+        if (!room) {
+            var _ = stream.closeFuture().addListener(_ -> refusedHere.decrementAndGet());
+            if (refusedHere.incrementAndGet() > REFUSED_A_CONNECTION && open > MAX_CALLS_WITH_REFUSED) {
+                // Not through the codec, which would first wait to write its farewell to a caller that may not read.
+                var _ = stream.parent().pipeline().firstContext().close();
+            }
+        }
         stream.pipeline().addLast(new CallHandler(stream, room ? methods : GrpcServer::refuse, memory));
     }
 

@@ -32,7 +32,7 @@ final class Memory {
     final class Account {
         private final Runnable evict;
         private long bytes;
-        private boolean closed;
+        private volatile boolean closed;
 
         private Account(Runnable evict) {
             this.evict = evict;
@@ -66,6 +66,10 @@ final class Memory {
                     holders.add(this);
                 }
             }
+        }
+
+        boolean isClosed() {
+            return closed;
         }
 
         void close() {

@@ -17,7 +17,7 @@ import java.util.concurrent.Executor;
  *
  * @param thread the connection's worker, on which to read and write JSON, so as to hold up neither sockets nor the client
  */
-record ApiRequest(HttpRequest head, byte[] body, Executor thread) {
+record ApiRequest(HttpRequest head, byte[] body, Executor thread, Traffic traffic) {
     /** The bearer token, or empty. Nothing that a browser would add by itself is taken for one. */
     String token() {
         String authorization = header("authorization");

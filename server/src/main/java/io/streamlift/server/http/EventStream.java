@@ -24,11 +24,13 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
  * A tail as server-sent events, each with its position as its id. A batch counts against the subscription's window
- * until the socket has taken it, so a slow reader slows its own subscription and holds little memory.
+ * until the socket has taken it, so a slow reader slows its own subscription. When all tails together hold too much,
+ * one that is far behind is closed, and resumes from its last id.
  *
  * <p>The listener's methods move by way of the connection's worker to its thread, in order.
  */
@@ -45,6 +47,10 @@ final class EventStream implements SubscriptionListener {
     private Runnable unwatch = () -> {};
     private boolean fromEnd;
     private boolean open;
+    private final AtomicLong backlogBytes = new AtomicLong();
+
+    /** Whether a batch has been dropped, after which none may be sent. Belongs to the client's thread. */
+    private boolean cut;
 
     /** Until the tail is open nothing has been sent, so {@code failedToOpen} can still answer with a status. */
     EventStream(Channel channel, Executor worker, Traffic traffic, Consumer<StreamliftException> failedToOpen) {
@@ -81,13 +87,25 @@ final class EventStream implements SubscriptionListener {
     @Override
     public void onEvents(EventBatch batch) {
         Runnable release = batch.hold();
+        int bytes = batch.block().sizeBytes();
+        // Counted here and not on the worker, whose queue is where the batches would pile up.
+        cut |= !traffic.hasRoomForTail(backlogBytes.get() + bytes);
+        if (cut) {
+            // Behind the opening, whose id a tail from the end needs in order to resume.
+            worker.execute(() -> {
+                var _ = channel.close();
+            });
+            return;
+        }
+        addToBacklog(bytes);
         worker.execute(() -> {
-            ByteArrayOutputStream text = new ByteArrayOutputStream();
-            for (StoredEvent event : batch.events()) {
-                text.writeBytes(message("id: " + event.position(), Json.object(out -> EventJson.write(event, out))));
-            }
+            byte[] text = messages(batch);
+            addToBacklog(text.length - bytes);
             channel.eventLoop().execute(() -> {
-                var _ = send(text.toByteArray()).addListener(_ -> release.run());
+                var _ = send(text).addListener(_ -> {
+                    addToBacklog(-text.length);
+                    release.run();
+                });
             });
         });
     }
@@ -143,12 +161,25 @@ final class EventStream implements SubscriptionListener {
         var _ = channel.close();
     }
 
+    private void addToBacklog(long bytes) {
+        backlogBytes.addAndGet(bytes);
+        traffic.addToTails(bytes);
+    }
+
     private void keepAlive() {
         var _ = send(ascii(":\n\n"));
     }
 
     private ChannelFuture send(byte[] text) {
         return channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(text)));
+    }
+
+    private static byte[] messages(EventBatch batch) {
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        for (StoredEvent event : batch.events()) {
+            text.writeBytes(message("id: " + event.position(), Json.object(out -> EventJson.write(event, out))));
+        }
+        return text.toByteArray();
     }
 
     private static byte[] message(String firstLine, byte[] json) {

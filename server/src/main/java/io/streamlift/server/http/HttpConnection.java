@@ -172,7 +172,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     /** Bodies on their way share one bound, which a caller with no token must not be able to fill. */
     private void refuseIfStranger(Arrival arrival) {
-        var _ = routes.identify(new ApiRequest(arrival.head, new byte[0], worker))
+        var _ = routes.identify(new ApiRequest(arrival.head, new byte[0], worker, traffic))
                 .whenCompleteAsync(
                         (_, failure) -> {
                             if (failure != null && arrival.equals(arriving)) {
@@ -195,7 +195,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private CompletableFuture<? extends Reply> route(Arrival arrival) {
-        ApiRequest request = new ApiRequest(arrival.head, arrival.body.toByteArray(), worker);
+        ApiRequest request = new ApiRequest(arrival.head, arrival.body.toByteArray(), worker, traffic);
         siteCheck.admit(request);
         return routes.answer(request);
     }
@@ -212,9 +212,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void sendWhole(Arrival arrival, Reply.Whole wanted) {
         // What was changed must be reported. What was only read can be read again, when there is room to hold it.
-        boolean dispensable = arrival.head.method().equals(HttpMethod.GET) && wanted.body().length > 64 << 10;
-        Reply.Whole reply =
-                dispensable && traffic.isFull() ? ApiException.overloaded().toReply() : wanted;
+        boolean dispensable = arrival.head.method().equals(HttpMethod.GET);
+        Reply.Whole reply = dispensable && !traffic.hasRoomForAnswer(wanted.body().length)
+                ? ApiException.overloaded().toReply()
+                : wanted;
         FullHttpResponse response = new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(reply.status()), Unpooled.wrappedBuffer(reply.body()));
         response.headers()

@@ -10,6 +10,7 @@ import io.streamlift.server.access.Caller;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Appending to, reading and describing one stream. */
 record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
@@ -20,8 +21,13 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
     private static final int DEFAULT_LIMIT = 1_000;
     private static final int MAX_READ_BYTES = 4 << 20;
 
+    /** A read gathers its pages inside the client, uncounted. So the n-th at a time may gather only an n-th of this. */
+    private static final int GATHERED_BYTES = 16 << 20;
+
     CompletableFuture<Reply> append(String stream) {
         caller.require(Right.APPEND, stream);
+        // Deleting takes its condition in the query. Given there and passed over, it would make this unconditional.
+        request.allowOnly(List.of());
         AppendBody body = AppendBody.parse(request.body());
         return client.withDeadline(DEADLINE)
                 .append(stream, body.expected(), body.events())
@@ -57,9 +63,13 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
         if (from == StreamliftClient.END && !backward) {
             throw ApiException.malformed("only a backward read or a tail can start at the end");
         }
-        StreamliftClient reader = client.withDeadline(DEADLINE).withMaxReadBytes(MAX_READ_BYTES);
-        return (backward ? reader.readBackward(stream, from, limit()) : reader.read(stream, from, limit()))
-                .thenApplyAsync(StreamRoutes::page, request.thread());
+        int limit = limit();
+        AtomicInteger reads = request.traffic().reads;
+        StreamliftClient reader = client.withDeadline(DEADLINE)
+                .withMaxReadBytes(Math.min(MAX_READ_BYTES, GATHERED_BYTES / reads.incrementAndGet()));
+        return (backward ? reader.readBackward(stream, from, limit) : reader.read(stream, from, limit))
+                .whenComplete((_, _) -> reads.decrementAndGet())
+                .thenCompose(this::page);
     }
 
     CompletableFuture<Reply> describe(String stream) {
@@ -102,7 +112,18 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
         return (int) request.number("limit", 1, Integer.MAX_VALUE, DEFAULT_LIMIT);
     }
 
-    private static Reply page(List<StoredEvent> events) {
-        return Reply.json(out -> Json.objects(out, "events", events, EventJson::write));
+    /** The events count from the moment they arrive, since they come faster than they can be made into JSON. */
+    private CompletableFuture<Reply> page(List<StoredEvent> events) {
+        Traffic traffic = request.traffic();
+        long bytes =
+                events.stream().mapToLong(stored -> stored.event().heapBytes()).sum();
+        if (!traffic.hasRoomForAnswer(bytes)) {
+            throw ApiException.overloaded();
+        }
+        traffic.hold(bytes);
+        return CompletableFuture.<Reply>supplyAsync(
+                        () -> Reply.json(out -> Json.objects(out, "events", events, EventJson::write)),
+                        request.thread())
+                .whenComplete((_, _) -> traffic.release(bytes));
     }
 }

@@ -90,7 +90,7 @@ class EveryRouteIsGuardedTest {
                 route.template().replaceAll("\\{\\w+}", "1"));
         head.headers().set("authorization", "Bearer " + token);
         byte[] wave = "{\"prefix\": \"\", \"factor\": 1}".getBytes(StandardCharsets.UTF_8);
-        CompletableFuture<?> answer = routes.answer(new ApiRequest(head, wave, Runnable::run));
+        CompletableFuture<?> answer = routes.answer(new ApiRequest(head, wave, Runnable::run, new Traffic()));
         return answer.isCompletedExceptionally() && answer.exceptionNow() instanceof Denial denial
                 ? denial.kind()
                 : null;

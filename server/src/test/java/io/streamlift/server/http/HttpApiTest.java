@@ -157,6 +157,13 @@ class HttpApiTest {
     }
 
     @Test
+    void aConditionInAnAppendsQueryIsNotPassedOver() throws Exception {
+        assertThat(post("/v1/streams/a/events?expected_position=0", "{\"events\": [{\"data\": 1}]}"))
+                .startsWith("400")
+                .contains("expected_position");
+    }
+
+    @Test
     void badNamesAndParametersAre400() throws Exception {
         for (String path : List.of(
                 "a%0Ab",

@@ -1,0 +1,61 @@
+package io.streamlift.kurrent.grpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Flags;
+import io.netty.handler.codec.http2.Http2FrameTypes;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class GrpcServerTest {
+    /** POST, http and the path /, by their numbers in HPACK's static table. */
+    private static final byte[] HEADERS = {(byte) 0x83, (byte) 0x86, (byte) 0x84};
+
+    private final GrpcServer server = new GrpcServer(
+            _ -> {
+                throw new CallException(Status.UNAUTHENTICATED, "no token");
+            },
+            1 << 20);
+
+    @Test
+    void strangersWhoNeverEndTheirCallsCannotOpenThemWithoutLimit() {
+        List<EmbeddedChannel> strangers =
+                Stream.generate(() -> connectAndCall(9_000)).limit(5).toList();
+        EmbeddedChannel modest = connectAndCall(3);
+
+        assertThat(server.openCalls()).isLessThan(26_000);
+        assertThat(strangers.getFirst().isOpen()).isTrue();
+        assertThat(strangers.getLast().isOpen()).isFalse();
+        assertThat(modest.isOpen()).isTrue();
+
+        strangers.forEach(EmbeddedChannel::finishAndReleaseAll);
+        modest.finishAndReleaseAll();
+        assertThat(server.openCalls()).isZero();
+    }
+
+    private EmbeddedChannel connectAndCall(int calls) {
+        EmbeddedChannel connection = new EmbeddedChannel();
+        server.adopt(connection.pipeline());
+        connection.writeInbound(Http2CodecUtil.connectionPrefaceBuf(), frame(Http2FrameTypes.SETTINGS, 0, 0));
+        // Stream 1 is left out: on a channel that no listener accepted, Netty takes it for an upgrade.
+        for (int call = 0; call < calls && connection.isOpen(); call++) {
+            connection.writeInbound(frame(Http2FrameTypes.HEADERS, Http2Flags.END_HEADERS, 2 * call + 3, HEADERS));
+            connection.releaseOutbound();
+        }
+        return connection;
+    }
+
+    private static ByteBuf frame(byte type, int flags, int stream, byte... payload) {
+        return Unpooled.buffer()
+                .writeMedium(payload.length)
+                .writeByte(type)
+                .writeByte(flags)
+                .writeInt(stream)
+                .writeBytes(payload);
+    }
+}
