@@ -141,6 +141,14 @@ class FailureTest {
             rolledBack.copyDataTo(copy);
             rolledBack.start();
             load.awaitProgress();
+            // The copy is known to be old only once a later heartbeat is committed. After a crash, it takes one to
+            // say that the node is proven.
+            rolledBack.kill();
+            rolledBack.start();
+            eventually(
+                    "the registry has heard from node-2",
+                    () -> cluster.status().nodes().stream()
+                            .anyMatch(node -> node.info().name().equals(rolledBack.name()) && node.proven()));
             rolledBack.kill();
             rolledBack.restoreDataFrom(copy);
             rolledBack.start();
