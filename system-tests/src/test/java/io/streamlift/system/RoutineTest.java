@@ -3,6 +3,7 @@ package io.streamlift.system;
 import static io.streamlift.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.client.Events;
 import io.streamlift.local.LocalProcess;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -22,9 +23,9 @@ class RoutineTest {
     void steerAWaveThenRebalanceOntoANewNode() throws Exception {
         try (TestCluster cluster = new TestCluster("steering", 2)) {
             List<String> streams = TestCluster.names("chat/", 60);
-            cluster.appendToEach(streams);
+            streams.forEach(stream -> cluster.blocking.append(stream, List.of(Events.binary("", new byte[64 << 10]))));
 
-            // At a byte a second, nothing but a burst gets through.
+            // At a byte a second, only each loop's first burst gets through, and the streams hold more than that.
             long id = cluster.json("wave start --all --factor 2 --cap 0.000001")
                     .get("id")
                     .asLong();
