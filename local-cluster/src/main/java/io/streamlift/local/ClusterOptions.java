@@ -1,14 +1,11 @@
 package io.streamlift.local;
 
-import java.util.List;
-
 /**
  * How to make a local cluster. Start from {@link #of}.
  *
  * @param basePort the first of a run of ports, two for each process, or 0 to pick free ones
  * @param loops event loops for each node, or 0 to share this machine's cores out
  * @param heapMib heap for each node, or 0 to share this machine's memory out
- * @param javaFlags come after the defaults and {@code STREAMLIFT_SERVER_JAVA_OPTS}, and so override them
  * @param faults whether nodes accept the network and disk faults of {@link Faults}
  * @param detached whether the processes outlive this JVM
  * @param small whether each node is held to one core, and sized as on a machine with that and 4 GiB. Needs Linux
@@ -20,7 +17,6 @@ public record ClusterOptions(
         int basePort,
         int loops,
         int heapMib,
-        List<String> javaFlags,
         boolean faults,
         boolean detached,
         boolean small) {
@@ -30,56 +26,27 @@ public record ClusterOptions(
         require(zones >= 1, "a cluster needs at least one zone");
         require(basePort >= 0 && basePort + 2L * (nodes + registryMembers) <= 65_536, "the base port is out of range");
         require(loops >= 0 && heapMib >= 0, "loops and heap cannot be negative");
-        javaFlags = List.copyOf(javaFlags);
     }
 
     /** That many nodes in three zones, and three registry members, on free ports, ending with this JVM. */
     public static ClusterOptions of(int nodes) {
-        return new ClusterOptions(nodes, 3, 3, 0, 0, 0, List.of(), false, false, false);
-    }
-
-    public ClusterOptions withRegistryMembers(int count) {
-        return new ClusterOptions(nodes, count, zones, basePort, loops, heapMib, javaFlags, faults, detached, small);
-    }
-
-    public ClusterOptions withZones(int count) {
-        return new ClusterOptions(
-                nodes, registryMembers, count, basePort, loops, heapMib, javaFlags, faults, detached, small);
-    }
-
-    public ClusterOptions withBasePort(int port) {
-        return new ClusterOptions(
-                nodes, registryMembers, zones, port, loops, heapMib, javaFlags, faults, detached, small);
+        return new ClusterOptions(nodes, 3, 3, 0, 0, 0, false, false, false);
     }
 
     public ClusterOptions withLoops(int count) {
-        return new ClusterOptions(
-                nodes, registryMembers, zones, basePort, count, heapMib, javaFlags, faults, detached, small);
+        return new ClusterOptions(nodes, registryMembers, zones, basePort, count, heapMib, faults, detached, small);
     }
 
     public ClusterOptions withHeapMib(int mib) {
-        return new ClusterOptions(
-                nodes, registryMembers, zones, basePort, loops, mib, javaFlags, faults, detached, small);
-    }
-
-    public ClusterOptions withJavaFlags(List<String> flags) {
-        return new ClusterOptions(
-                nodes, registryMembers, zones, basePort, loops, heapMib, flags, faults, detached, small);
+        return new ClusterOptions(nodes, registryMembers, zones, basePort, loops, mib, faults, detached, small);
     }
 
     public ClusterOptions withFaults() {
-        return new ClusterOptions(
-                nodes, registryMembers, zones, basePort, loops, heapMib, javaFlags, true, detached, small);
-    }
-
-    public ClusterOptions withDetached() {
-        return new ClusterOptions(
-                nodes, registryMembers, zones, basePort, loops, heapMib, javaFlags, faults, true, small);
+        return new ClusterOptions(nodes, registryMembers, zones, basePort, loops, heapMib, true, detached, small);
     }
 
     public ClusterOptions withSmallNodes() {
-        return new ClusterOptions(
-                nodes, registryMembers, zones, basePort, loops, heapMib, javaFlags, faults, detached, true);
+        return new ClusterOptions(nodes, registryMembers, zones, basePort, loops, heapMib, faults, detached, true);
     }
 
     private static void require(boolean holds, String message) {

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Builds the command that runs a process, sized so that all of a cluster fits this machine beside its clients. */
 final class Launcher {
@@ -94,8 +93,7 @@ final class Launcher {
 
     private List<String> javaFlags(Layout.Entry entry, Path home) {
         String fromEnvironment = System.getenv().getOrDefault("STREAMLIFT_SERVER_JAVA_OPTS", "");
-        List<String> overrides = Stream.concat(
-                        Arrays.stream(fromEnvironment.split("\\s+")), options.javaFlags().stream())
+        List<String> overrides = Arrays.stream(fromEnvironment.split("\\s+"))
                 .filter(flag -> !flag.isEmpty())
                 .toList();
         int heapMib = entry.registry() ? Math.min(heapShareMib(), MAX_REGISTRY_HEAP_MIB) : nodeHeapMib();

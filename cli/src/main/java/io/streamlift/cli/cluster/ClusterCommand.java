@@ -61,8 +61,7 @@ public final class ClusterCommand {
 
         ClusterOptions options() {
             int count = Objects.requireNonNullElse(nodes, 3);
-            return new ClusterOptions(
-                    count, registryMembers, zones, basePort, loops, heapMib, List.of(), faults, true, false);
+            return new ClusterOptions(count, registryMembers, zones, basePort, loops, heapMib, faults, true, false);
         }
     }
 

@@ -12,7 +12,7 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.StreamCondition;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.server.inspect.Replica;
+import io.streamlift.server.inspect.ReplicaReport;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -64,15 +64,15 @@ final class ListStreamsCommand implements Runnable {
             String why) {}
 
     /** A stream, with what the registry and its nodes say of it. */
-    private record Finding(StreamEntry stream, String why, List<Replica> replicas) {
+    private record Finding(StreamEntry stream, String why, List<ReplicaReport> replicas) {
         boolean hasMajority() {
-            return replicas.stream().filter(Replica::votes).count()
+            return replicas.stream().filter(ReplicaReport::votes).count()
                     > stream.record().factor() / 2;
         }
 
         List<String> awaited() {
             Set<String> awaited = new TreeSet<>();
-            for (Replica replica : replicas) {
+            for (ReplicaReport replica : replicas) {
                 if (replica.waitsFor() != null) {
                     awaited.addAll(replica.waitsFor());
                 } else if (!replica.state().equals("retired") && !replica.role().equals("sync")) {
@@ -141,13 +141,13 @@ final class ListStreamsCommand implements Runnable {
         do {
             var page = session.ask(pageAfter.apply(after), RegistryReply.Streams.class);
             List<StreamEntry> streams = page.streams();
-            List<CompletableFuture<List<Replica>>> inspections = streams.stream()
-                    .map(stream -> Replica.inspectAll(session.client(), status, stream))
+            List<CompletableFuture<List<ReplicaReport>>> inspections = streams.stream()
+                    .map(stream -> ReplicaReport.inspectAll(session.client(), status, stream))
                     .toList();
             List<String> reasons = streams.isEmpty() ? List.of() : session.explain(streams);
             for (int i = 0; i < streams.size(); i++) {
-                List<Replica> replicas = inspections.get(i).join();
-                action.accept(new Finding(streams.get(i), Replica.explain(reasons.get(i), replicas), replicas));
+                List<ReplicaReport> replicas = inspections.get(i).join();
+                action.accept(new Finding(streams.get(i), ReplicaReport.explain(reasons.get(i), replicas), replicas));
             }
             after = page.resumeAfter();
         } while (after != null && limit > 0 && !output.isClosed());
@@ -159,14 +159,14 @@ final class ListStreamsCommand implements Runnable {
         }
         StreamName stream = found.stream().stream();
         StreamRecord record = found.stream().record();
-        List<String> quorum = Replica.names(status, record.quorum());
+        List<String> quorum = ReplicaReport.names(status, record.quorum());
         output.print(
                 new Line(
                         stream.toString(),
                         condition,
                         record.epoch(),
                         quorum,
-                        Replica.names(status, record.next()),
+                        ReplicaReport.names(status, record.next()),
                         waitsFor,
                         found.why()),
                 stream + "  " + condition + "  on " + String.join(",", quorum)

@@ -12,7 +12,7 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.StreamCondition;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.server.inspect.Replica;
+import io.streamlift.server.inspect.ReplicaReport;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -75,7 +75,12 @@ final class RecoverCommand implements Callable<Integer> {
 
     /** {@code node} is null if the stream cannot be recovered, and then the note says why. */
     record Recovery(
-            String stream, boolean recovered, @Nullable String node, long end, String note, List<Replica> replicas) {}
+            String stream,
+            boolean recovered,
+            @Nullable String node,
+            long end,
+            String note,
+            List<ReplicaReport> replicas) {}
 
     private final List<OldDirectory> directories = new ArrayList<>();
 
@@ -97,13 +102,14 @@ final class RecoverCommand implements Callable<Integer> {
 
     private boolean recoverOne(Session session, ClusterStatus status, String stream) {
         StreamRecord record = session.client().blocking().describe(stream).record();
-        if (record.quorum().majority(id -> Replica.infoOf(status, id).state() != NodeInfo.State.RETIRED)) {
+        if (record.quorum().majority(id -> ReplicaReport.infoOf(status, id).state() != NodeInfo.State.RETIRED)) {
             throw new IllegalStateException(stream + " is not lost: a majority of its quorum is not retired");
         }
         Recovery recovery = recover(session, status, new StreamEntry(StreamName.of(stream), record));
         output.print(
                 recovery,
-                Output.table(Replica.HEADINGS, recovery.replicas(), Replica::cells) + "\n\n" + line(recovery));
+                Output.table(ReplicaReport.HEADINGS, recovery.replicas(), ReplicaReport::cells) + "\n\n"
+                        + line(recovery));
         return recovery.recovered();
     }
 
@@ -132,9 +138,9 @@ final class RecoverCommand implements Callable<Integer> {
     }
 
     private Recovery recover(Session session, ClusterStatus status, StreamEntry stream) {
-        List<Replica> replicas =
-                Replica.inspectAll(session.client(), status, stream).join();
-        for (Replica replica : replicas) {
+        List<ReplicaReport> replicas =
+                ReplicaReport.inspectAll(session.client(), status, stream).join();
+        for (ReplicaReport replica : replicas) {
             if (replica.rank() == null && !replica.state().equals("retired")) {
                 return failed(
                         stream,
@@ -143,10 +149,10 @@ final class RecoverCommand implements Callable<Integer> {
                         replicas);
             }
         }
-        Optional<Replica> best = replicas.stream()
+        Optional<ReplicaReport> best = replicas.stream()
                 .filter(replica -> replica.rank() != null)
                 .max((a, b) -> Arrays.compareUnsigned(a.rank(), b.rank()));
-        long end = best.map(Replica::end).orElse(0L);
+        long end = best.map(ReplicaReport::end).orElse(0L);
         Optional<OldDirectory.Copy> better = directories.stream()
                 .map(directory -> directory.copyOf(stream.stream()))
                 .filter(copy -> copy.intactEnd() > end
@@ -157,14 +163,18 @@ final class RecoverCommand implements Callable<Integer> {
         if (better.isPresent()) {
             return salvage(session, status, stream, better.get(), replicas);
         }
-        String node = best.map(Replica::node).orElse(emptyOn);
+        String node = best.map(ReplicaReport::node).orElse(emptyOn);
         return node == null
                 ? failed(stream, "no copy survives; see --from-dir and --empty-on", replicas)
                 : finish(session, stream, node, end, "", replicas);
     }
 
     private Recovery salvage(
-            Session session, ClusterStatus status, StreamEntry stream, OldDirectory.Copy copy, List<Replica> replicas) {
+            Session session,
+            ClusterStatus status,
+            StreamEntry stream,
+            OldDirectory.Copy copy,
+            List<ReplicaReport> replicas) {
         NodeInfo heir = heirOf(status, stream);
         if (heir == null) {
             return failed(
@@ -200,7 +210,7 @@ final class RecoverCommand implements Callable<Integer> {
                 .filter(node ->
                         node.state() == NodeInfo.State.UP && !stream.record().lists(node.id()))
                 .toList();
-        List<String> former = Replica.names(status, stream.record().quorum());
+        List<String> former = ReplicaReport.names(status, stream.record().quorum());
         return able.isEmpty()
                 ? null
                 : able.stream()
@@ -210,7 +220,7 @@ final class RecoverCommand implements Callable<Integer> {
     }
 
     private Recovery finish(
-            Session session, StreamEntry stream, String node, long end, String note, List<Replica> replicas) {
+            Session session, StreamEntry stream, String node, long end, String note, List<ReplicaReport> replicas) {
         if (accepted) {
             session.ask(
                     new AdminRequest.Recover(stream.stream(), stream.record().epoch(), node),
@@ -219,7 +229,7 @@ final class RecoverCommand implements Callable<Integer> {
         return new Recovery(stream.stream().toString(), accepted, node, end, note, replicas);
     }
 
-    private static Recovery failed(StreamEntry stream, String reason, List<Replica> replicas) {
+    private static Recovery failed(StreamEntry stream, String reason, List<ReplicaReport> replicas) {
         return new Recovery(stream.stream().toString(), false, null, 0, reason, replicas);
     }
 

@@ -6,7 +6,7 @@ import io.streamlift.cli.session.Target;
 import io.streamlift.client.StreamInfo;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.server.inspect.Replica;
+import io.streamlift.server.inspect.ReplicaReport;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,7 +30,7 @@ public final class StreamCommand {
             List<String> nodes,
             List<String> next,
             String why,
-            List<Replica> replicas) {}
+            List<ReplicaReport> replicas) {}
 
     @Command(
             header = "Show a stream's record, what each of its nodes holds, and why it is or is not moving.",
@@ -39,13 +39,13 @@ public final class StreamCommand {
         try (Session session = target.connect()) {
             StreamInfo info = session.client().blocking().describe(stream);
             StreamEntry entry = new StreamEntry(StreamName.of(stream), info.record());
-            List<Replica> replicas = Replica.inspectAll(session.client(), session.status(), entry)
+            List<ReplicaReport> replicas = ReplicaReport.inspectAll(session.client(), session.status(), entry)
                     .join();
-            String why = Replica.explain(session.explain(List.of(entry)).getFirst(), replicas);
+            String why = ReplicaReport.explain(session.explain(List.of(entry)).getFirst(), replicas);
             output.print(
                     new Description(stream, info.epoch(), info.factor(), info.nodes(), info.next(), why, replicas),
                     stream + ": epoch " + info.epoch() + ", factor " + info.factor() + "; " + why + "\n"
-                            + Output.table(Replica.HEADINGS, replicas, Replica::cells));
+                            + Output.table(ReplicaReport.HEADINGS, replicas, ReplicaReport::cells));
         }
     }
 }

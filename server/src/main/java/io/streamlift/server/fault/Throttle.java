@@ -2,7 +2,6 @@ package io.streamlift.server.fault;
 
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.DoubleSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** One direction of a slow disk: threads queue for it, each for as long as its bytes take. */
 final class Throttle {
@@ -32,11 +31,6 @@ final class Throttle {
                 return;
             }
         }
-    }
-
-    byte @Nullable [] pass(byte @Nullable [] value) {
-        pass(value == null ? 0 : value.length);
-        return value;
     }
 
     private synchronized long reserve(long nanos) {

@@ -13,7 +13,7 @@ import io.streamlift.protocol.registry.StreamCondition;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.server.access.Caller;
-import io.streamlift.server.inspect.Replica;
+import io.streamlift.server.inspect.ReplicaReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +32,7 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
     /** The registry reads some 8,000 records for a page. So one request costs it half a million, at most. */
     private static final int MAX_PAGES = 64;
 
-    private record Finding(StreamEntry stream, String why, List<Replica> replicas) {}
+    private record Finding(StreamEntry stream, String why, List<ReplicaReport> replicas) {}
 
     CompletableFuture<Reply> replicas(String stream) {
         caller.require(Right.ADMIN, stream);
@@ -103,7 +103,8 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
                             List<Finding> findings = IntStream.range(0, streams.size())
                                     .mapToObj(i -> new Finding(
                                             streams.get(i),
-                                            Replica.explain(reasons.sentences().get(i), replicas.get(i)),
+                                            ReplicaReport.explain(
+                                                    reasons.sentences().get(i), replicas.get(i)),
                                             replicas.get(i)))
                                     .toList();
                             return Reply.json(out -> writer.accept(findings, out));
@@ -111,9 +112,9 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
                         request.thread());
     }
 
-    private CompletableFuture<List<List<Replica>>> inspect(ClusterStatus status, List<StreamEntry> streams) {
-        List<CompletableFuture<List<Replica>>> each = streams.stream()
-                .map(stream -> Replica.inspectAll(client, status, stream))
+    private CompletableFuture<List<List<ReplicaReport>>> inspect(ClusterStatus status, List<StreamEntry> streams) {
+        List<CompletableFuture<List<ReplicaReport>>> each = streams.stream()
+                .map(stream -> ReplicaReport.inspectAll(client, status, stream))
                 .toList();
         return CompletableFuture.allOf(each.toArray(new CompletableFuture<?>[0]))
                 .thenApply(_ -> each.stream().map(CompletableFuture::join).toList());
@@ -131,7 +132,7 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
         Json.objects(out, "replicas", finding.replicas, DiagnosisRoutes::write);
     }
 
-    private static void write(Replica replica, JsonGenerator out) {
+    private static void write(ReplicaReport replica, JsonGenerator out) {
         out.writeStringProperty("node", replica.node());
         out.writeStringProperty("role", replica.role());
         out.writeStringProperty("state", replica.state());

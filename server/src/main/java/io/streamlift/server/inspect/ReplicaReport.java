@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param setback why the node gave up the stream's last move, or empty
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-public record Replica(
+public record ReplicaReport(
         String node,
         String role,
         String state,
@@ -38,9 +38,9 @@ public record Replica(
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
     /** Asks each node of the record that is up, all at once. */
-    public static CompletableFuture<List<Replica>> inspectAll(
+    public static CompletableFuture<List<ReplicaReport>> inspectAll(
             StreamliftClient client, ClusterStatus status, StreamEntry stream) {
-        List<CompletableFuture<Replica>> replicas = stream.record().nodes().stream()
+        List<CompletableFuture<ReplicaReport>> replicas = stream.record().nodes().stream()
                 .mapToObj(node -> inspect(client, status, stream, node))
                 .toList();
         return CompletableFuture.allOf(replicas.toArray(new CompletableFuture<?>[0]))
@@ -48,9 +48,9 @@ public record Replica(
     }
 
     /** Adds to the registry's explanation what only the nodes know. */
-    public static String explain(String fromRegistry, List<Replica> replicas) {
+    public static String explain(String fromRegistry, List<ReplicaReport> replicas) {
         List<String> reasons = new ArrayList<>(List.of(fromRegistry));
-        for (Replica replica : replicas) {
+        for (ReplicaReport replica : replicas) {
             if (replica.state.equals("unreachable")) {
                 reasons.add(replica.node + " does not answer");
             }
@@ -90,7 +90,7 @@ public record Replica(
                 waitsFor == null || waitsFor.isEmpty() ? "-" : String.join(",", waitsFor));
     }
 
-    private static CompletableFuture<Replica> inspect(
+    private static CompletableFuture<ReplicaReport> inspect(
             StreamliftClient client, ClusterStatus status, StreamEntry stream, int id) {
         NodeInfo node = infoOf(status, id);
         String role = stream.record().quorum().contains(id) ? "member" : "sync";
@@ -100,7 +100,7 @@ public record Replica(
         }
         return client.withDeadline(PATIENCE)
                 .inspect(node.name(), stream.stream().toString())
-                .thenApply(copy -> new Replica(
+                .thenApply(copy -> new ReplicaReport(
                         node.name(),
                         copy.leading() ? "leader" : role,
                         "up",
@@ -113,7 +113,7 @@ public record Replica(
                 .exceptionally(_ -> silent(node, role, "unreachable"));
     }
 
-    private static Replica silent(NodeInfo node, String role, String state) {
-        return new Replica(node.name(), role, state, null, null, null, null, null, null);
+    private static ReplicaReport silent(NodeInfo node, String role, String state) {
+        return new ReplicaReport(node.name(), role, state, null, null, null, null, null, null);
     }
 }
