@@ -39,6 +39,9 @@ public final class Keeping {
     /** When a client was first told of {@link #recorded}, which from then on is certainly in force. */
     private long confirmedSinceNanos;
 
+    /** Where the stream had to end, if it was deleted for good on that condition. */
+    private long deletedAtEnd = NEVER;
+
     private long goneBelow;
 
     Keeping(World world, StreamHistory history) {
@@ -90,6 +93,11 @@ public final class Keeping {
                 changes.stream().filter(change -> accountsFor(change, next)).toList();
         require(!causes.isEmpty(), "nobody asked for " + next + " after " + recorded + ", only for " + changes);
         causes.getFirst().tookEffect |= causes.size() == 1;
+        if (next.deleted() && causes.stream().allMatch(Change::isConditional)) {
+            deletedAtEnd =
+                    causes.stream().mapToLong(change -> change.expected).max().orElseThrow();
+            reached(history.knownEnd());
+        }
         long first = next.firstPosition();
         if (!limitsOf(next).equals(limitsOf(recorded))) {
             goneBelow = Math.min(goneBelow, Math.max(first, causes.getFirst().outset.goneBelow));
@@ -198,6 +206,16 @@ public final class Keeping {
             return 0; // An event that was stamped days ahead must be kept until then, in case it is retried.
         }
         return recorded.hasExpired(0, Limits.ID_MEMORY_MILLIS) ? end : recorded.firstKept(end);
+    }
+
+    /** A client has learnt that the stream reached this far. A condition holds whatever its own caller was told. */
+    void reached(long end) {
+        if (end > deletedAtEnd) {
+            throw new Violation(
+                    "P1",
+                    "%s: event %d was committed, but the stream was deleted for good on condition that it ended at %d"
+                            .formatted(history.name(), end - 1, deletedAtEnd));
+        }
     }
 
     long firstRecorded() {

@@ -89,6 +89,7 @@ public final class StreamHistory {
         require(next - first == append.events.size(), "P2", "%s was given positions %d to %d", append, first, next);
         place(append, first);
         saw(next);
+        keeping.reached(Math.min(next, checkedBelow));
         eventsInDoubt -= append.events.size();
     }
 
@@ -279,6 +280,7 @@ public final class StreamHistory {
             }
             saw(++position);
         }
+        keeping.reached(events.isEmpty() ? 0 : Math.min(position, checkedBelow));
     }
 
     private void place(Append append, long first) {

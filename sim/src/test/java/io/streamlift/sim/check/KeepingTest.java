@@ -89,6 +89,22 @@ class KeepingTest {
     }
 
     @Test
+    void aConditionalDeletionForGoodTakesAnAppendThatWasAcknowledgedBefore() {
+        keeping.ended(keeping.called(new RetentionChange(Request.END, null, true), END), failure(ErrorCode.UNKNOWN));
+        append();
+
+        breaks("on condition", () -> keeping.recorded(new Retention(END, 0, 0, true)));
+    }
+
+    @Test
+    void anAppendIsAcknowledgedPastAConditionalDeletionForGood() {
+        keeping.ended(keeping.called(new RetentionChange(Request.END, null, true), END), failure(ErrorCode.UNKNOWN));
+        keeping.recorded(new Retention(END, 0, 0, true));
+
+        breaks("on condition", this::append);
+    }
+
+    @Test
     void aChangeThatWasDeniedTakesEffect() {
         keeping.ended(keeping.called(new RetentionChange(4, null, false), END), failure(ErrorCode.REFUSED));
         breaks("nobody asked", () -> keeping.recorded(Retention.EVERYTHING.from(4)));

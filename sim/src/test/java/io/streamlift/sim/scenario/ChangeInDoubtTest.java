@@ -1,0 +1,153 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RecordChange;
+import io.streamlift.sim.cluster.SimClient;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A change of retention whose outcome nobody knows: it takes no later append, and it does not stop the stream. */
+class ChangeInDoubtTest {
+    private static final long SEED = 8;
+    private static final long END = 2;
+
+    enum Kind {
+        TRUNCATE,
+        LIFT_COUNT,
+        CONDITIONAL_TRUNCATE,
+        CONDITIONAL_DELETE,
+        CONDITIONAL_DELETE_FOR_GOOD;
+
+        long expected() {
+            return this == TRUNCATE || this == LIFT_COUNT ? Request.ANY_POSITION : END;
+        }
+
+        RetentionChange change() {
+            return switch (this) {
+                case TRUNCATE, CONDITIONAL_TRUNCATE -> new RetentionChange(1, null, false);
+                case LIFT_COUNT -> count(Retention.UNLIMITED);
+                case CONDITIONAL_DELETE -> new RetentionChange(Request.END, null, false);
+                case CONDITIONAL_DELETE_FOR_GOOD -> new RetentionChange(Request.END, null, true);
+            };
+        }
+    }
+
+    private final SimulatedCluster cluster = SimulatedCluster.of(SEED, "a", "b", "c");
+    private final SimNode a = cluster.node("a");
+    private final SimStream stream = cluster.createStreamOn("a");
+    private final SimClient deleter = cluster.addClient();
+
+    @BeforeEach
+    void writeAndGrow() {
+        cluster.registry()
+                .administer(new AdminRequest.SetGracePeriod(ofMinutes(60).toMillis()));
+        stream.appendAndAwaitAck("0", "1");
+        stream.retainAndAwait(count(2));
+        stream.moveAndAwaitSettled("a", "b", "c");
+        stream.readAll();
+        cluster.runFor(ofSeconds(5));
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "CONDITIONAL.*")
+    void aConditionalChangeThatIsMadeAsItsLeaderDiesTakesNoLaterAppend(Kind kind) {
+        askUntilTheRegistryHears(kind);
+        a.crash();
+
+        appendAndRequireItKeptIfAcknowledged();
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "CONDITIONAL.*")
+    void aConditionalChangeThatIsMadeLongAfterItsLeaderDiedTakesNoLaterAppend(Kind kind) {
+        cluster.registry().slowBy(ofSeconds(10));
+        askUntilTheRegistryHears(kind);
+        a.crash();
+        cluster.registry().slowBy(ofSeconds(0));
+
+        appendAndRequireItKeptIfAcknowledged();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aStreamWhoseRetentionIsBeingChangedAsTheRegistryFailsKeepsServing(Kind kind) {
+        askUntilTheRegistryHears(kind);
+        cluster.registry().stop();
+
+        requireServing(kind);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void itKeepsServingIfItsLeaderDiesToo(Kind kind) {
+        askUntilTheRegistryHears(kind);
+        cluster.registry().stop();
+        a.crash();
+
+        requireServing(kind);
+    }
+
+    /** A node needs the registry to start, so that fails only once the node is back. */
+    @ParameterizedTest
+    @EnumSource
+    void itKeepsServingIfItsOnlyNodeHasJustRestarted(Kind kind) {
+        stream.moveAndAwaitSettled("a");
+        cluster.runFor(ofSeconds(5));
+        cluster.registry().slowBy(ofSeconds(10));
+        askUntilTheRegistryHears(kind);
+        a.kill();
+        a.start();
+        cluster.runUntil(a::isServing);
+        cluster.registry().stop();
+
+        requireServing(kind);
+    }
+
+    /** The caller is then cut off, since its retry would settle the matter. */
+    private void askUntilTheRegistryHears(Kind kind) {
+        AtomicBoolean heard = new AtomicBoolean();
+        cluster.registry().onAsked(change -> heard.compareAndSet(false, change instanceof RecordChange.Retain));
+        deleter.retain(stream, kind.expected(), kind.change(), _ -> {});
+        cluster.runUntil(heard::get);
+        cluster.nodes().forEach(node -> cluster.cut(deleter.endpoint(), node.endpoint()));
+    }
+
+    private void appendAndRequireItKeptIfAcknowledged() {
+        SimClient.Outcome outcome = cluster.await(stream.send(stream.prepare(END, "later")));
+        cluster.runFor(ofSeconds(15));
+
+        if (outcome == SimClient.Outcome.STORED) {
+            assertThat(stream.readAll()).endsWith("later");
+        } else {
+            assertThat(outcome).isEqualTo(SimClient.Outcome.DELETED);
+        }
+        cluster.healAndVerify();
+    }
+
+    /** "Deleted" is an answer too, if that is what was asked for. */
+    private void requireServing(Kind kind) {
+        SimClient.Outcome outcome = cluster.await(stream.append("later"));
+
+        if (!kind.change().forGood() || outcome != SimClient.Outcome.DELETED) {
+            assertThat(outcome).isEqualTo(SimClient.Outcome.STORED);
+            assertThat(stream.readAll()).endsWith("later");
+        }
+        cluster.healAndVerify();
+    }
+
+    private static RetentionChange count(long maxCount) {
+        return new RetentionChange(0, new RetentionChange.Limits(Retention.UNLIMITED, maxCount), false);
+    }
+}
