@@ -17,6 +17,9 @@ import io.streamlift.protocol.cluster.StreamRecord;
  * <pre>
  *   promise it ourselves, durably -> collect durable promises -> adopt the best log among them -> won
  * </pre>
+ *
+ * <p>Promises are collected to find what lower ballots may have committed. A lone owner has led all of those itself, so it
+ * is <i>unopposed</i> for its joint ballot, and for term 0 of the epoch that follows, which nobody else may take.
  */
 public final class Election {
     private static final long RESEND_MILLIS = 200;
@@ -52,22 +55,37 @@ public final class Election {
     private long askedMillis;
     private long progressMillis;
 
-    /** Chooses the lowest ballot of the record's epoch that is above both the replica's promise and {@code seen}. */
-    public Election(ShardContext shard, Replica replica, boolean joint, Ballot seen, Listener listener) {
+    private Election(ShardContext shard, Replica replica, Ballot ballot, Voters voters, Listener listener) {
         this.shard = shard;
         this.replica = replica;
+        this.ballot = ballot;
+        this.voters = voters;
         this.listener = listener;
         StreamRecord record = replica.record();
-        Ballot highest = seen.max(replica.state().promised());
-        int term = highest.epoch() == record.epoch() && highest.joint() == joint ? highest.term() + 1 : 1;
-        ballot = new Ballot(record.epoch(), joint, term, shard.self(), shard.membership.boot());
-        check(ballot.isAbove(highest), "a new ballot is above every known one", ballot, highest);
+        Ballot promised = replica.state().promised();
+        check(ballot.isAbove(promised), "a new ballot is above the promise", ballot, promised);
         check(record.quorum().contains(shard.self()), "only a member of the quorum may lead", record, shard.self());
-        voters = new Voters(record, joint);
         bestVoter = shard.self();
         best = replica.log().last();
         progressMillis = shard.nowMillis();
         askedMillis = progressMillis;
+    }
+
+    /** For the lowest ballot of the record's epoch that is above both the replica's promise and {@code seen}. */
+    public static Election above(ShardContext shard, Replica replica, boolean joint, Ballot seen, Listener listener) {
+        StreamRecord record = replica.record();
+        Ballot highest = seen.max(replica.state().promised());
+        int term = highest.epoch() == record.epoch() && highest.joint() == joint ? highest.term() + 1 : 1;
+        Ballot ballot = new Ballot(record.epoch(), joint, term, shard.self(), shard.membership.boot());
+        check(ballot.isAbove(highest), "a new ballot is above every known one", ballot, highest);
+        Voters voters = record.factor() == 1 ? Voters.only(shard.self()) : new Voters(record, joint);
+        return new Election(shard, replica, ballot, voters, listener);
+    }
+
+    /** For a lone owner that was leading under its joint ballot when the record's epoch ended that. */
+    public static Election ofFirstTerm(ShardContext shard, Replica replica, Listener listener) {
+        Ballot ballot = new Ballot(replica.record().epoch(), false, 0, shard.self(), shard.membership.boot());
+        return new Election(shard, replica, ballot, Voters.only(shard.self()), listener);
     }
 
     public void start() {

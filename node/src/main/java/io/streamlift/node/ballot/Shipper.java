@@ -71,6 +71,11 @@ final class Shipper {
         backlogEnd = replica.log().last().position();
     }
 
+    void beginAtStart() {
+        sent = Point.START;
+        beginBacklog();
+    }
+
     private void endBacklog() {
         if (backlogEnd >= 0) {
             backlogEnd = -1;
@@ -111,7 +116,7 @@ final class Shipper {
         Point from = sent;
         // Charged before the read, or a burst of reads would all be admitted on the same budget.
         int estimate = paced && from.position() < replica.log().memoryStart()
-                ? (int) Math.min(History.PIECE_BYTES, 512 * (backlogEnd - from.position()))
+                ? (int) Math.min(History.PIECE_BYTES, replica.state().copyBytes())
                 : 0;
         shard.pacer.charge(estimate);
         if (paced) {

@@ -289,6 +289,14 @@ public final class Term {
         pumpSoon();
     }
 
+    /** Ships the log from its start to the members that are new under this joint ballot, as no sync has gone before. */
+    public void sendWholeLog() {
+        for (Shipper shipper : members.shippers) {
+            shard.pacer.charge(replica.state().copyBytes());
+            shipper.beginAtStart();
+        }
+    }
+
     public Members members() {
         return members;
     }

@@ -18,6 +18,11 @@ final class Voters {
         next = joint ? maskOf(record.next()) : 0;
     }
 
+    /** For a candidate that is unopposed. */
+    static Voters only(int node) {
+        return new Voters(new StreamRecord(0, NodeList.of(node), NodeList.EMPTY), false);
+    }
+
     /** The same voters, among the nodes of a record that has only added sync nodes. */
     Voters including(StreamRecord plan) {
         Voters wider = new Voters(plan, false);

@@ -113,9 +113,12 @@ final class Keeper {
     private void close(Call call) {
         int epoch = replica.record().epoch();
         changesOut++;
-        shard.registrar.witness(works -> {
+        shard.registrar.lookUpFresh(replica.stream(), record -> {
+            if (record != null) {
+                shard.replicas.learn(replica, record);
+            }
             changesOut--;
-            if (!works) {
+            if (record == null) {
                 call.fail(ErrorCode.REFUSED, "the registry did not answer");
                 return;
             }

@@ -171,8 +171,8 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         boolean joint = wantsJoint
                 || (highest.joint() && highest.epoch() == replica.record().epoch());
         Move current = move();
-        if (current == null || current.permits(joint)) {
-            election = new Election(shard, replica, joint, seen, this);
+        if (current == null || current.prepareFor(joint)) {
+            election = Election.above(shard, replica, joint, seen, this);
             election.start();
         }
     }
@@ -223,6 +223,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
 
     @Override
     public void recordChanged(StreamRecord record) {
+        boolean ownedAlone = move != null && move.isFromLoneOwner();
         move = null;
         leaders.patrol.include(this);
         int preferred = record.quorum().get(0);
@@ -237,6 +238,14 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
             attend();
         } else if (wasJoint && term != null && term.members().canSucceed(preferred)) {
             handOver(preferred);
+        } else if (ownedAlone
+                && wasJoint
+                && term != null
+                && record.epoch() == term.ballot().epoch() + 1) {
+            shard.stats.count(Stat.FIRST_TERMS);
+            endBallot();
+            election = Election.ofFirstTerm(shard, replica, this);
+            election.start();
         } else {
             takeOver(Ballot.NONE);
         }

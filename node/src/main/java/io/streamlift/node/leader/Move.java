@@ -25,16 +25,21 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * Only a new epoch ends a joint ballot. If the registry does not answer it is asked again, and the stream goes on
- * under both quorums meanwhile.
+ * under both quorums meanwhile. A joint ballot that lingers holds its commit point still for a while, so that the slowest
+ * member of a hot stream can reach it.
+ *
+ * <p>Most streams are so short that the whole log costs no more than the mark. A lone owner skips their syncing, and
+ * sends the two together.
  */
 final class Move {
-    /** A client has waited this long under a joint ballot: abort, well inside the two seconds of P4. */
-    private static final long CLIENT_STALL_MILLIS = 600;
+    /** A client may wait this long for each flush that a joint ballot needs of others: well inside the two seconds of P4. */
+    private static final long CLIENT_STALL_MILLIS = 300;
 
-    /** The same, when nobody is waiting. */
+    /** How long a joint ballot may take when nobody is waiting. */
     private static final long JOINT_STALL_MILLIS = 5_000;
 
     private static final long SYNC_STALL_MILLIS = 10_000;
+    private static final int SHORT_BYTES = 16 << 10;
     private static final long HOLD_AFTER_MILLIS = 100;
     private static final long HOLD_UNTIL_MILLIS = 300;
     private static final long RETRY_MILLIS = 100;
@@ -72,6 +77,7 @@ final class Move {
     private boolean needsVerifying;
 
     private long verifyAgainMillis = Long.MIN_VALUE;
+    private boolean unsynced;
     private boolean asking;
     private long askAgainMillis = Long.MIN_VALUE;
     private long jointSinceMillis;
@@ -88,10 +94,8 @@ final class Move {
         needsVerifying = plan.next().size() < plan.factor() && plan.next().all(plan.quorum()::contains);
     }
 
-    /**
-     * Whether the leader may take a ballot of that kind now. If not, the registry has been asked for what is missing.
-     */
-    boolean permits(boolean joint) {
+    /** Enters the phase for a ballot of that kind, and says if it may be taken now. If not, the registry is being asked. */
+    boolean prepareFor(boolean joint) {
         // An unproven replica may have forgotten a joint ballot, so it must not take a plain one.
         if (inherited || (!joint && !shard.membership.needs(replica.state()).isEmpty())) {
             abort(inherited ? RESTARTED : "its leader has crashed, and is yet to be vouched for");
@@ -110,6 +114,15 @@ final class Move {
     boolean advance(Term term) {
         if (inherited) {
             abort(RESTARTED);
+        }
+        if (phase == Phase.SYNCING && syncingIn == null && isShort()) {
+            unsynced = true;
+            return true;
+        }
+        if (unsynced && term.ballot().joint()) {
+            unsynced = false;
+            shard.stats.count(Stat.MOVES_UNSYNCED);
+            term.sendWholeLog();
         }
         if (phase == Phase.SYNCING) {
             if (!term.equals(syncingIn)) {
@@ -153,7 +166,8 @@ final class Move {
         if (phase != Phase.PROMOTING && !plan.next().all(this::isWithinReach)) {
             abort(shard.membership.names(plan.next().filter(node -> !isWithinReach(node))) + " did not answer");
         }
-        if (jointMillis > JOINT_STALL_MILLIS || clientWaitMillis > CLIENT_STALL_MILLIS) {
+        int flushes = isFromLoneOwner() ? 1 : 2;
+        if (jointMillis > JOINT_STALL_MILLIS || clientWaitMillis > flushes * CLIENT_STALL_MILLIS) {
             if (phase == Phase.JOINT && shard.setbacks.count(replica.stream()) >= SETBACKS_BEFORE_BLAME) {
                 dismiss(
                         node -> !plan.quorum().contains(node)
@@ -171,6 +185,18 @@ final class Move {
             term.holdCommits(hold);
         }
         ask();
+    }
+
+    boolean isFromLoneOwner() {
+        return plan.factor() == 1;
+    }
+
+    /** After a setback the sync nodes must show that they work before appends depend on them. */
+    private boolean isShort() {
+        return isFromLoneOwner()
+                && replica.state().copyBytes() < SHORT_BYTES
+                && shard.setbacks.count(replica.stream()) == 0
+                && plan.next().all(shard.peers::isAlive);
     }
 
     void verified(int node, boolean intact) {

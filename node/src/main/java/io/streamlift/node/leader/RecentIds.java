@@ -4,6 +4,7 @@ import static io.streamlift.protocol.Invariants.check;
 
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.stream.EventBlock;
+import java.security.SecureRandom;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,9 @@ final class RecentIds {
 
     private static final int BULKY_BYTES = 1 << 10;
     private static final int[] NO_INDEX = new int[0];
+
+    /** Writers choose their ids, and must not be able to make them collide. No answer depends on it, so seeds still replay. */
+    private static final long SALT = new SecureRandom().nextLong();
 
     private static final class Generation {
         final long firstPosition;
@@ -182,7 +186,8 @@ final class RecentIds {
     }
 
     private static long hash(long high, long low) {
-        long mixed = (high * 0x9E3779B97F4A7C15L + low) * 0xBF58476D1CE4E5B9L;
+        long mixed = (high ^ SALT) * 0x9E3779B97F4A7C15L;
+        mixed = ((mixed ^ (mixed >>> 32)) + low) * 0xBF58476D1CE4E5B9L;
         return (mixed ^ (mixed >>> 31)) * 0x94D049BB133111EBL;
     }
 }

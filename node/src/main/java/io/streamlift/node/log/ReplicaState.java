@@ -31,8 +31,8 @@ public final class ReplicaState {
     /** The boot in which this node first asked for a change to the record of this epoch, or 0. */
     private int proposedBoot;
 
-    /** Whether storage has been given any chunk. It may have some beyond the end of the log. */
-    private boolean hasHistory;
+    /** The bytes of all the chunks that storage has been given. Some may be gone, or lie beyond the end of the log. */
+    private long historyBytes;
 
     /** How far chunks from a peer may reach beyond the log, or 0. */
     private long stagedEnd;
@@ -57,7 +57,7 @@ public final class ReplicaState {
             state.provenBoot = in.varint();
             state.promiseIsOwn = in.bool();
             state.inSync = in.bool();
-            state.hasHistory = in.bool();
+            state.historyBytes = in.varlong();
             state.stagedEnd = in.varlong();
             state.proposedBoot = in.varint();
 
@@ -77,7 +77,9 @@ public final class ReplicaState {
         List<Chunk> chunks = fetched.isEmpty()
                 ? own
                 : Stream.concat(fetched.stream(), own.stream()).toList();
-        hasHistory |= !chunks.isEmpty();
+        for (Chunk chunk : chunks) {
+            historyBytes += Math.max(1, chunk.events().sizeBytes());
+        }
         long discardAbove = chunksToDiscard(own, fetched);
         scratch.clear();
         summary().write(scratch);
@@ -86,7 +88,7 @@ public final class ReplicaState {
         scratch.varint(provenBoot);
         scratch.bool(promiseIsOwn);
         scratch.bool(inSync);
-        scratch.bool(hasHistory);
+        scratch.varint(historyBytes);
         scratch.varint(stagedEnd);
         scratch.varint(proposedBoot);
 
@@ -151,8 +153,8 @@ public final class ReplicaState {
                 take(newer);
                 promised = Ballot.floorOf(leftOutEpoch);
                 promiseIsOwn = false;
-                historyDropped |= hasHistory;
-                hasHistory = false;
+                historyDropped |= historyBytes > 0;
+                historyBytes = 0;
                 sealedFloor = 0;
                 log = new StreamLog();
                 waitsFor = NodeList.EMPTY;
@@ -215,6 +217,11 @@ public final class ReplicaState {
     /** Whether nothing was ever stored. */
     public boolean isBlank() {
         return version == 0;
+    }
+
+    /** No less than a whole copy of the stream would take. */
+    public long copyBytes() {
+        return historyBytes + log.unsealedBytes();
     }
 
     public Summary summary() {

@@ -144,6 +144,10 @@ public final class StreamLog {
         return base.position() + events.touch();
     }
 
+    long unsealedBytes() {
+        return events.bytesBetween(sealed.position(), events.endPosition());
+    }
+
     public long sizeBytes() {
         return events.capacityBytes();
     }

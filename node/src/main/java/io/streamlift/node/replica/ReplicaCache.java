@@ -27,6 +27,7 @@ public final class ReplicaCache {
     private static final int FUTILE_STEPS_PER_TICK = 8;
 
     private static final int LOADS_PER_CALL = 128;
+    private static final int MAX_LOADS_PENDING = 20_000;
 
     private final ShardStorage storage;
     private final Turn turn;
@@ -113,8 +114,9 @@ public final class ReplicaCache {
         return prefetcher;
     }
 
-    public int loadsPending() {
-        return loading.size();
+    /** Whether so many replicas are being loaded that no client should add to them. */
+    public boolean isSwamped() {
+        return loading.size() > MAX_LOADS_PENDING;
     }
 
     public List<Replica> all() {

@@ -14,7 +14,6 @@ import io.streamlift.protocol.cluster.StreamRecord;
 
 /** Takes a client's request to the stream's leader if that is here, or can be, and otherwise says where to go. */
 final class Router {
-    private static final int MAX_LOADS_PENDING = 20_000;
 
     private final ShardContext shard;
     private final Leaders leaders;
@@ -34,7 +33,7 @@ final class Router {
             return;
         }
         Replica replica = shard.cache.get(request.stream());
-        if (isOverloaded(request) || (replica == null && shard.cache.loadsPending() > MAX_LOADS_PENDING)) {
+        if (isOverloaded(request) || (replica == null && shard.cache.isSwamped())) {
             shard.stats.count(Stat.REQUESTS_OVERLOADED);
             call.fail(ErrorCode.REFUSED, "the node is overloaded");
         } else if (replica == null) {

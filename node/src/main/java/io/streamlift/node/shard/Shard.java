@@ -16,6 +16,7 @@ import io.streamlift.node.replica.Prefetcher;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import java.util.List;
@@ -88,6 +89,9 @@ public final class Shard {
             case Request.Unsubscribe unsubscribe -> caller.unsubscribe(unsubscribe.id());
             case Request.Restore restore ->
                 restorer.take(caller, restore, replica -> caller.send(inspect(restore.id(), replica)));
+            case Request.Inspect inspect
+            when context.cache.isSwamped() ->
+                caller.send(new Response.Failure(inspect.id(), ErrorCode.REFUSED, "the node is overloaded"));
             case Request.Inspect inspect ->
                 context.cache.with(inspect.stream(), replica -> caller.send(inspect(inspect.id(), replica)));
         }

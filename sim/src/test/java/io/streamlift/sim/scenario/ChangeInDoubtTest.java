@@ -18,7 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A change of retention whose outcome nobody knows: it takes no later append, and it does not stop the stream. */
+/** A change of retention whose outcome nobody knows: it takes no later append, and holds the stream up no more than it must. */
 class ChangeInDoubtTest {
     private static final long SEED = 8;
     private static final long END = 2;
@@ -82,27 +82,39 @@ class ChangeInDoubtTest {
 
     @ParameterizedTest
     @EnumSource
-    void aStreamWhoseRetentionIsBeingChangedAsTheRegistryFailsKeepsServing(Kind kind) {
-        askUntilTheRegistryHears(kind);
+    void aChangeThatIsAskedForWhileTheRegistryIsDownStopsNothing(Kind kind) {
         cluster.registry().stop();
+        deleter.retain(stream, kind.expected(), kind.change(), _ -> {});
+        cluster.runFor(ofSeconds(3));
 
-        requireServing(kind);
+        assertThat(stream.readAll()).containsExactly("0", "1");
+        stream.appendAndAwaitAck("later");
+        cluster.healAndVerify();
     }
 
     @ParameterizedTest
     @EnumSource
-    void itKeepsServingIfItsLeaderDiesToo(Kind kind) {
+    void ifTheRegistryFailsInMidChangeReadsGoOnAndAppendsWaitOnlyIfItReliesOnTheEnd(Kind kind) {
+        askUntilTheRegistryHears(kind);
+        cluster.registry().stop();
+
+        requireServingAsFarAsIsSafe(kind);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void soItIsIfItsLeaderDiesToo(Kind kind) {
         askUntilTheRegistryHears(kind);
         cluster.registry().stop();
         a.crash();
 
-        requireServing(kind);
+        requireServingAsFarAsIsSafe(kind);
     }
 
-    /** A node needs the registry to start, so that fails only once the node is back. */
+    /** Its disk may have lost the change's answer, so it must ask. A node needs the registry to start in any case. */
     @ParameterizedTest
     @EnumSource
-    void itKeepsServingIfItsOnlyNodeHasJustRestarted(Kind kind) {
+    void anOnlyNodeThatRestartsInMidChangeServesOnceTheRegistryIsBack(Kind kind) {
         stream.moveAndAwaitSettled("a");
         cluster.runFor(ofSeconds(5));
         cluster.registry().slowBy(ofSeconds(10));
@@ -111,6 +123,9 @@ class ChangeInDoubtTest {
         a.start();
         cluster.runUntil(a::isServing);
         cluster.registry().stop();
+        cluster.runFor(ofSeconds(3));
+        cluster.registry().slowBy(ofSeconds(0));
+        cluster.registry().start();
 
         requireServing(kind);
     }
@@ -134,6 +149,18 @@ class ChangeInDoubtTest {
             assertThat(outcome).isEqualTo(SimClient.Outcome.DELETED);
         }
         cluster.healAndVerify();
+    }
+
+    private void requireServingAsFarAsIsSafe(Kind kind) {
+        assertThat(stream.readAll()).endsWith("1");
+        if (kind != Kind.TRUNCATE) {
+            var held = stream.append("held");
+            cluster.runFor(ofSeconds(3));
+            assertThat(held).isNotDone();
+            cluster.registry().start();
+            cluster.await(held);
+        }
+        requireServing(kind);
     }
 
     /** "Deleted" is an answer too, if that is what was asked for. */

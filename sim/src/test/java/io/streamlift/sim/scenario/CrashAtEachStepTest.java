@@ -24,21 +24,31 @@ class CrashAtEachStepTest {
         EVERYTHING
     }
 
-    static Stream<Arguments> cases() {
-        return Stream.of(1, 3)
-                .flatMap(factor -> Stream.of(Move.Step.values())
-                        .flatMap(step -> Stream.of(Party.values())
-                                .filter(party -> party != Party.FOLLOWER || factor > 1)
-                                .map(party -> Arguments.of(party, step, factor))));
+    /** A lone owner skips the sync of a short stream. */
+    enum Origin {
+        SHORT_ON_ONE_NODE,
+        LONG_ON_ONE_NODE,
+        ON_THREE_NODES
     }
 
-    @ParameterizedTest(name = "{0} at {1}, from factor {2}")
+    static Stream<Arguments> cases() {
+        return Stream.of(Origin.values())
+                .flatMap(origin -> Stream.of(Move.Step.values())
+                        .filter(step -> step != Move.Step.SYNC || origin != Origin.SHORT_ON_ONE_NODE)
+                        .flatMap(step -> Stream.of(Party.values())
+                                .filter(party -> party != Party.FOLLOWER || origin == Origin.ON_THREE_NODES)
+                                .map(party -> Arguments.of(party, step, origin))));
+    }
+
+    @ParameterizedTest(name = "{0} at {1}, {2}")
     @MethodSource("cases")
-    void theMoveEndsAndLosesNothing(Party party, Move.Step step, int factor) {
+    void theMoveEndsAndLosesNothing(Party party, Move.Step step, Origin origin) {
         var cluster = SimulatedCluster.of(SEED, "a", "b", "c", "d", "e", "f");
         var stream = cluster.createStreamOn("a");
-        if (factor == 3) {
+        if (origin == Origin.ON_THREE_NODES) {
             stream.moveAndAwaitSettled("a", "b", "c");
+        } else if (origin == Origin.LONG_ON_ONE_NODE) {
+            stream.appendAndAwaitAck(Move.TOO_LONG_TO_SKIP_SYNC);
         }
         stream.appendAndAwaitAck("from before");
         var traffic = new Traffic(cluster, stream, ofMillis(20));

@@ -19,7 +19,7 @@ class FiveStepsTest {
     void acknowledgedEventsSurviveTheOwnerOnceTheStreamHasGrown() {
         var cluster = SimulatedCluster.of(SEED, "a", "b", "c");
         var stream = cluster.createStreamOn("a");
-        stream.appendAndAwaitAck("first");
+        stream.appendAndAwaitAck(Move.TOO_LONG_TO_SKIP_SYNC);
         var move = new Move(cluster, stream, "a", "b", "c");
         move.runTo(Move.Step.SYNC);
         stream.appendAndAwaitAck("second");
@@ -28,6 +28,24 @@ class FiveStepsTest {
         cluster.node("a").wipeDisk();
 
         assertThat(move.steps()).containsExactly(Move.Step.values());
+        assertThat(stream.record().epoch()).isEqualTo(3);
+        assertThat(stream.readAll()).containsExactly(Move.TOO_LONG_TO_SKIP_SYNC, "second");
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void soDoThoseOfAShortStreamWhichIsNeverSynced() {
+        var cluster = SimulatedCluster.of(SEED, "a", "b", "c");
+        var stream = cluster.createStreamOn("a");
+        stream.appendAndAwaitAck("first");
+        var move = new Move(cluster, stream, "a", "b", "c");
+        move.runTo(Move.Step.JOINT);
+        stream.appendAndAwaitAck("second");
+        move.runToTheEnd();
+
+        cluster.node("a").wipeDisk();
+
+        assertThat(move.steps()).containsExactly(Move.Step.PLAN, Move.Step.JOINT, Move.Step.PROMOTE, Move.Step.SETTLE);
         assertThat(stream.record().epoch()).isEqualTo(3);
         assertThat(stream.readAll()).containsExactly("first", "second");
         cluster.healAndVerify();

@@ -23,6 +23,8 @@ final class Move {
         SETTLE
     }
 
+    static final String TOO_LONG_TO_SKIP_SYNC = "x".repeat(16 << 10);
+
     private final SimulatedCluster cluster;
     private final SimStream stream;
     private final String[] targets;
@@ -83,12 +85,19 @@ final class Move {
         if (!message.stream().equals(stream.name()) || !message.record().isMoving()) {
             return;
         }
-        if (message.body() instanceof StreamMessage.Prepare(Ballot ballot) && ballot.joint()) {
+        if (isJoint(message.body())) {
             reached.add(Step.JOINT);
         } else if (message.body() instanceof StreamMessage.Replicate replicate
                 && replicate.piece().sizeBytes() > 0
                 && !message.record().quorum().contains(target.id())) {
             reached.add(Step.SYNC);
         }
+    }
+
+    /** A lone owner asks for no votes, so its mark is the first that others hear of its joint ballot. */
+    private static boolean isJoint(StreamMessage.Body body) {
+        return (body instanceof StreamMessage.Prepare(Ballot ballot) && ballot.joint())
+                || (body instanceof StreamMessage.Replicate replicate
+                        && replicate.ballot().joint());
     }
 }

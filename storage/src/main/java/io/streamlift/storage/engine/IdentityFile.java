@@ -24,7 +24,7 @@ public final class IdentityFile {
     private static final String NAME = "identity";
     private static final String UNFINISHED = "identity.first";
     /** That of the whole directory. In format 1 the store was RocksDB. */
-    private static final int FORMAT = 2;
+    private static final int FORMAT = 3;
 
     private static final int MAX_BYTES = 256;
 
