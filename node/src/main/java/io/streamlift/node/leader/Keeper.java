@@ -12,6 +12,7 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.EventBlock;
 
 /**
  * A leader's part in retention: where the kept events begin, and changing what is kept.
@@ -67,6 +68,29 @@ final class Keeper {
         return false;
     }
 
+    /**
+     * Whether events that were read from that position may be shown. A search cannot see past damage, so some may have
+     * expired before the call arrived. {@link #firstKept} then moves past them, and the call must begin again.
+     */
+    boolean mayShow(Call call, long position, EventBlock events) {
+        Retention retention = replica.record().retention();
+        if (retention.maxAgeMillis() == Retention.UNLIMITED) {
+            return true;
+        }
+        long arrivedMillis = shard.host.wallMillis() - call.ageMillis(shard.nowMillis());
+        long kept = position;
+        for (int offset = 0;
+                offset < events.sizeBytes() && retention.hasExpired(events.timeMillis(offset), arrivedMillis);
+                offset = events.after(offset)) {
+            kept++;
+        }
+        if (kept > Math.max(position, unexpired.position())) {
+            unexpired = new TimeSearch.Found(kept, 0);
+            searchedMillis = Long.MIN_VALUE;
+        }
+        return kept == position;
+    }
+
     private void search() {
         Retention retention = replica.record().retention();
         long began = shard.nowMillis();
@@ -76,7 +100,7 @@ final class Keeper {
         TimeSearch.run(shard.history, replica, firstKept(), since, found -> {
             searching = false;
             searchedMillis = began;
-            unexpired = found;
+            unexpired = found.position() >= unexpired.position() ? found : unexpired;
             leader.progressed();
         });
     }
@@ -144,7 +168,7 @@ final class Keeper {
         });
     }
 
-    private void serveAgain(Call call) {
+    void serveAgain(Call call) {
         if (leader.isResigned()) {
             call.redirect(replica.record(), NodeList.NOBODY);
         } else {

@@ -17,8 +17,9 @@ import java.util.function.Consumer;
 final class Pages {
     private Pages() {}
 
-    static void serve(ShardContext shard, Replica replica, Call call, Request.Read read, long firstKept) {
+    static void serve(ShardContext shard, Replica replica, Call call, Request.Read read, Keeper keeper) {
         shard.stats.count(Stat.READS);
+        long firstKept = keeper.firstKept();
         long committed = replica.log().committed().position();
         if (committed == 0) {
             call.fail(ErrorCode.NO_SUCH_STREAM, "the stream " + read.stream() + " has no events");
@@ -31,15 +32,14 @@ final class Pages {
             call.answer(new Response.Page(call.id(), committed, EventBlock.EMPTY));
             return;
         }
-        fetch(
-                shard,
-                replica,
-                call,
-                low,
-                high,
-                read.backward(),
-                events -> call.answer(
-                        new Response.Page(call.id(), read.backward() ? high - events.count() : low, events)));
+        fetch(shard, replica, call, low, high, read.backward(), events -> {
+            long first = read.backward() ? high - events.count() : low;
+            if (keeper.mayShow(call, first, events)) {
+                call.answer(new Response.Page(call.id(), first, events));
+            } else {
+                keeper.serveAgain(call);
+            }
+        });
     }
 
     /** Reads at least one committed event of a range for a call, or else answers the call with the reason. */

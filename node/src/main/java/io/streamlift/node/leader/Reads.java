@@ -59,8 +59,7 @@ final class Reads {
                 continue;
             }
             switch (call.request()) {
-                case Request.Read read ->
-                    Pages.serve(shard, replica, call, read, keeper.get().firstKept());
+                case Request.Read read -> Pages.serve(shard, replica, call, read, keeper.get());
                 case Request.Append append -> answerConflict(call, append, ready.end());
                 case Request.Retain retain -> keeper.get().serve(call, retain);
                 case Request.Subscribe _ -> subscribe.accept((Subscription) call);

@@ -133,7 +133,9 @@ final class Tails implements Subscription.Source {
                             subscription.failToRead(replica.record());
                             return;
                         }
-                        subscription.deliver(events);
+                        if (keeper.mayShow(subscription, subscription.next(), events)) {
+                            subscription.deliver(events);
+                        }
                     }
                     if (subscription.next() < replica.log().committed().position()) {
                         // In a later turn, by when the connection has had its say about what it was just given.

@@ -48,6 +48,26 @@ class RetentionTest {
     }
 
     @Test
+    void damageThatHidesWhereEventsExpireDoesNotShowThoseAboveIt() {
+        stream.appendAndAwaitAck("x".repeat(20_000));
+        cluster.runFor(ofMinutes(4));
+        for (int flips = 0; flips < 5; flips++) {
+            a.rotHistory();
+        }
+        stream.appendAndAwaitAck("old", "old");
+        stream.retainAndAwait(limits(ofSeconds(40).toMillis(), Retention.UNLIMITED));
+        cluster.runFor(ofSeconds(90));
+        stream.appendAndAwaitAck("fresh");
+
+        // The checker judges what is shown.
+        SimTail tail = stream.subscribe(1);
+        cluster.client().read(stream, Request.END, 2, true, _ -> {});
+        cluster.runUntil(() -> tail.nextPosition() == 4);
+
+        assertThat(stream.readAll()).containsExactly("fresh");
+    }
+
+    @Test
     void aReplicaCatchesUpAcrossEventsThatTheOthersHaveLetGo() {
         cluster.registry()
                 .administer(new AdminRequest.SetGracePeriod(ofMinutes(60).toMillis()));
