@@ -14,7 +14,6 @@ The note lists the replica as unsettled, and only a later epoch clears it. It is
 on its way could follow. The same note holds appends back during a conditional change, in place of a time limit that let both win. For the third, trimming by age needs a
 fresh lookup that began after the time that it goes by.
 
-**What remains.** The note is on one disk. A node that takes over meanwhile does not know of it: see the [limits](../../docs/retention.md#limits). Putting it to a majority
-first would close that, and was not built.
+**What that left.** The note was on one disk, and a node that took over did not know of it: see [a deletion that took later appends](deletion-takes-later-appends.md).
 
 **What it taught.** A stale record was harmless as long as it could only make a node refuse. Trimming was the first thing that a replica did to its data on its own word.
