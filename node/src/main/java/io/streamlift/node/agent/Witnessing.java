@@ -12,7 +12,8 @@ import java.util.Set;
 
 /** The other side of a {@link Comparison}: tells a restarted peer what this node has of the streams they share. */
 final class Witnessing {
-    private static final int STATES_PER_PAGE = 1024;
+    /** Each page costs a round trip through busy loops, and holds this one for a millisecond or two. */
+    private static final int STATES_PER_PAGE = 4096;
 
     private final Shards shards;
     private final ShardContext home;
