@@ -71,7 +71,7 @@ final class Launcher {
         List<String> arguments = new ArrayList<>(List.of("node", "run", "--zone", entry.zone()));
         arguments.addAll(List.of("--loops", Integer.toString(loops())));
         // Nodes that are crowded together, or sized by a test, would spend more on warming up than on their work.
-        if (options.loops() != 0 || cores() < 2 * options.nodes()) {
+        if (options.loops() != 0 || cores() < (options.small() ? 1 : 2) * options.nodes()) {
             arguments.add("--no-warm-up");
         }
         if (options.faults()) {
@@ -112,9 +112,13 @@ final class Launcher {
             // Left alone, the collector walks through gigabytes of fresh pages, and each fault stalls a loop. And it
             // keeps them for minutes after the load has gone. See journal/collectors.md.
             flags.addAll(List.of("-XX:+UseZGC", "-XX:ZCollectionIntervalMinor=10", "-XX:ZUncommitDelay=20"));
+            if (isSmall(entry)) {
+                // Ordinary load then fills the heap to its soft limit, so that a wave needs no fresh pages.
+                flags.addAll(List.of("-XX:ZCollectionIntervalMinor=40", "-XX:ZUncommitDelay=30"));
+            }
         }
         if (!entry.registry()) {
-            // Less inlining takes two thirds off the compiler's work, and a loop runs no slower. See
+            // Less inlining takes two thirds off the compiler's work, and costs a loop about a hundredth. See
             // journal/one-core.md.
             flags.addAll(List.of("-XX:MaxInlineLevel=6", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
         }
