@@ -23,9 +23,11 @@ public final class MachineLoad {
 
     /** Reads files, so not on a shard's loop. */
     public void measure() {
-        double load = system.getCpuLoad();
+        double own = ownShare();
+        // The files cost an idle node a tenth of what it uses, and no loop that idle would heed them.
+        double load = own < Linger.IDLE_SHARE ? 0 : system.getCpuLoad();
         double excess = (load > 0 ? load : 0) - WANTED_SHARE;
-        excessShare = loneCore ? Math.max(excess, ownShare() - WANTED_OF_LONE_CORE) : excess;
+        excessShare = loneCore ? Math.max(excess, own - WANTED_OF_LONE_CORE) : excess;
     }
 
     /** How much busier the processors are than they should be, as a share of them. Negative if there is time to spare. */
@@ -33,6 +35,7 @@ public final class MachineLoad {
         return excessShare;
     }
 
+    /** In cores, since the last call. */
     private double ownShare() {
         long now = System.nanoTime();
         long used = system.getProcessCpuTime();
