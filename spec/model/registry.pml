@@ -1,6 +1,6 @@
 /*
  * How a registry member restarts: Raft among A, B and C, where B may come back on an old or empty disk and keep its id,
- * and C may be suspended. The rules are those of Survey and Floor in registry/.
+ * and C may be suspended. The rules are those of Survey, Floor and Copier in registry/.
  *
  * A vote or an acknowledgement is one step, and acting on it is a later one, so both can outlive the disk that gave them.
  */
@@ -27,6 +27,7 @@
 #define STANDS_BELOW_FLOOR 4
 #define FOLLOWS_PAST_LEADER 5
 #define UNCOMMITTED_SUSPENSION 6
+#define VOTES_BEFORE_COPYING 7
 #ifndef BREAK
 #define BREAK 0
 #endif
@@ -46,6 +47,7 @@ byte role[3], votes[3];
 byte floorTerm, floorLog;
 byte heard, heardTerm, heardLog, surveys;
 bit excused, backedUp;
+byte owed;                 /* how many committed entries B had when it lost its disk */
 byte committed[ENTRIES], committedLength, elected;
 hidden byte i;
 
@@ -59,8 +61,12 @@ hidden byte i;
 #define max(a, b) ((a) > (b) -> (a) : (b))
 #define min(a, b) ((a) < (b) -> (a) : (b))
 
+/* P5: B votes only once it has again the last committed entry that it forgot, and so all before it. */
+#define owesCommitted (owed > 0 && (disk[B].length < owed || disk[B].entry[owed - 1] != committed[owed - 1]))
+
 /* Floor.allowsVote and Floor.allowsLeader */
-#define allowsVote(c, t) ((BREAK == NO_LOG_FLOOR || rank(c) >= floorLog) && (BREAK == NO_TERM_FLOOR || (t) > floorTerm))
+#define hasFloorLog(c) (BREAK == NO_LOG_FLOOR || rank(B) >= floorLog || (BREAK == VOTES_BEFORE_COPYING && rank(c) >= floorLog))
+#define allowsVote(c, t) (hasFloorLog(c) && (BREAK == NO_TERM_FLOOR || (t) > floorTerm))
 #define allowsLeader(t) (BREAK == FOLLOWS_PAST_LEADER || (t) >= floorTerm)
 
 inline copy(to, from) {
@@ -93,6 +99,7 @@ inline write(n) {
   :: d_step { role[c] == CANDIDATE && role[n] != WAITING && isVoter(c, n) && rank(c) >= rank(n) \
          && (disk[c].term > disk[n].term || (disk[c].term == disk[n].term && disk[n].vote == 0)) \
          && ((n != B && (c != B || BREAK == STANDS_BELOW_FLOOR)) || allowsVote(c, disk[c].term)) -> \
+       assert(n != B || !owesCommitted); \
        learnTerm(n, c); disk[n].vote = c + 1; votes[c] = votes[c] | bitOf(n); \
        printf("> %c votes for %c\n", name(n), name(c)) }
 
@@ -127,6 +134,16 @@ inline write(n) {
          assert(i >= committedLength || committed[i] == disk[n].entry[i]); committed[i] = disk[n].entry[i] } \
        committedLength = max(committedLength, disk[n].length); disk[n].settled = disk[n].suspension > 0 }
 
+/* Copier: with no leader, B takes a better log one entry at a time, and may stop anywhere. It acknowledges nothing. */
+#define copyFrom(n) \
+  :: d_step { surveys > 0 && floorLog != 255 && rank(B) < floorLog && rank(n) > rank(B) -> \
+       learnTerm(B, n); become(B, FOLLOWER); i = 0; \
+       do :: i < disk[n].length - 1 && disk[B].entry[i] == disk[n].entry[i] -> i++ :: else -> break od; \
+       disk[B].entry[i] = disk[n].entry[i]; disk[B].length = i + 1; \
+       disk[B].suspension = (disk[n].suspension <= i + 1 -> disk[n].suspension : 0); \
+       for (i : disk[B].length .. ENTRIES - 1) { disk[B].entry[i] = 0 } \
+       printf("> B copies entry %d from %c\n", disk[B].length, name(n)) }
+
 /* Survey: one answer at a time, while the others carry on. The best log says whether C need be heard. */
 #define hear(n) \
   :: d_step { heard != 0 && (heard & bitOf(n)) == 0 -> \
@@ -153,10 +170,12 @@ init {
 #endif
   do
   member(A, B, C) member(B, A, C) member(C, A, B) suspend(A) suspend(B) hear(A) hear(C)
+  copyFrom(A) copyFrom(C)
 
   /* A disk that was never backed up comes back empty. */
   :: d_step { surveys == 0 && !backedUp -> copy(backup, disk[B]); backedUp = true; printf("> B's disk is copied\n") }
   :: d_step { surveys == 0 ->
+       for (i : 0 .. ENTRIES - 1) { owed = (i < committedLength && disk[B].entry[i] == committed[i] -> i + 1 : owed) }
        copy(disk[B], backup); become(B, WAITING); floorTerm = 255; floorLog = 255; backedUp = false;
        backup.term = 0; backup.vote = 0; backup.length = 0; backup.suspension = 0; backup.settled = 0;
        for (i : 0 .. ENTRIES - 1) { backup.entry[i] = 0 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.streamlift.registry.wire.Call;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
@@ -37,11 +36,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Feeder extends LogAppenderBase {
     private static final Logger LOG = LoggerFactory.getLogger(Feeder.class);
-    private static final int BATCH_BYTES = 512 << 10;
-
-    /** A tick that counts a wave is small, and still takes milliseconds to apply. */
-    private static final int BATCH_ENTRIES = 64;
-
     private static final long REST_MILLIS = 50;
 
     /** {@code previous} is the index that the message continues from; {@code round} the latest begun before it left. */
@@ -113,7 +107,7 @@ final class Feeder extends LogAppenderBase {
         if (next < getRaftLog().getStartIndex() || (next > 0 && previous == null)) {
             sendSnapshot();
         } else if (aligned && batch == null && next < getRaftLog().getNextIndex()) {
-            batch = send(previous, entriesFrom(next));
+            batch = send(previous, Logs.batchFrom(getRaftLog(), next));
         } else if (heartbeat == null && isHeartbeatDue()) {
             heartbeat = send(previous, List.of());
         }
@@ -125,21 +119,6 @@ final class Feeder extends LogAppenderBase {
 
     private long beatNanos() {
         return getServer().properties().minRpcTimeout().toLong(TimeUnit.NANOSECONDS) / 4;
-    }
-
-    private List<LogEntryProto> entriesFrom(long first) throws IOException {
-        List<LogEntryProto> entries = new ArrayList<>();
-        long end = Math.min(getRaftLog().getNextIndex(), first + BATCH_ENTRIES);
-        int bytes = 0;
-        for (long index = first; index < end && bytes < BATCH_BYTES; index++) {
-            LogEntryProto entry = getRaftLog().get(index);
-            if (entry == null) {
-                throw new IOException("entry " + index + " has just been purged");
-            }
-            entries.add(entry);
-            bytes += entry.getSerializedSize();
-        }
-        return entries;
     }
 
     private Sent send(@Nullable TermIndex previous, List<LogEntryProto> entries) throws IOException {
@@ -169,8 +148,7 @@ final class Feeder extends LogAppenderBase {
             return;
         }
         if (reply.getResult() != AppendEntriesReplyProto.AppendResult.SUCCESS) {
-            // What it has committed is in this log too, though it may have no more than a snapshot of it.
-            restartFrom(Math.max(reply.getNextIndex(), reply.getFollowerCommit() + 1));
+            restartFrom(Logs.nextAfter(reply));
             return;
         }
         aligned = true;

@@ -36,7 +36,6 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageImpl;
-import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
 
@@ -58,6 +57,7 @@ public final class RaftDivision implements AutoCloseable {
     private final RaftServer server;
     private final RaftServer.Division division;
     private final RatisStateMachine machine;
+    private final Carrier carrier;
     private final Transport transport;
     private final Rounds rounds = new Rounds();
     private final RaftGroupId group;
@@ -68,6 +68,7 @@ public final class RaftDivision implements AutoCloseable {
 
     RaftDivision(RaftSetup setup, Carrier carrier, RatisStateMachine machine) throws IOException {
         this.machine = machine;
+        this.carrier = carrier;
         founders = setup.founders();
         group = RaftGroupId.valueOf(setup.group());
         transport = new Transport(carrier, setup.floor(), machine);
@@ -100,12 +101,17 @@ public final class RaftDivision implements AutoCloseable {
         return transport.receive(division, message);
     }
 
+    /** Only for a member that stands by. */
+    public Copier copierFrom(Peer donor) {
+        return new Copier(division, machine, carrier, donor);
+    }
+
     public Floor floor() {
         return transport.floor();
     }
 
-    public void lowerFloor(Floor other) {
-        transport.lowerFloor(other);
+    public void setFloor(Floor floor) {
+        transport.setFloor(floor);
     }
 
     /** Whether it is a voter by its own log, and has stored and applied all that it may have forgotten. */
@@ -155,19 +161,10 @@ public final class RaftDivision implements AutoCloseable {
                 phase,
                 group(),
                 division.getInfo().getCurrentTerm(),
-                logEnd(division),
+                Logs.end(division),
                 configuration.getCurrentPeers().isEmpty() ? founders : fromRatis(configuration.getCurrentPeers()),
                 fromRatis(configuration.getPreviousPeers()),
                 settled == null ? List.of() : fromRatis(settled.getCurrentPeers()));
-    }
-
-    static LogEnd logEnd(RaftServer.Division division) {
-        TermIndex last = division.getRaftLog().getLastEntryTermIndex();
-        SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
-        if (snapshot != null && (last == null || last.getIndex() < snapshot.getIndex())) {
-            last = snapshot.getTermIndex();
-        }
-        return last == null ? LogEnd.EMPTY : new LogEnd(last.getTerm(), last.getIndex() + 1);
     }
 
     /** Whether this leader has a follower that answers, and is far behind. One that does not answer is taken to be level. */

@@ -15,7 +15,7 @@ import java.util.UUID;
 public record RaftSetup(
         Path directory, UUID group, String id, List<Peer> founders, Floor floor, long snapshotEntries, int slowness) {
     /** Where Ratis keeps its log and snapshots. */
-    public static Path logDirectory(Path directory) {
+    static Path logDirectory(Path directory) {
         return directory.resolve("raft");
     }
 }

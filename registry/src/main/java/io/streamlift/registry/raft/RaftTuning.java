@@ -13,6 +13,8 @@ import org.apache.ratis.util.TimeDuration;
 
 /** Where Ratis's defaults are changed, and why. */
 final class RaftTuning {
+    static final int SNAPSHOT_CHUNK_BYTES = 2 << 20;
+
     private RaftTuning() {}
 
     /** {@code slowness} multiplies the timeouts by which members give up on each other. */
@@ -36,7 +38,7 @@ final class RaftTuning {
 
         // The transport already hands over one message at a time.
         Log.setAppendEntriesComposeEnabled(properties, false);
-        Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("2MB"));
+        Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(SNAPSHOT_CHUNK_BYTES));
         RaftServerConfigKeys.setStagingCatchupGap(properties, 256);
         RaftServerConfigKeys.setStagingTimeout(properties, millis(3000L * slowness));
 

@@ -47,6 +47,7 @@ final class Transport implements RaftServerRpc {
 
     private final Carrier carrier;
     private final RatisStateMachine machine;
+    private final Donor donor = new Donor();
     private final Map<RaftPeerId, String> addresses = new ConcurrentHashMap<>();
 
     /** One thread, since Ratis writes to disk in these calls and they must keep their order. */
@@ -70,8 +71,8 @@ final class Transport implements RaftServerRpc {
         return floor;
     }
 
-    void lowerFloor(Floor other) {
-        floor = floor.lowest(other);
+    void setFloor(Floor next) {
+        floor = next;
     }
 
     CompletableFuture<byte[]> send(RaftPeerId to, Call.Raft.Kind kind, byte[] payload) {
@@ -87,7 +88,11 @@ final class Transport implements RaftServerRpc {
                 .thenComposeAsync(
                         _ -> {
                             try {
-                                return handle(division, message).thenApply(MessageLite::toByteArray);
+                                return message.kind() == Call.Raft.Kind.COPY
+                                        ? CompletableFuture.completedFuture(
+                                                donor.give(division, Copy.Want.decode(message.payload()))
+                                                        .encode())
+                                        : handle(division, message).thenApply(MessageLite::toByteArray);
                             } catch (IOException e) {
                                 return CompletableFuture.failedFuture(e);
                             }
@@ -101,8 +106,9 @@ final class Transport implements RaftServerRpc {
         return switch (message.kind()) {
             case VOTE -> {
                 RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(message.payload());
-                requireVoteAllowed(RaftDivision.logEnd(division), request);
-                // Ratis would ignore a vote from an empty log, but the floor has already made up for that.
+                requireVoteAllowed(Logs.end(division), request);
+                // Ratis would ignore the vote of a founder that has been sent nothing yet, though it has forgotten
+                // nothing.
                 yield CompletableFuture.completedFuture(
                         server.requestVote(request).toBuilder().clearLastEntry().build());
             }
@@ -119,7 +125,7 @@ final class Transport implements RaftServerRpc {
                 require(floor.allowsLeader(request.getLeaderTerm()), "the leader's term is over");
                 yield CompletableFuture.completedFuture(server.installSnapshot(request));
             }
-            case READ -> throw new IOException("reads are not Ratis's to answer");
+            case READ, COPY -> throw new IOException("that is not Ratis's to answer");
         };
     }
 
@@ -157,9 +163,12 @@ final class Transport implements RaftServerRpc {
     }
 
     private byte[] await(RaftRpcRequestProto header, Call.Raft.Kind kind, MessageLite request) throws IOException {
+        return await(send(RaftPeerId.valueOf(header.getReplyId()), kind, request.toByteArray()));
+    }
+
+    static <T> T await(CompletableFuture<T> result) throws IOException {
         try {
-            return send(RaftPeerId.valueOf(header.getReplyId()), kind, request.toByteArray())
-                    .get();
+            return result.get();
         } catch (ExecutionException e) {
             throw new IOException(e.getCause());
         } catch (InterruptedException e) {
@@ -170,7 +179,7 @@ final class Transport implements RaftServerRpc {
 
     private void requireVoteAllowed(LogEnd own, RequestVoteRequestProto request) throws IOException {
         require(
-                floor.allowsVote(own, candidateLog(request), request.getCandidateTerm(), request.getPreVote()),
+                floor.allowsVote(own, request.getCandidateTerm(), request.getPreVote()),
                 "the vote could contradict what this member has forgotten");
     }
 

@@ -3,8 +3,10 @@ package io.streamlift.registry.server;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.registry.raft.Copier;
 import io.streamlift.registry.raft.Floor;
 import io.streamlift.registry.wire.Call;
+import io.streamlift.registry.wire.LogEnd;
 import io.streamlift.registry.wire.Peer;
 import io.streamlift.registry.wire.Standing;
 import java.io.IOException;
@@ -28,7 +30,8 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * blank, told to create, and so are all the others   found the registry
  * a leader counts it as no voter, or it is blank     have the leader end any old membership; catch up, join under a new id
- * otherwise                                          wait for every voter, then take part above a floor; see Survey
+ * otherwise                                          wait for every voter, which gives it a floor; see Survey
+ * below its floor, and there is no leader            copy the best log first; see Copier
  * it leads, and a voter has long been silent         suspend that voter, so that no restart has to wait for it
  * a majority runs, and commits nothing               start Ratis again with longer timeouts; see Patience
  * left out, or closed by Ratis                       begin again
@@ -151,7 +154,9 @@ final class Admission implements Runnable {
             found(UUID.nameUUIDFromBytes(ids.getBytes(StandardCharsets.UTF_8)), founders);
         } else if (answers.stream().anyMatch(Standing::hasData)) {
             Survey survey = new Survey(ofOneRegistry(answers));
-            if (!standsIn(own, survey)) {
+            if (survey.floor().isPresent() && survey.seatFor(own).isPresent()) {
+                member.enter(survey.best().group());
+            } else {
                 waitFor(obstacleIn(survey));
             }
         } else {
@@ -170,7 +175,7 @@ final class Admission implements Runnable {
         if (leader.isPresent() && !leader.get().voters().contains(own.peer())) {
             // The old id is given up only once it counts no more.
             if (join(leader.get(), run, false)) {
-                member.admit();
+                member.admit(leader.get().log());
                 joining = true;
                 stepRunning(requireNonNull(member.standing()), run);
             }
@@ -182,26 +187,33 @@ final class Admission implements Runnable {
         }
         Survey survey = new Survey(answers);
         Optional<Floor> floor = survey.floor();
-        if (floor.isPresent() && survey.isVoter(own)) {
-            obstacle = CATCHING_UP;
-            member.resume(floor.get());
-        } else if (!standsIn(own, survey)) {
+        Optional<Peer> seat = survey.seatFor(own);
+        if (floor.isEmpty() || seat.isEmpty()) {
             waitFor(obstacleIn(survey));
+        } else if ((leader.isPresent() && survey.isVoter(own))
+                || copy(run, survey.best().peer(), floor.get().log())) {
+            obstacle = CATCHING_UP;
+            member.resumeAs(seat.get(), survey.best(), floor.get());
         }
     }
 
-    /** A member that lacks a voter's data joins through a leader, unless no leader can be elected without it. */
-    private boolean standsIn(Standing own, Survey survey) throws IOException {
-        Optional<Floor> floor = survey.floor();
-        Optional<Peer> vacancy = survey.vacancyFor(own);
-        if (floor.isEmpty() || vacancy.isEmpty()) {
+    /** Says whether the log now reaches the goal. */
+    private boolean copy(Member.Run run, Peer donor, LogEnd goal) throws IOException {
+        Copier copier = run.raft().copierFrom(donor);
+        String copying = "it copies what it lacks from '" + donor.name() + "'";
+        try {
+            while (!copier.hasReached(goal) && stopped.getCount() > 0) {
+                copier.copyPiece();
+                waitFor(copying);
+            }
+            return copier.hasReached(goal);
+        } catch (IOException e) {
+            if (copier.hasBegun()) {
+                standBy();
+            }
+            waitFor(copying + ", and will try again: " + e.getMessage());
             return false;
         }
-        LOG.warn("member '{}' lacks its data, and helps to elect the only one that has it", settings.name());
-        joining = false;
-        obstacle = CATCHING_UP;
-        member.standIn(vacancy.get(), survey.best(), floor.get());
-        return true;
     }
 
     private static String obstacleIn(Survey survey) {
@@ -222,10 +234,12 @@ final class Admission implements Runnable {
         List<Standing> answers = ofSameRegistry(own, neighbours.probe(own));
         Survey survey = new Survey(answers);
         // The log that set the floor may have lost its unflushed end since, or its disk.
-        survey.floor().ifPresent(run.raft()::lowerFloor);
+        survey.floor().map(run.raft().floor()::lowest).ifPresent(run.raft()::setFloor);
         Optional<Standing> leader = leaderAmong(answers);
         if (leader.isEmpty()) {
-            if (!standsIn(own, survey) && !obstacle.isEmpty()) {
+            if (mustCopy(own, run, survey)) {
+                standBy();
+            } else if (!obstacle.isEmpty()) {
                 waitFor(obstacleIn(survey));
             }
         } else if (joining) {
@@ -235,6 +249,13 @@ final class Admission implements Runnable {
         } else if (leader.get().allVoters().noneMatch(run.peer()::equals)) {
             standBy();
         }
+    }
+
+    /** Whether the leader that was to catch it up, or to give it a vote, has gone before it had done so. */
+    private static boolean mustCopy(Standing own, Member.Run run, Survey survey) {
+        return survey.floor().isPresent()
+                && survey.seatFor(own).isPresent()
+                && !(survey.isVoter(own) && own.log().reaches(run.raft().floor().log()));
     }
 
     private boolean join(Standing leader, Member.Run run, boolean listening) throws IOException {

@@ -14,19 +14,21 @@ import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.FrameHandler;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** The serving end of one connection. It stops reading while the caller does not read, or has too many calls open. */
 final class CallHandler extends FrameHandler {
     private static final int MAX_OPEN = 4096;
     private static final long GREETING_SECONDS = 10;
 
-    private final Service service;
+    private final Function<Call, CompletableFuture<Answer>> service;
     private final boolean secured;
     private boolean mayActAsMember;
     private int open;
 
-    CallHandler(Service service, boolean secured) {
+    CallHandler(Function<Call, CompletableFuture<Answer>> service, boolean secured) {
         this.secured = secured;
         this.service = service;
     }
@@ -69,7 +71,7 @@ final class CallHandler extends FrameHandler {
         }
         open++;
         throttle(channel);
-        var _ = service.answer(call).thenAcceptAsync(answer -> send(channel, number, answer), channel.eventLoop());
+        var _ = service.apply(call).thenAcceptAsync(answer -> send(channel, number, answer), channel.eventLoop());
     }
 
     @Override

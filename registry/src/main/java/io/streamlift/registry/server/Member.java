@@ -8,6 +8,7 @@ import io.streamlift.registry.raft.RaftDivision;
 import io.streamlift.registry.raft.RaftSetup;
 import io.streamlift.registry.raft.ReplicatedRegistry;
 import io.streamlift.registry.server.MemberDirectory.Membership;
+import io.streamlift.registry.wire.LogEnd;
 import io.streamlift.registry.wire.Peer;
 import io.streamlift.registry.wire.Standing;
 import java.io.IOException;
@@ -65,6 +66,20 @@ final class Member implements AutoCloseable {
         return current != null && current.admitted() && current.raft().isAlive() ? current : null;
     }
 
+    @Nullable
+    Run admittedAs(String id) {
+        Run current = admitted();
+        return current != null && current.peer().id().equals(id) ? current : null;
+    }
+
+    /** Null unless it has the log of that id open, whether or not it takes part in Raft. */
+    @Nullable
+    Run holding(String id) {
+        Run current = run;
+        Membership membership = directory.membership();
+        return membership != null && membership.id().equals(id) ? current : null;
+    }
+
     /** Null unless it takes part in Raft and has caught up (P5). */
     @Nullable
     Run serving() {
@@ -95,10 +110,9 @@ final class Member implements AutoCloseable {
         resume(Floor.NONE);
     }
 
-    /** Takes over the id of a voter whose data is gone. Whatever log it has is behind the floor, and of no use. */
-    void standIn(Peer voter, Standing best, Floor floor) throws IOException {
+    /** Takes on the id of a voter, which may be its own, now that its log has all that the voter can have acknowledged. */
+    void resumeAs(Peer voter, Standing best, Floor floor) throws IOException {
         close();
-        directory.setLogAside();
         directory.save(new Membership(best.group(), voter.id(), best.voters()));
         resume(floor);
     }
@@ -125,9 +139,10 @@ final class Member implements AutoCloseable {
         resume(requireNonNull(run).raft().floor());
     }
 
-    /** Takes on the new id of a member that stands by, and lets the leader reach it. */
-    void admit() throws IOException {
+    /** Takes on the new id of a member that stands by, and lets the leader reach it. Ratis would give it a vote a little before it has that leader's log. */
+    void admit(LogEnd leadersLog) throws IOException {
         Run current = requireNonNull(run);
+        current.raft().setFloor(new Floor(0, leadersLog));
         Membership old = requireNonNull(directory.membership());
         directory.save(new Membership(old.group(), current.peer().id(), old.founders()));
         run = new Run(current.registry(), current.changes(), current.peer(), true);

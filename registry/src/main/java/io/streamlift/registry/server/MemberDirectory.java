@@ -1,6 +1,5 @@
 package io.streamlift.registry.server;
 
-import io.streamlift.registry.raft.RaftSetup;
 import io.streamlift.registry.wire.Peer;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,19 +15,17 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.ratis.util.AtomicFileOutputStream;
-import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 
 /** A member's data directory, locked against other processes, and the note of whose it is. */
 final class MemberDirectory implements AutoCloseable {
     private static final String LOCK = "lock";
-    private static final String SET_ASIDE = "set-aside";
     private static final String NOTE = "member.properties";
 
     /**
      * The membership under which the log was last written.
      *
-     * @param founders the first members, which Ratis does not store until it has a leader; none if it joined later
+     * @param founders the members to assume while the log names none; Ratis stores them only once it has a leader
      */
     record Membership(UUID group, String id, List<Peer> founders) {}
 
@@ -80,15 +77,6 @@ final class MemberDirectory implements AutoCloseable {
             entries.force(true);
         }
         membership = next;
-    }
-
-    /** Keeps the log and the snapshots out of Ratis's sight, in place of any that were set aside before. */
-    void setLogAside() throws IOException {
-        Path log = RaftSetup.logDirectory(path);
-        if (Files.exists(log)) {
-            FileUtils.deleteFully(path.resolve(SET_ASIDE));
-            Files.move(log, path.resolve(SET_ASIDE));
-        }
     }
 
     @Override

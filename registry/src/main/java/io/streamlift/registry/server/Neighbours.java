@@ -63,7 +63,7 @@ final class Neighbours {
                 : new RegistryReply.Unavailable("the leader at " + leader + " did not answer");
     }
 
-    private CompletableFuture<Optional<Answer>> call(String address, Call call, long timeoutMillis) {
+    CompletableFuture<Optional<Answer>> call(String address, Call call, long timeoutMillis) {
         CompletableFuture<Optional<Answer>> answer = new CompletableFuture<>();
         EventLoop loop = loops.next();
         loop.execute(() -> {

@@ -11,16 +11,21 @@ import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
 import io.streamlift.protocol.tls.Tls;
 import io.streamlift.registry.wire.Addresses;
+import io.streamlift.registry.wire.Answer;
+import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.RegistryTls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The member's one listening socket, for nodes and other members alike. */
 final class Port implements AutoCloseable {
     private final Channel listener;
 
-    Port(String listen, @Nullable Tls tls, EventLoopGroup loops, Service service) throws IOException {
+    Port(String listen, @Nullable Tls tls, EventLoopGroup loops, Function<Call, CompletableFuture<Answer>> service)
+            throws IOException {
         SslContext serving = tls == null ? null : RegistryTls.serving(tls);
         InetSocketAddress address = Addresses.parse(listen);
         ChannelFuture binding = new ServerBootstrap()

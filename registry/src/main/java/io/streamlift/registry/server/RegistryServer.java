@@ -35,7 +35,7 @@ public final class RegistryServer implements AutoCloseable {
         SslContext calling = RegistryTls.calling(settings.tls());
         member = new Member(settings, directory, new Wires(loops.next(), calling), this::fail);
         try {
-            port = new Port(settings.listen(), settings.tls(), loops, new Service(member));
+            port = new Port(settings.listen(), settings.tls(), loops, new Service(member)::answer);
         } catch (IOException e) {
             stopNetwork();
             throw e;

@@ -45,8 +45,9 @@ final class Service {
     }
 
     private CompletableFuture<Answer> deliver(Call.Raft message) {
-        Member.Run run = member.admitted();
-        if (run == null || !run.peer().id().equals(message.to())) {
+        Member.Run run =
+                message.kind() == Call.Raft.Kind.COPY ? member.holding(message.to()) : member.admittedAs(message.to());
+        if (run == null) {
             return CompletableFuture.completedFuture(NOT_HERE);
         }
         return run.raft()

@@ -57,8 +57,7 @@ final class Survey {
                         .filter(Survey::isEstablished)
                         .map(Standing::log)
                         .max(Comparator.naturalOrder())
-                        .orElse(LogEnd.EMPTY),
-                answers.stream().noneMatch(answer -> answer.phase() == Standing.Phase.LEADING)));
+                        .orElse(LogEnd.EMPTY)));
     }
 
     boolean isVoter(Standing answer) {
@@ -66,23 +65,20 @@ final class Survey {
     }
 
     /**
-     * The id that this member must take over, with an empty log, for a leader to be elected. That happens with two
-     * voters, where one has everything and still needs the other's vote.
+     * The id under which this member may vote while there is no leader, once it has caught up. That is its own, if it is a
+     * voter. Otherwise it is that of its namesake, whose data is gone, but only if no leader can be elected without it, as
+     * with two voters.
      */
-    Optional<Peer> vacancyFor(Standing own) {
-        if (canElect(own)
-                || holdsForEach(
-                        voters -> 2 * holders(voters).filter(this::canElect).count() > voters.size())) {
+    Optional<Peer> seatFor(Standing own) {
+        if (isVoter(own)) {
+            return Optional.of(own.peer());
+        }
+        if (holdsForEach(voters -> 2 * holders(voters).count() > voters.size())) {
             return Optional.empty();
         }
         return best.allVoters()
                 .filter(voter -> voter.name().equals(own.peer().name()))
                 .findAny();
-    }
-
-    /** Ratis votes only if its own log names both itself and the candidate, which a very old one may not. */
-    private boolean canElect(Standing answer) {
-        return isVoter(answer) && names(answer, answer.peer()) && (names(answer, best.peer()) || !isVoter(best));
     }
 
     private static boolean names(Standing answer, Peer peer) {

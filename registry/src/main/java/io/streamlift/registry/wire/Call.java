@@ -26,12 +26,13 @@ public sealed interface Call {
 
     /** From another member, for the one with that id. Answered {@code Raft}, or {@code Directions} if it is refused. */
     final class Raft implements Call {
-        /** The first three carry Ratis's own encoding. A read is empty, and is answered with an index. */
+        /** The first three carry Ratis's own encoding. A read is empty, and is answered with an index. A copy asks for a piece of the log. */
         public enum Kind {
             VOTE,
             APPEND,
             SNAPSHOT,
-            READ
+            READ,
+            COPY
         }
 
         private final String to;

@@ -96,11 +96,11 @@ class ReplicatedRegistryTest {
     @Test
     void aMemberBelowItsFloorNeitherVotesNorStandsUntilTheFloorIsLowered() throws Exception {
         start(0, Floor.NONE);
-        ReplicatedRegistry forgetful = start(1, new Floor(0, new LogEnd(1, 5), true));
+        ReplicatedRegistry forgetful = start(1, new Floor(0, new LogEnd(1, 5)));
         await(() -> refusedVotes.get() >= 3 || leader().isPresent());
         assertThat(leader()).isEmpty();
 
-        forgetful.raft().lowerFloor(Floor.NONE);
+        forgetful.raft().setFloor(Floor.NONE);
         await(() -> leader().isPresent());
     }
 }

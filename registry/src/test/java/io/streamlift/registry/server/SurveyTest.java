@@ -45,7 +45,7 @@ class SurveyTest {
                 member("a", 7, new LogEnd(1, 90)),
                 member("b", 1, new LogEnd(1, 80)),
                 member("c", 2, new LogEnd(2, 10))));
-        assertThat(survey.floor()).contains(new Floor(7, new LogEnd(2, 10), true));
+        assertThat(survey.floor()).contains(new Floor(7, new LogEnd(2, 10)));
     }
 
     @Test
@@ -55,7 +55,7 @@ class SurveyTest {
         assertThat(new Survey(List.of(member("a", 1, log, TWO, List.of(), THREE), old)).missing())
                 .containsExactly("c");
         assertThat(new Survey(List.of(member("a", 1, log, TWO, List.of(), TWO), old)).floor())
-                .contains(new Floor(1, log, true));
+                .contains(new Floor(1, log));
     }
 
     @Test
@@ -65,7 +65,7 @@ class SurveyTest {
                 member("a", 1, log, TWO, List.of(), TWO),
                 member("b", 1, log, TWO, List.of(), TWO),
                 member("c", 1, new LogEnd(1, 51), THREE, TWO, TWO)));
-        assertThat(survey.floor()).contains(new Floor(1, log, true));
+        assertThat(survey.floor()).contains(new Floor(1, log));
     }
 
     @Test
@@ -76,13 +76,13 @@ class SurveyTest {
         Standing wiped = blank("b");
         Survey pair = new Survey(List.of(member("a", 1, log, TWO, List.of(), TWO), wiped));
         assertThat(pair.floor()).isPresent();
-        assertThat(pair.vacancyFor(wiped)).contains(peer("b"));
+        assertThat(pair.seatFor(wiped)).contains(peer("b"));
     }
 
     @Test
     void aBlankMemberStaysOutOfAnElectionThatCanDoWithoutIt() {
         Standing wiped = blank("c");
         Survey survey = new Survey(List.of(member("a", 1, new LogEnd(1, 9)), member("b", 1, new LogEnd(1, 5)), wiped));
-        assertThat(survey.vacancyFor(wiped)).isEmpty();
+        assertThat(survey.seatFor(wiped)).isEmpty();
     }
 }

@@ -1,0 +1,51 @@
+package io.streamlift.registry.raft;
+
+import io.streamlift.registry.wire.LogEnd;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.statemachine.SnapshotInfo;
+
+/** Reading a member's log in order to send it to another. */
+final class Logs {
+    private static final int BATCH_BYTES = 512 << 10;
+    /** A tick that counts a wave is small, and still takes milliseconds to apply. */
+    private static final int BATCH_ENTRIES = 64;
+
+    private Logs() {}
+
+    static LogEnd end(RaftServer.Division division) {
+        TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+        SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+        if (snapshot != null && (last == null || last.getIndex() < snapshot.getIndex())) {
+            last = snapshot.getTermIndex();
+        }
+        return last == null ? LogEnd.EMPTY : new LogEnd(last.getTerm(), last.getIndex() + 1);
+    }
+
+    /** As many entries as one message should carry. */
+    static List<LogEntryProto> batchFrom(RaftLog log, long first) throws IOException {
+        List<LogEntryProto> entries = new ArrayList<>();
+        long end = Math.min(log.getNextIndex(), first + BATCH_ENTRIES);
+        int bytes = 0;
+        for (long index = first; index < end && bytes < BATCH_BYTES; index++) {
+            LogEntryProto entry = log.get(index);
+            if (entry == null) {
+                throw new IOException("entry " + index + " has just been purged");
+            }
+            entries.add(entry);
+            bytes += entry.getSerializedSize();
+        }
+        return entries;
+    }
+
+    /** Where to go on for a member that gave this answer. What it has committed it needs no more, if only as a snapshot. */
+    static long nextAfter(AppendEntriesReplyProto reply) {
+        return Math.max(reply.getNextIndex(), reply.getFollowerCommit() + 1);
+    }
+}
