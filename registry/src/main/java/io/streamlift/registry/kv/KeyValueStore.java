@@ -2,6 +2,7 @@ package io.streamlift.registry.kv;
 
 import io.streamlift.storage.DamagedException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 public interface KeyValueStore extends AutoCloseable {
     byte @Nullable [] get(Family family, byte[] key);
+
+    /** As {@link #get} for each key in turn. */
+    List<byte @Nullable []> getAll(Family family, List<byte[]> keys);
 
     /** Visits the keys from {@code from} up to {@code toExclusive}, lowest first. A null bound means the end. */
     Cursor forward(Family family, byte[] from, byte @Nullable [] toExclusive);

@@ -1,12 +1,17 @@
 package io.streamlift.registry.kv;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Properties;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.LRUCache;
@@ -20,6 +25,9 @@ final class RocksSettings implements AutoCloseable {
     /** The most that flushes and compactions write: on a one-core machine, about half of what its disk can. The limiter
      * starts lower and rises only while it is the bottleneck, so a light load is written as a trickle, not in bursts. */
     private static final long BACKGROUND_BYTES_PER_SECOND = 128 * MIB * CORES;
+
+    /** More would mean less compaction, and slower reads. */
+    private static final int SORTED_RUNS = 8;
 
     private static final long REFILL_MICROS = 2_000;
 
@@ -61,12 +69,20 @@ final class RocksSettings implements AutoCloseable {
 
     ColumnFamilyOptions family(Family.Tuning tuning) {
         BlockBasedTableConfig table = new BlockBasedTableConfig().setBlockCache(cache);
-        ColumnFamilyOptions options = own(new ColumnFamilyOptions())
+        ColumnFamilyOptions options = own(withInsertHints(tuning))
                 .setWriteBufferSize(memoryBytes / 4)
                 // The rate limiter takes some seconds to rise to a burst.
                 .setMaxWriteBufferNumber(3)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
-                .setTargetFileSizeBase(64 * MIB)
+                // Every flush spans all names, so compaction by levels rewrote a whole level for every few of them.
+                .setCompactionStyle(CompactionStyle.UNIVERSAL)
+                .setCompactionOptionsUniversal(own(new CompactionOptionsUniversal())
+                        .setSizeRatio(20)
+                        .setMinMergeWidth(4)
+                        .setMaxSizeAmplificationPercent(100))
+                .setLevel0FileNumCompactionTrigger(SORTED_RUNS)
+                // Small, since whoever shares the disk waits while one is deleted.
+                .setTargetFileSizeBase(8 * MIB)
                 // Every snapshot adds a file, so give compaction slack before writes are held up.
                 .setLevel0SlowdownWritesTrigger(40)
                 .setLevel0StopWritesTrigger(60);
@@ -80,6 +96,15 @@ final class RocksSettings implements AutoCloseable {
             case SCANS -> options.setBottommostCompressionType(CompressionType.LZ4_COMPRESSION);
         }
         return options.setTableFormatConfig(table);
+    }
+
+    /** Has an insert search on from the last one with the same prefix, such as a node's id. Java has no setter for this. */
+    private static ColumnFamilyOptions withInsertHints(Family.Tuning tuning) {
+        Properties hints = new Properties();
+        hints.setProperty(
+                "memtable_insert_with_hint_prefix_extractor",
+                "rocksdb.CappedPrefix." + (tuning == Family.Tuning.SCANS ? Integer.BYTES : 1));
+        return requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(hints));
     }
 
     private <T extends AbstractNativeReference> T own(T object) {

@@ -103,8 +103,8 @@ final class ClusterReports {
         Rejection.require(request.limit() >= 1, "the limit must be at least 1");
         Rejection.require(request.node() >= 1 && request.node() <= nodes.all().size(), "no node has that id");
         List<StreamEntry> found = new ArrayList<>();
-        StreamName last =
-                tables.records.scanNode(request.node(), NameRange.ALL.after(request.after()), (stream, row) -> {
+        StreamName last = tables.records.scanNode(
+                request.node(), _ -> true, NameRange.ALL.after(request.after()), (stream, row) -> {
                     found.add(new StreamEntry(stream, row.record()));
                     return found.size() < request.limit();
                 });

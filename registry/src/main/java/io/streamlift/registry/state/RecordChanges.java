@@ -46,12 +46,8 @@ final class RecordChanges {
         boots.requireCurrent(request.sender());
         boots.witness(request.sender());
         lastResort = null;
-        tables.records.readAhead(
-                request.sender().node(),
-                request.changes().stream()
-                        .filter(Plan.class::isInstance)
-                        .map(RecordChange::stream)
-                        .toList());
+        tables.records.readAhead(request.sender().node(), streamsOf(request, Plan.class));
+        tables.records.readAhead(streamsOf(request, Create.class));
         List<StreamRecord> records = new ArrayList<>(request.changes().size());
         for (RecordChange change : request.changes()) {
             Row row = tables.records.current(change.stream());
@@ -62,6 +58,13 @@ final class RecordChanges {
             records.add(record);
         }
         return new Records(records);
+    }
+
+    private static List<StreamName> streamsOf(Change request, Class<? extends RecordChange> kind) {
+        return request.changes().stream()
+                .filter(kind::isInstance)
+                .map(RecordChange::stream)
+                .toList();
     }
 
     private StreamRecord outcome(int sender, RecordChange change, Row row) {

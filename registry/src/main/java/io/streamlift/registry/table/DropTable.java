@@ -66,7 +66,7 @@ public final class DropTable {
         try (Cursor cursor =
                 store.forward(DROPS, Keys.ofNode(node, Keys.after(after)), Keys.ofNode(node, Keys.HIGHEST))) {
             while (streams.size() < limit && cursor.next()) {
-                streams.add(Keys.nameOfNodeKey(cursor.key()));
+                streams.add(StreamName.decode(Keys.withoutNode(cursor.key())));
             }
         }
         return streams;

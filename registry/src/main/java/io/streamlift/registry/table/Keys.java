@@ -37,7 +37,7 @@ final class Keys {
         return Arrays.compareUnsigned(nodeKey, Integer.BYTES, nodeKey.length, name, 0, name.length);
     }
 
-    static StreamName nameOfNodeKey(byte[] key) {
-        return StreamName.decode(Arrays.copyOfRange(key, Integer.BYTES, key.length));
+    static byte[] withoutNode(byte[] key) {
+        return Arrays.copyOfRange(key, Integer.BYTES, key.length);
     }
 }

@@ -7,16 +7,17 @@ import io.streamlift.registry.kv.Cursor;
 import io.streamlift.registry.kv.Family;
 import io.streamlift.registry.kv.KeyValueStore;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records by name, and a copy of each under every member of its quorum. The copies make a node's pass over its
- * streams one sequential read, where keys alone would cost a random read for each.
+ * The records by name, and a copy of each under the first node of its quorum. That node gets the stream's jobs unless it is
+ * down, so its pass over them is one sequential read, where keys alone would cost a random read for each.
  */
 public final class RecordTable {
     /** The most rows that one scan reads, which keeps a scan to a few milliseconds. */
@@ -43,16 +44,25 @@ public final class RecordTable {
     /** The rows that the command being applied has changed, or has read ahead. */
     private final Map<StreamName, Row> inHand = new HashMap<>();
 
-    /** Written node by node, since RocksDB inserts a key much faster right after its neighbour. */
-    private final Map<Integer, List<Copy>> unwrittenCopies = new TreeMap<>();
+    private final List<Unwritten> unwritten = new ArrayList<>();
 
-    /** A row under one node, or null to remove it. */
-    private record Copy(StreamName stream, byte @Nullable [] value) {}
+    /** For each node, those that have been first in a quorum with it. One that no longer is costs only a wasted scan. */
+    private final Map<Integer, BitSet> firsts = new HashMap<>();
+
+    /** A row for the tables, the node that its copy goes under, and the node that it has been under, if any. */
+    private record Unwritten(StreamName stream, byte[] value, int first, int formerFirst) {}
 
     RecordTable(KeyValueStore store, Writes writes, Meta meta, int movingLimit) {
         this.store = store;
         this.writes = writes;
         moving = new MovingRows(meta, movingLimit, this::inTables);
+    }
+
+    /** After a start, it must be told of the quorums that are stored. */
+    void noteQuorum(NodeList quorum) {
+        for (int i = 0; i < quorum.size(); i++) {
+            firsts.computeIfAbsent(quorum.get(i), _ -> new BitSet()).set(quorum.get(0));
+        }
     }
 
     /** The row as of the last finished command, or of the one being applied. It may run beside a command. */
@@ -94,6 +104,20 @@ public final class RecordTable {
         }
     }
 
+    /** Says that the command is about to ask for these streams, which lie anywhere. Reading them together is cheaper. */
+    public void readAhead(List<StreamName> streams) {
+        if (streams.size() < MIN_READ_AHEAD) {
+            return;
+        }
+        List<byte @Nullable []> values =
+                store.getAll(RECORDS, streams.stream().map(StreamName::utf8).toList());
+        for (int i = 0; i < streams.size(); i++) {
+            if (moving.get(streams.get(i)) == null) {
+                inHand.putIfAbsent(streams.get(i), rowOf(values.get(i)));
+            }
+        }
+    }
+
     public void replace(StreamName stream, Row before, Row after) {
         inHand.put(stream, after);
         if (after.record().isMoving()
@@ -105,46 +129,46 @@ public final class RecordTable {
     }
 
     private Row inTables(StreamName stream) {
-        byte[] bytes = store.get(RECORDS, stream.utf8());
-        return bytes == null ? Row.NONE : Row.decode(bytes);
+        return rowOf(store.get(RECORDS, stream.utf8()));
+    }
+
+    private static Row rowOf(byte @Nullable [] value) {
+        return value == null ? Row.NONE : Row.decode(value);
     }
 
     private void write(StreamName stream, Row before, Row after) {
         moving.replace(stream);
-        byte[] value = after.encode();
-        writes.batch().put(RECORDS, stream.utf8(), value);
         NodeList quorum = after.record().quorum();
-        for (int i = 0; i < quorum.size(); i++) {
-            copiesOf(quorum.get(i)).add(new Copy(stream, value));
-        }
-        NodeList old = before.record().quorum();
-        for (int i = 0; i < old.size(); i++) {
-            if (!quorum.contains(old.get(i))) {
-                copiesOf(old.get(i)).add(new Copy(stream, null));
-            }
-        }
+        noteQuorum(quorum);
+        unwritten.add(new Unwritten(
+                stream, after.encode(), quorum.get(0), before.record().quorum().first(_ -> true)));
     }
 
     /** Visits stored rows in name order. Returns the last name visited, or null if the range ended. */
     public @Nullable StreamName scan(NameRange range, Visitor visitor) {
-        return range.isEmpty()
-                ? null
-                : scan(store.forward(RECORDS, range.from(), range.toExclusive()), StreamName::decode, visitor);
+        return range.isEmpty() ? null : scan(store.forward(RECORDS, range.from(), range.toExclusive()), visitor);
     }
 
-    /** As {@link #scan}, for the streams with this node in their quorum. */
-    public @Nullable StreamName scanNode(int node, NameRange range, Visitor visitor) {
+    /**
+     * As {@link #scan}, for the streams with this node in their quorum. Those in which it is not first are visited only if
+     * the first is among {@code behind}.
+     */
+    public @Nullable StreamName scanNode(int node, IntPredicate behind, NameRange range, Visitor visitor) {
         if (range.isEmpty()) {
             return null;
         }
-        Cursor cursor = store.forward(BY_NODE, Keys.ofNode(node, range.from()), Keys.ofNode(node, range.toExclusive()));
-        return scan(cursor, Keys::nameOfNodeKey, visitor);
+        int[] nodes = firsts.getOrDefault(node, new BitSet()).stream()
+                .filter(first -> first == node || behind.test(first))
+                .toArray();
+        return scan(
+                new CopyCursor(store, nodes, range),
+                (stream, row) -> !row.record().quorum().contains(node) || visitor.visit(stream, row));
     }
 
-    private @Nullable StreamName scan(Cursor cursor, Function<byte[], StreamName> names, Visitor visitor) {
+    private @Nullable StreamName scan(Cursor cursor, Visitor visitor) {
         try (cursor) {
             for (int rows = 1; cursor.next(); rows++) {
-                StreamName stream = names.apply(cursor.key());
+                StreamName stream = StreamName.decode(cursor.key());
                 Row planned = moving.get(stream);
                 if (!visitor.visit(stream, planned != null ? planned : Row.decode(cursor.value()))
                         || rows == SCAN_ROWS) {
@@ -155,10 +179,6 @@ public final class RecordTable {
         }
     }
 
-    private List<Copy> copiesOf(int node) {
-        return unwrittenCopies.computeIfAbsent(node, _ -> new ArrayList<>());
-    }
-
     void save() {
         moving.save((stream, row) -> {
             // Unless this very command has replaced the plan.
@@ -167,17 +187,17 @@ public final class RecordTable {
             }
         });
         Batch batch = writes.batch();
-        unwrittenCopies.forEach((node, copies) -> {
-            for (Copy copy : copies) {
-                byte[] key = Keys.ofNode(node, copy.stream().utf8());
-                if (copy.value() == null) {
-                    batch.delete(BY_NODE, key);
-                } else {
-                    batch.put(BY_NODE, key, copy.value());
-                }
+        // RocksDB inserts a key much faster right after its neighbour. The sort is stable, so a stream's last row wins.
+        unwritten.sort(Comparator.comparing(Unwritten::stream));
+        unwritten.forEach(row -> batch.put(RECORDS, row.stream().utf8(), row.value()));
+        for (Unwritten row : unwritten) {
+            if (row.formerFirst() != row.first() && row.formerFirst() != NodeList.NOBODY) {
+                batch.delete(
+                        BY_NODE, Keys.ofNode(row.formerFirst(), row.stream().utf8()));
             }
-        });
-        unwrittenCopies.clear();
+            batch.put(BY_NODE, Keys.ofNode(row.first(), row.stream().utf8()), row.value());
+        }
+        unwritten.clear();
     }
 
     void committed() {

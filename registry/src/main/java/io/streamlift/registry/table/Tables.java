@@ -28,6 +28,7 @@ public final class Tables {
         nodes = new NodeTable(meta, globals);
         census = new Tally(meta, Meta.key(Meta.Kind.CENSUS, 0));
         records = new RecordTable(store, writes, meta, MovingRows.LIMIT);
+        census.forEach((shape, _) -> records.noteQuorum(shape.quorum()));
         drops = new DropTable(store, writes, nodes);
         tokens = new TokenTable(meta);
     }

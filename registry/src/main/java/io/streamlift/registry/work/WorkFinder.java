@@ -58,10 +58,11 @@ public final class WorkFinder {
         }
         int most = Math.clamp(limit, 1, MAX_ITEMS);
         List<WorkItem> items = new ArrayList<>();
-        StreamName last = tables.records.scanNode(node, goal.range().after(after), (stream, row) -> {
-            offer(goal, stream, row, items);
-            return items.size() < most;
-        });
+        StreamName last = tables.records.scanNode(
+                node, first -> !tables.nodes.isUp(first), goal.range().after(after), (stream, row) -> {
+                    offer(goal, stream, row, items);
+                    return items.size() < most;
+                });
         return new Work(items, last);
     }
 

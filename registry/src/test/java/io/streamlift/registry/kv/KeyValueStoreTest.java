@@ -38,6 +38,9 @@ class KeyValueStoreTest {
                 byte[] from = key();
                 byte[] to = random.nextInt(5) == 0 ? null : key();
                 assertThat(rocks.get(family, from)).isEqualTo(memory.get(family, from));
+                List<byte[]> keys = List.of(key(), from, key());
+                assertThat(rocks.getAll(family, keys).toArray())
+                        .isEqualTo(memory.getAll(family, keys).toArray());
                 assertThat(list(rocks.forward(family, from, to))).isEqualTo(list(memory.forward(family, from, to)));
             }
         }

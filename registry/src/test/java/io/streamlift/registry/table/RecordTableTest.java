@@ -25,7 +25,9 @@ class RecordTableTest {
     private final SplittableRandom random = new SplittableRandom(1);
 
     private RecordTable open() {
-        return new RecordTable(store, writes, new Meta(store, writes), MOVING_LIMIT);
+        RecordTable table = new RecordTable(store, writes, new Meta(store, writes), MOVING_LIMIT);
+        expected.values().forEach(row -> table.noteQuorum(row.record().quorum()));
+        return table;
     }
 
     @Test
@@ -36,7 +38,11 @@ class RecordTableTest {
                 List<StreamName> streams = random.ints(random.nextInt(12), 0, STREAMS)
                         .mapToObj(number -> StreamName.of("s" + number))
                         .toList();
-                table.readAhead(anyNode(), streams);
+                if (random.nextBoolean()) {
+                    table.readAhead(anyNode(), streams);
+                } else {
+                    table.readAhead(streams);
+                }
                 for (StreamName stream : streams) {
                     Row before = table.current(stream);
                     assertThat(before).isEqualTo(expected.getOrDefault(stream, Row.NONE));
@@ -80,7 +86,7 @@ class RecordTableTest {
             Map<StreamName, Row> held = new TreeMap<>(expected);
             held.values().removeIf(row -> !row.record().quorum().contains(member));
             scanned.clear();
-            table.scanNode(node, NameRange.ALL, (stream, row) -> scanned.put(stream, row) == null);
+            table.scanNode(node, _ -> true, NameRange.ALL, (stream, row) -> scanned.put(stream, row) == null);
             assertThat(scanned).isEqualTo(held);
         }
     }
