@@ -1,6 +1,5 @@
 package io.streamlift.registry.placement;
 
-import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.Arrays;
@@ -22,7 +21,7 @@ final class Home {
     Home(int id, List<Integer> slots, Placement placement) {
         this.id = id;
         this.slots = slots;
-        Arrays.setAll(variants, variant -> placement.grow(NodeList.of(id), Limits.MAX_FACTOR, NodeList.EMPTY, variant));
+        Arrays.setAll(variants, variant -> placement.row(id, variant));
     }
 
     int id() {

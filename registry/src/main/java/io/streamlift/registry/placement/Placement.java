@@ -1,5 +1,6 @@
 package io.streamlift.registry.placement;
 
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,16 +42,18 @@ public final class Placement {
 
     /**
      * A quorum that begins with as many of the kept nodes as fit. It is smaller than the factor only if the nodes run
-     * out. Each further node is from the zone used least so far, and is one of the slot's usual nodes if possible.
+     * out. Each further node is from the zone used least so far. Within that, a node with room on its disk comes first,
+     * and then one of the slot's usual nodes.
      */
     public NodeList extend(NodeList kept, int factor, NodeList usual, int slot) {
         int scrambled = scramble(slot);
         NodeList begun = kept;
         if (kept.isEmpty() && accepting.length > 0) {
-            int home = usual.first(this::accepts);
+            int roomy = usual.first(node -> accepts(node) && !ring.isTight(node));
+            int home = roomy != NodeList.NOBODY ? roomy : usual.first(this::accepts);
             begun = NodeList.of(home != NodeList.NOBODY ? home : accepting[slot % accepting.length]);
         }
-        return grow(begun, factor, usual, scrambled % Ring.WINDOW);
+        return grow(begun, factor, usual, scrambled % Ring.WINDOW, ring::isTight);
     }
 
     /** The same nodes, with a first that varies evenly by slot. */
@@ -59,7 +62,12 @@ public final class Placement {
                 .union(quorum);
     }
 
-    NodeList grow(NodeList kept, int factor, NodeList usual, int variant) {
+    /** A row for the slot table, which outlasts the state of any disk. */
+    NodeList row(int home, int variant) {
+        return grow(NodeList.of(home), Limits.MAX_FACTOR, NodeList.EMPTY, variant, _ -> false);
+    }
+
+    private NodeList grow(NodeList kept, int factor, NodeList usual, int variant, IntPredicate tight) {
         if (kept.isEmpty() || kept.size() == factor) {
             return kept;
         }
@@ -71,7 +79,7 @@ public final class Placement {
         // A stream that lives away from its slot would bring its owner a stranger's peers, and every slot others.
         int[] candidates = candidates(usual.contains(chosen[0]) ? usual : NodeList.EMPTY, chosen[0], variant);
         while (count < factor) {
-            int next = best(candidates, chosen, count);
+            int next = best(candidates, chosen, count, tight);
             if (next == NodeList.NOBODY) {
                 break;
             }
@@ -90,13 +98,14 @@ public final class Placement {
         return all;
     }
 
-    private int best(int[] candidates, int[] chosen, int count) {
+    private int best(int[] candidates, int[] chosen, int count, IntPredicate tight) {
         int best = NodeList.NOBODY;
-        int fewest = Integer.MAX_VALUE;
-        for (int i = 0; i < candidates.length && fewest > 0; i++) {
+        int least = Integer.MAX_VALUE;
+        for (int i = 0; i < candidates.length && least > 0; i++) {
             int sharing = accepts(candidates[i]) ? sharingZone(candidates[i], chosen, count) : Integer.MAX_VALUE;
-            if (sharing < fewest) {
-                fewest = sharing;
+            int cost = sharing == Integer.MAX_VALUE ? sharing : 2 * sharing + (tight.test(candidates[i]) ? 1 : 0);
+            if (cost < least) {
+                least = cost;
                 best = candidates[i];
             }
         }

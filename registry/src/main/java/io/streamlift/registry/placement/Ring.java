@@ -57,6 +57,10 @@ final class Ring {
         return contains(node) && places[indexById[node]].site().accepts();
     }
 
+    boolean isTight(int node) {
+        return contains(node) && places[indexById[node]].site().tight();
+    }
+
     /** A number that two nodes share exactly if they share a zone. */
     int zoneOf(int node) {
         return contains(node) ? places[indexById[node]].zone() : -node;

@@ -77,6 +77,11 @@ public final class NodeEntry {
         return freeBytes < usedBytes / 19;
     }
 
+    /** Over 80% full, which is as far as a rebalance would fill it. */
+    boolean isTight() {
+        return freeBytes < usedBytes / 4;
+    }
+
     static NodeEntry read(WireReader in) {
         NodeEntry node = new NodeEntry(in.uuid(), in.varint(), NodeInfo.read(in));
         node.draining = in.bool();

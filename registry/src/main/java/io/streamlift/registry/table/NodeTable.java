@@ -113,9 +113,10 @@ public final class NodeTable {
     public void setDiskUse(int id, long usedBytes, long freeBytes) {
         NodeEntry node = edit(id);
         boolean wasFull = node.isNearlyFull();
+        boolean wasTight = node.isTight();
         node.usedBytes = usedBytes;
         node.freeBytes = freeBytes;
-        if (wasFull != node.isNearlyFull()) {
+        if (wasFull != node.isNearlyFull() || wasTight != node.isTight()) {
             placement = null;
         }
     }
@@ -163,7 +164,7 @@ public final class NodeTable {
     public Placement placement(Predicate<NodeEntry> accepts) {
         return new Placement(entries.stream()
                 .filter(node -> !node.isRetired())
-                .map(node -> new Site(node.id(), node.seat, node.info.zone(), accepts.test(node)))
+                .map(node -> new Site(node.id(), node.seat, node.info.zone(), accepts.test(node), node.isTight()))
                 .toList());
     }
 

@@ -81,7 +81,7 @@ final class Targets {
         if (wave.spec.onto().isEmpty()) {
             return place(stream, quorum, kept, wave.spec.factor());
         }
-        NodeList target = pool(wave).extend(kept, wave.spec.factor(), NodeList.EMPTY, stream.slot());
+        NodeList target = pool(wave).extend(kept, wave.spec.factor(), wave.usualOnto(stream.slot()), stream.slot());
         // A follower that happens to be on the list would otherwise lead every stream it has.
         return kept.isEmpty() || kept.contains(quorum.get(0))
                 ? target

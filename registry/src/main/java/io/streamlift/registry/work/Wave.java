@@ -8,6 +8,8 @@ import io.streamlift.protocol.registry.WaveStatus.State;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.registry.placement.Placement;
+import io.streamlift.registry.placement.SlotTables;
 import io.streamlift.registry.table.Meta;
 import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeTable;
@@ -15,6 +17,7 @@ import io.streamlift.registry.table.Row;
 import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.table.Tally;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +64,11 @@ public final class Wave {
 
     private final Set<String> onto;
     private final NodeTable nodes;
+
+    /** Queries fill this in, perhaps several at once, and all with the same. */
+    private volatile @Nullable OwnSlots ownSlots;
+
+    private record OwnSlots(Placement of, List<NodeList> rows) {}
 
     Wave(long id, UUID token, Kind kind, WaveSpec spec, int drained, long startedMillis, Tables tables) {
         this.id = id;
@@ -125,8 +133,23 @@ public final class Wave {
         return onto.isEmpty() || onto.contains(nodes.get(node).name());
     }
 
+    /** A slot table for the nodes of {@code onto} alone. The ring by itself would give some of them 40% more than their share. */
+    NodeList usualOnto(int slot) {
+        Placement all = nodes.placement();
+        OwnSlots slots = ownSlots;
+        if (slots == null || !slots.of().equals(all)) {
+            slots = new OwnSlots(all, SlotTables.spread(SlotTables.EMPTY, all.within(this::allows)));
+            ownSlots = slots;
+        }
+        return slots.rows().get(slot);
+    }
+
     boolean hasSwept(StreamName stream) {
         return counted || (sweptTo != null && stream.compareTo(sweptTo) <= 0);
+    }
+
+    void forgetOwnSlots() {
+        ownSlots = null;
     }
 
     private boolean isGoal(StreamName stream, NodeList quorum) {

@@ -113,6 +113,7 @@ public final class Waves {
             wave.shortAtEnd = remaining(wave, _ -> true);
             wave.lostAtEnd = remaining(wave, shape -> tables.nodes.isLost(shape.quorum()));
             wave.pending.clear();
+            wave.forgetOwnSlots();
             wave.endRank = tables.globals.wavesEnded++;
             wave.endedMillis = tables.globals.wallMillis;
             wave.endedUptimeMillis = tables.globals.nowMillis;

@@ -22,7 +22,7 @@ class BulkTest {
     private static final long ROOMY = 100_000 * GIB;
 
     private final Placement placement = new Placement(IntStream.rangeClosed(1, NODES)
-            .mapToObj(id -> new Site(id, id, "z" + id % 3, true))
+            .mapToObj(id -> new Site(id, id, "z" + id % 3, true, false))
             .toList());
     private final List<NodeList> even = SlotTables.spread(SlotTables.EMPTY, placement);
     private final Map<Integer, Long> giants = new HashMap<>();

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class SlotTablesTest {
     private static Placement nodes(int count, int zones) {
         return new Placement(IntStream.rangeClosed(1, count)
-                .mapToObj(id -> new Site(id, id, "z" + id % zones, true))
+                .mapToObj(id -> new Site(id, id, "z" + id % zones, true, false))
                 .toList());
     }
 

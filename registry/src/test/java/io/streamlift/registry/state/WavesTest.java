@@ -138,6 +138,34 @@ class WavesTest {
     }
 
     @Test
+    void ontoIsAsEvenAsItsZonesAllow() {
+        scene.createAtHome("s", 10_000);
+        List<String> added = Stream.generate(() -> scene.add().name).limit(20).toList();
+        scene.startWave(to("s", 3).withOnto(added));
+        scene.settle();
+
+        // Each of the six nodes in the smallest zone must hold 1,667.
+        assertThat(scene.status().nodes()).allMatch(node -> node.replicas() < 1_850);
+    }
+
+    @Test
+    void aDiskThatIsFillingUpIsSparedWhileAnotherInItsZoneHasRoom() {
+        scene.createAtHome("s", 600);
+        // Nodes 1 and 4 make up one zone, and 2 and 5 another.
+        IntStream.of(1, 2, 5).forEach(id -> scene.node(id).freeBytes = 200);
+        scene.pass(500);
+        long held = scene.status().nodes().getFirst().replicas();
+        scene.startWave(to("s", 3));
+        scene.settle();
+
+        List<ClusterStatus.NodeStatus> nodes = scene.status().nodes();
+        assertThat(nodes.getFirst().replicas()).isEqualTo(held);
+        assertThat(nodes.get(1).replicas() + nodes.get(4).replicas())
+                .as("spanning the zones comes first")
+                .isEqualTo(600);
+    }
+
+    @Test
     void deadAndFullTargetsAreReplacedOnTheNextPass() {
         List<StreamName> streams =
                 IntStream.range(0, 50).mapToObj(i -> StreamName.of("s" + i)).toList();
