@@ -12,7 +12,6 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.util.ProtoUtils;
 
 /**
  * Catches a member up while there is no leader to do so (P5): it copies what it lacks of a better log. That loses nothing
@@ -89,11 +88,6 @@ public final class Copier {
     }
 
     private RaftRpcRequestProto header() {
-        return RaftRpcRequestProto.newBuilder()
-                .setRequestorId(RaftPeerId.valueOf(donor.id()).toByteString())
-                .setReplyId(division.getId().toByteString())
-                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(
-                        division.getMemberId().getGroupId()))
-                .build();
+        return Transport.header(division, RaftPeerId.valueOf(donor.id()), division.getId());
     }
 }

@@ -101,6 +101,10 @@ public final class RaftDivision implements AutoCloseable {
         return transport.receive(division, message);
     }
 
+    Vigil newVigil() {
+        return new Vigil(division, transport);
+    }
+
     /** Only for a member that stands by. */
     public Copier copierFrom(Peer donor) {
         return new Copier(division, machine, carrier, donor);

@@ -34,6 +34,7 @@ public final class ReplicatedRegistry implements AutoCloseable {
     private final LiveState state = new LiveState();
     private final RaftDivision raft;
     private final Chronicle chronicle = new Chronicle();
+    private final Vigil vigil;
     private final Proposer proposer;
     private final ReadBarrier barrier;
     private final BiConsumer<String, Throwable> onFailure;
@@ -60,6 +61,7 @@ public final class ReplicatedRegistry implements AutoCloseable {
                 requests -> raft.commit(new Command(clusterIfFirst, System.currentTimeMillis(), requests)),
                 raft::hasStraggler,
                 leaderThread);
+        vigil = raft.newVigil();
         barrier = new ReadBarrier(raft::catchUp, barrierThread);
         scheduleTick(0);
     }
@@ -123,6 +125,7 @@ public final class ReplicatedRegistry implements AutoCloseable {
     private void tick() {
         if (!raft.isLeader()) {
             scheduleTick(FOLLOWER_CHECK_MILLIS);
+            vigil.look(leaderThread);
             return;
         }
         var _ = raft.commit(Command.tick(clusterIfFirst, System.currentTimeMillis()))

@@ -31,6 +31,7 @@ import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.ProtoUtils;
 
 /**
  * Raft's messages in and out, in place of Ratis's gRPC. Every message passes the member's {@link Floor} here, and is
@@ -164,6 +165,15 @@ final class Transport implements RaftServerRpc {
 
     private byte[] await(RaftRpcRequestProto header, Call.Raft.Kind kind, MessageLite request) throws IOException {
         return await(send(RaftPeerId.valueOf(header.getReplyId()), kind, request.toByteArray()));
+    }
+
+    static RaftRpcRequestProto header(RaftServer.Division division, RaftPeerId from, RaftPeerId to) {
+        return RaftRpcRequestProto.newBuilder()
+                .setRequestorId(from.toByteString())
+                .setReplyId(to.toByteString())
+                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(
+                        division.getMemberId().getGroupId()))
+                .build();
     }
 
     static <T> T await(CompletableFuture<T> result) throws IOException {
