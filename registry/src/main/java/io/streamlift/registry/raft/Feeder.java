@@ -131,7 +131,9 @@ final class Feeder extends LogAppenderBase {
             throw new IOException("this member leads no more");
         }
         getFollower().updateLastRpcSendTime(entries.isEmpty());
-        CompletableFuture<byte[]> reply = transport.send(getFollowerId(), Call.Raft.Kind.APPEND, request.toByteArray());
+        Call.Raft.Kind kind =
+                getServer().getInfo().isLeaderReady() ? Call.Raft.Kind.APPEND : Call.Raft.Kind.URGENT_APPEND;
+        CompletableFuture<byte[]> reply = transport.send(getFollowerId(), kind, request.toByteArray());
         var _ = reply.whenComplete((_, _) -> wakeUps.release());
         return new Sent(previous == null ? -1 : previous.getIndex(), entries.size(), sentRound, reply);
     }

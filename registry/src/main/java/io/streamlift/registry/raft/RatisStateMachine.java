@@ -161,6 +161,7 @@ final class RatisStateMachine extends BaseStateMachine {
     public void reinitialize() throws IOException {
         snapshots.adoptInstalled();
         load();
+        releaseReaders();
     }
 
     @Override

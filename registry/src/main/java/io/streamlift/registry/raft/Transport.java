@@ -113,13 +113,15 @@ final class Transport implements RaftServerRpc {
                 yield CompletableFuture.completedFuture(
                         server.requestVote(request).toBuilder().clearLastEntry().build());
             }
-            case APPEND -> {
+            case APPEND, URGENT_APPEND -> {
                 AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(message.payload());
                 require(floor.allowsLeader(request.getLeaderTerm()), "the leader's term is over");
+                int owed = message.kind() == Call.Raft.Kind.APPEND ? 2 * request.getEntriesCount() : 0;
+                long enough = machine.getLastAppliedTermIndex().getIndex() + owed;
                 yield server.appendEntriesAsync(request)
                         .thenCompose(reply -> request.getEntriesCount() == 0
                                 ? CompletableFuture.completedFuture(reply)
-                                : acknowledge(division, reply));
+                                : acknowledge(division, reply, enough));
             }
             case SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(message.payload());
@@ -130,14 +132,17 @@ final class Transport implements RaftServerRpc {
         };
     }
 
-    /** A follower whose log ran ahead of its state could be elected, and would then serve nobody until it had applied it all. */
+    /**
+     * A follower whose log ran ahead of its state could be elected, and would then serve nobody until it had applied it all. So it
+     * answers only once it has nearly caught up, or has applied {@code enough} to be gaining: the leader may depend on it.
+     */
     private CompletableFuture<AppendEntriesReplyProto> acknowledge(
-            RaftServer.Division division, AppendEntriesReplyProto reply) {
+            RaftServer.Division division, AppendEntriesReplyProto reply, long enough) {
         // Ratis acknowledges entries that are sent a second time at once, even if their first write is still under way.
         if (reply.getMatchIndex() > division.getRaftLog().getFlushIndex()) {
             return CompletableFuture.failedFuture(new IOException("the entries are not on disk yet"));
         }
-        return machine.whenApplied(reply.getFollowerCommit() - MAX_UNAPPLIED, HOLD_MILLIS)
+        return machine.whenApplied(Math.min(enough, reply.getFollowerCommit() - MAX_UNAPPLIED), HOLD_MILLIS)
                 .thenApply(_ -> reply);
     }
 

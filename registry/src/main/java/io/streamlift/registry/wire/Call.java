@@ -26,12 +26,16 @@ public sealed interface Call {
 
     /** From another member, for the one with that id. Answered {@code Raft}, or {@code Directions} if it is refused. */
     final class Raft implements Call {
-        /** The first three carry Ratis's own encoding. A read is empty, and is answered with an index. A copy asks for a piece of the log. */
+        /** The first four carry Ratis's own encoding. */
         public enum Kind {
             VOTE,
             APPEND,
+            /** From a new leader, which can serve nobody until this has been acknowledged. */
+            URGENT_APPEND,
             SNAPSHOT,
+            /** Empty, and answered with an index. */
             READ,
+            /** Asks any member for a piece of its log. */
             COPY
         }
 

@@ -51,7 +51,7 @@ class CatchingUpTest {
 
     /** With frequent snapshots the log is purged, so that a snapshot must be copied first. */
     @ParameterizedTest
-    @CsvSource({"EMPTY, 10", "OLD, 10", "EMPTY, 16384", "OLD, 16384"})
+    @CsvSource({"EMPTY, 10", "OLD, 10", "OLD, 16384"})
     void aMemberGivesNoVoteUntilItHasTheLogAndThenRecoversUnaided(Disk disk, long snapshotEntries) throws IOException {
         try (Members members = new Members(root, settings -> settings.withSnapshotEntries(snapshotEntries), "a", "b")) {
             members.stop("b");

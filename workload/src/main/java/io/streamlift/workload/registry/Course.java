@@ -131,7 +131,9 @@ final class Course {
             long killed = clock.now();
             ProcessHandle.of(leader.pid().orElseThrow()).ifPresent(ProcessHandle::destroyForcibly);
             crowd.any().awaitCommit();
-            failover = Math.max(failover, RunClock.seconds(clock.now() - killed));
+            double seconds = RunClock.seconds(clock.now() - killed);
+            display.say("  the next commit came after " + JsonReport.number(seconds) + " s");
+            failover = Math.max(failover, seconds);
             leader.kill();
             rejoin = Math.max(rejoin, timed(() -> serve(List.of(leader))));
         }
