@@ -27,12 +27,16 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What Ratis calls. The log and the snapshots are the only durable state: the working store is linked afresh from the
  * latest snapshot at every start.
  */
 final class RatisStateMachine extends BaseStateMachine {
+    private static final Logger LOG = LoggerFactory.getLogger(RatisStateMachine.class);
+
     /** The leader's own process gets the very object back, so replies are never encoded for Ratis. */
     record Replies(List<RegistryReply> replies) implements Message {
         @Override
@@ -162,6 +166,11 @@ final class RatisStateMachine extends BaseStateMachine {
         snapshots.adoptInstalled();
         load();
         releaseReaders();
+    }
+
+    @Override
+    public void notifyLeaderReady() {
+        LOG.info("this member leads the registry");
     }
 
     @Override

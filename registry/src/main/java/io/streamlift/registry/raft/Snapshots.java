@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -32,6 +33,9 @@ final class Snapshots implements StateMachineStorage {
 
     /** The older ones may still be on their way to a member that lags. */
     private static final int KEPT = 3;
+
+    /** 500 MB a second. A member that is stopping waits for this. */
+    private static final long DELETING_NANOS_PER_BYTE = 2;
 
     private final Path scratch;
     private @Nullable Path directory;
@@ -74,8 +78,18 @@ final class Snapshots implements StateMachineStorage {
         force(requireNonNull(directory));
         List<TermIndex> all = rescan();
         for (TermIndex old : all.subList(0, Math.max(0, all.size() - KEPT))) {
-            FileUtils.deleteFully(pathOf(old));
+            deleteGently(pathOf(old));
         }
+    }
+
+    /** A snapshot may hold the last links to all the inputs of a large compaction, and whoever shares the disk waits while they are freed. */
+    private static void deleteGently(Path snapshot) throws IOException {
+        for (Path file : filesOf(snapshot)) {
+            long freedBytes = Files.getAttribute(file, "unix:nlink").equals(1) ? Files.size(file) : 0;
+            Files.delete(file);
+            LockSupport.parkNanos(freedBytes * DELETING_NANOS_PER_BYTE);
+        }
+        FileUtils.deleteFully(snapshot);
     }
 
     /** Ratis does not flush a snapshot that it has received, before it drops the older ones and the log for it. */

@@ -7,6 +7,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.streamlift.registry.wire.RegistryTls;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -22,6 +23,10 @@ public final class RegistryServer implements AutoCloseable {
     private final Consumer<String> onFailure;
     private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(
             NETWORK_THREADS, new DefaultThreadFactory("registry-net", true), NioIoHandler.newFactory());
+    /** Raft's own, since sending a thousand nodes a new view holds the others up for longer than followers wait. */
+    private final EventLoopGroup raftLoop = new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("registry-wires", true), NioIoHandler.newFactory());
+
     private final Member member;
     private final Port port;
     private final Admission admission;
@@ -33,7 +38,7 @@ public final class RegistryServer implements AutoCloseable {
         this.directory = directory;
         this.onFailure = onFailure;
         SslContext calling = RegistryTls.calling(settings.tls());
-        member = new Member(settings, directory, new Wires(loops.next(), calling), this::fail);
+        member = new Member(settings, directory, new Wires(raftLoop.next(), calling), this::fail);
         try {
             port = new Port(settings.listen(), settings.tls(), loops, new Service(member)::answer);
         } catch (IOException e) {
@@ -89,7 +94,9 @@ public final class RegistryServer implements AutoCloseable {
     }
 
     private void stopNetwork() {
-        var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        for (EventLoopGroup group : List.of(loops, raftLoop)) {
+            var _ = group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        }
     }
 
     private void fail(String what, Throwable cause) {

@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.LogEnd;
 import io.streamlift.registry.wire.Peer;
+import io.streamlift.registry.wire.Standing;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -34,7 +36,8 @@ class ReplicatedRegistryTest {
 
     private final Map<String, ReplicatedRegistry> byAddress = new ConcurrentHashMap<>();
     private final AtomicInteger refusedVotes = new AtomicInteger();
-    private volatile boolean cut;
+    private final AtomicInteger lostVoteRequests = new AtomicInteger();
+    private final Set<String> cutOff = ConcurrentHashMap.newKeySet();
 
     @TempDir
     Path root;
@@ -42,14 +45,18 @@ class ReplicatedRegistryTest {
     private ReplicatedRegistry start(int index, Floor floor) throws IOException {
         Peer peer = PEERS.get(index);
         RaftSetup setup = new RaftSetup(root.resolve(peer.name()), GROUP, peer.id(), PEERS, floor, 1000, 1);
-        ReplicatedRegistry member = new ReplicatedRegistry(setup, this::carry, (_, _) -> {});
+        ReplicatedRegistry member =
+                new ReplicatedRegistry(setup, (to, message) -> carry(peer.address(), to, message), (_, _) -> {});
         byAddress.put(peer.address(), member);
         return member;
     }
 
-    private CompletableFuture<byte[]> carry(String address, Call.Raft message) {
+    private CompletableFuture<byte[]> carry(String from, String address, Call.Raft message) {
         ReplicatedRegistry member = byAddress.get(address);
-        if (cut || member == null) {
+        if (cutOff.contains(from) && message.kind() == Call.Raft.Kind.VOTE) {
+            lostVoteRequests.incrementAndGet();
+        }
+        if (cutOff.contains(from) || cutOff.contains(address) || member == null) {
             return CompletableFuture.failedFuture(new IOException("cut off"));
         }
         return member.raft().receive(message).whenComplete((_, failure) -> {
@@ -89,8 +96,23 @@ class ReplicatedRegistryTest {
                 .orElse(false));
         ReplicatedRegistry leader = leader().orElseGet(() -> requireNonNull(byAddress.get("a:1")));
 
-        cut = true;
+        cutOff.addAll(byAddress.keySet());
         assertThatThrownBy(() -> leader.raft().catchUp().join()).isInstanceOf(CompletionException.class);
+    }
+
+    @Test
+    void aFollowerThatIsCutOffRaisesNoTermThatWouldDeposeTheLeader() throws Exception {
+        start(0, Floor.NONE);
+        start(1, Floor.NONE);
+        await(() -> leader().isPresent());
+        RaftDivision follower = start(2, Floor.NONE).raft();
+        await(() -> follower.knowsLeader() && follower.appliedIndex() > 0);
+        Peer peer = PEERS.get(2);
+
+        cutOff.add(peer.address());
+        long term = follower.standing(peer, Standing.Phase.RUNNING).term();
+        await(() -> lostVoteRequests.get() >= 8);
+        assertThat(follower.standing(peer, Standing.Phase.RUNNING).term()).isEqualTo(term);
     }
 
     @Test
