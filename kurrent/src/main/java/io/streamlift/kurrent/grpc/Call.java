@@ -70,7 +70,8 @@ public final class Call {
                 .addListener(write -> {
                     account.release(bytes);
                     if (write.isSuccess()) {
-                        sent.run();
+                        // Later, because this is inside a flush, and what it runs may send.
+                        thread().execute(sent);
                     }
                 });
     }

@@ -11,7 +11,6 @@ import io.netty.handler.codec.http2.Http2FrameCodec;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2Settings;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.ReferenceCountUtil;
@@ -42,7 +41,6 @@ public final class GrpcServer {
 
     private static final int SILENCE_SECONDS = 60;
     private static final int RESET_WINDOW_SECONDS = 10;
-    private static final int MAX_WRITES_A_FLUSH = 256;
 
     private final Function<Call, Receiver> methods;
     private final Memory memory;
@@ -67,7 +65,7 @@ public final class GrpcServer {
                 .build();
         AtomicInteger refused = new AtomicInteger();
         connection.addLast(
-                new FlushConsolidationHandler(MAX_WRITES_A_FLUSH, true),
+                new LateFlush(),
                 new IdleStateHandler(SILENCE_SECONDS, 0, 0),
                 codec,
                 new Http2MultiplexHandler(new ChannelInitializer<>() {
