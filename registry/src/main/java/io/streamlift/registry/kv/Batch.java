@@ -33,10 +33,6 @@ public final class Batch {
         }
     }
 
-    public boolean isEmpty() {
-        return changes.isEmpty();
-    }
-
     public List<Change> changes() {
         return Collections.unmodifiableList(changes);
     }

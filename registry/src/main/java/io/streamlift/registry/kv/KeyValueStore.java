@@ -6,8 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Byte keys in unsigned order. A crash takes the store back to just after some write, no earlier than the last
- * {@link #flush}, in all families at once.
+ * Byte keys in unsigned order. A crash takes the store back to just after some write, in all families at once.
  *
  * <p>Every method may block, and throws {@link DamagedException} for corrupt files or {@link UncheckedIOException}
  * when the disk fails. Arrays passed in or handed out must not be changed afterwards.
@@ -23,9 +22,6 @@ public interface KeyValueStore extends AutoCloseable {
 
     /** Applies the changes in order, all or none. */
     void write(Batch batch);
-
-    /** Makes everything written so far durable. */
-    void flush();
 
     /** Releases the store without flushing it. No call may be under way and no cursor open. */
     @Override

@@ -45,9 +45,6 @@ public final class MemoryStore implements KeyValueStore {
         }
     }
 
-    @Override
-    public void flush() {}
-
     /** Does nothing: the contents outlive a process, as a disk's do. */
     @Override
     public void close() {}

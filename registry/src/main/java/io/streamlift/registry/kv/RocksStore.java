@@ -115,8 +115,8 @@ public final class RocksStore implements KeyValueStore {
         }
     }
 
-    @Override
-    public void flush() {
+    /** Makes everything written so far durable. */
+    void flush() {
         try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
             db.flush(options, allHandles);
         } catch (RocksDBException e) {

@@ -23,10 +23,6 @@ public final class Placement {
                 ring.sites().stream().filter(site -> allowed.test(site.id())).toList());
     }
 
-    public boolean contains(int node) {
-        return ring.contains(node);
-    }
-
     public boolean accepts(int node) {
         return ring.accepts(node);
     }

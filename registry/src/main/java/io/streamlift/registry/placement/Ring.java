@@ -49,7 +49,7 @@ final class Ring {
         return Arrays.stream(places).map(Place::site).toList();
     }
 
-    boolean contains(int node) {
+    private boolean contains(int node) {
         return node < indexById.length && indexById[node] >= 0;
     }
 

@@ -59,6 +59,7 @@ public final class RaftDivision implements AutoCloseable {
     private final RatisStateMachine machine;
     private final Carrier carrier;
     private final Transport transport;
+    private final Inbox inbox;
     private final Rounds rounds = new Rounds();
     private final RaftGroupId group;
     private final List<Peer> founders;
@@ -71,7 +72,7 @@ public final class RaftDivision implements AutoCloseable {
         this.carrier = carrier;
         founders = setup.founders();
         group = RaftGroupId.valueOf(setup.group());
-        transport = new Transport(carrier, setup.floor(), machine);
+        transport = new Transport(carrier, setup.floor());
         boolean founder = founders.stream().anyMatch(peer -> peer.id().equals(setup.id()));
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(setup.id()))
@@ -89,6 +90,7 @@ public final class RaftDivision implements AutoCloseable {
             stopServer();
             throw e;
         }
+        inbox = new Inbox(division, machine, transport);
     }
 
     /** Takes a message from another member. Fails if it is refused. */
@@ -98,7 +100,7 @@ public final class RaftDivision implements AutoCloseable {
                     .thenApply(index ->
                             ByteBuffer.allocate(Long.BYTES).putLong(index).array());
         }
-        return transport.receive(division, message);
+        return inbox.receive(message);
     }
 
     Vigil newVigil() {
@@ -232,6 +234,7 @@ public final class RaftDivision implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        inbox.close();
         stopServer();
         // If Ratis had begun to close by itself, it may not have let go of the directory yet.
         long deadline = System.nanoTime() + CLOSE_NANOS;

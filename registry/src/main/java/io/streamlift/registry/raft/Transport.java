@@ -8,13 +8,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.Map;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -33,37 +29,14 @@ import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.ProtoUtils;
 
-/**
- * Raft's messages in and out, in place of Ratis's gRPC. Every message passes the member's {@link Floor} here, and is
- * refused if it was meant for another id, neither of which Ratis would check.
- */
+/** Sends Raft's messages, in place of Ratis's gRPC, and keeps the member's {@link Floor}. They arrive at an {@link Inbox}. */
 final class Transport implements RaftServerRpc {
-    /** Each leader has two messages under way at most, and each follower one. */
-    private static final int QUEUED_MESSAGES = 64;
-
-    /** About a tenth of a second of work. */
-    private static final int MAX_UNAPPLIED = 8;
-
-    private static final long HOLD_MILLIS = 30_000;
-
     private final Carrier carrier;
-    private final RatisStateMachine machine;
-    private final Donor donor = new Donor();
     private final Map<RaftPeerId, String> addresses = new ConcurrentHashMap<>();
-
-    /** One thread, since Ratis writes to disk in these calls and they must keep their order. */
-    private final ExecutorService inbox = new ThreadPoolExecutor(
-            1,
-            1,
-            0,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(QUEUED_MESSAGES),
-            Thread.ofPlatform().name("registry-raft-inbox").daemon().factory());
 
     private volatile Floor floor;
 
-    Transport(Carrier carrier, Floor floor, RatisStateMachine machine) {
-        this.machine = machine;
+    Transport(Carrier carrier, Floor floor) {
         this.carrier = carrier;
         this.floor = floor;
     }
@@ -81,69 +54,6 @@ final class Transport implements RaftServerRpc {
         return address == null
                 ? CompletableFuture.failedFuture(new IOException("no address is known for " + to))
                 : carrier.carry(address, new Call.Raft(to.toString(), kind, payload));
-    }
-
-    /** Fails if the message is refused. */
-    CompletableFuture<byte[]> receive(RaftServer.Division division, Call.Raft message) {
-        return CompletableFuture.completedFuture(message)
-                .thenComposeAsync(
-                        _ -> {
-                            try {
-                                return message.kind() == Call.Raft.Kind.COPY
-                                        ? CompletableFuture.completedFuture(
-                                                donor.give(division, Copy.Want.decode(message.payload()))
-                                                        .encode())
-                                        : handle(division, message).thenApply(MessageLite::toByteArray);
-                            } catch (IOException e) {
-                                return CompletableFuture.failedFuture(e);
-                            }
-                        },
-                        inbox);
-    }
-
-    private CompletableFuture<? extends MessageLite> handle(RaftServer.Division division, Call.Raft message)
-            throws IOException {
-        RaftServer server = division.getRaftServer();
-        return switch (message.kind()) {
-            case VOTE -> {
-                RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(message.payload());
-                requireVoteAllowed(Logs.end(division), request);
-                // Ratis would ignore the vote of a founder that has been sent nothing yet, though it has forgotten
-                // nothing.
-                yield CompletableFuture.completedFuture(
-                        server.requestVote(request).toBuilder().clearLastEntry().build());
-            }
-            case APPEND, URGENT_APPEND -> {
-                AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(message.payload());
-                require(floor.allowsLeader(request.getLeaderTerm()), "the leader's term is over");
-                int owed = message.kind() == Call.Raft.Kind.APPEND ? 2 * request.getEntriesCount() : 0;
-                long enough = machine.getLastAppliedTermIndex().getIndex() + owed;
-                yield server.appendEntriesAsync(request)
-                        .thenCompose(reply -> request.getEntriesCount() == 0
-                                ? CompletableFuture.completedFuture(reply)
-                                : acknowledge(division, reply, enough));
-            }
-            case SNAPSHOT -> {
-                InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(message.payload());
-                require(floor.allowsLeader(request.getLeaderTerm()), "the leader's term is over");
-                yield CompletableFuture.completedFuture(server.installSnapshot(request));
-            }
-            case READ, COPY -> throw new IOException("that is not Ratis's to answer");
-        };
-    }
-
-    /**
-     * A follower whose log ran ahead of its state could be elected, and would then serve nobody until it had applied it all. So it
-     * answers only once it has nearly caught up, or has applied {@code enough} to be gaining: the leader may depend on it.
-     */
-    private CompletableFuture<AppendEntriesReplyProto> acknowledge(
-            RaftServer.Division division, AppendEntriesReplyProto reply, long enough) {
-        // Ratis acknowledges entries that are sent a second time at once, even if their first write is still under way.
-        if (reply.getMatchIndex() > division.getRaftLog().getFlushIndex()) {
-            return CompletableFuture.failedFuture(new IOException("the entries are not on disk yet"));
-        }
-        return machine.whenApplied(Math.min(enough, reply.getFollowerCommit() - MAX_UNAPPLIED), HOLD_MILLIS)
-                .thenApply(_ -> reply);
     }
 
     @Override
@@ -192,21 +102,16 @@ final class Transport implements RaftServerRpc {
         }
     }
 
-    private void requireVoteAllowed(LogEnd own, RequestVoteRequestProto request) throws IOException {
-        require(
-                floor.allowsVote(own, request.getCandidateTerm(), request.getPreVote()),
-                "the vote could contradict what this member has forgotten");
+    /** Holds for this member's own candidacy as for another's. */
+    void requireVoteAllowed(LogEnd own, RequestVoteRequestProto request) throws IOException {
+        if (!floor.allowsVote(own, request.getCandidateTerm(), request.getPreVote())) {
+            throw new IOException("the vote could contradict what this member has forgotten");
+        }
     }
 
     private static LogEnd candidateLog(RequestVoteRequestProto request) {
         TermIndexProto last = request.getCandidateLastEntry();
         return last.getTerm() == 0 ? LogEnd.EMPTY : new LogEnd(last.getTerm(), last.getIndex() + 1);
-    }
-
-    private static void require(boolean allowed, String otherwise) throws IOException {
-        if (!allowed) {
-            throw new IOException(otherwise);
-        }
     }
 
     @Override
@@ -237,6 +142,6 @@ final class Transport implements RaftServerRpc {
 
     @Override
     public void close() {
-        inbox.shutdown();
+        // The connections are the carrier's, and outlast this run of Ratis.
     }
 }

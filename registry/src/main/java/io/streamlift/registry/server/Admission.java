@@ -12,7 +12,6 @@ import io.streamlift.registry.wire.Standing;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -123,7 +122,7 @@ final class Admission implements Runnable {
     private boolean adjustTimeouts(Standing own, Member.Run run) {
         patience.sawLeader(run.raft().knowsLeader(), own.term(), nowMillis());
         if (patience.observe(run.raft().appliedIndex(), nowMillis())) {
-            long running = ofSameRegistry(own, neighbours.probe(own, SLOW_PROBE_MILLIS)).stream()
+            long running = Standings.ofSameRegistry(own, neighbours.probe(own, SLOW_PROBE_MILLIS)).stream()
                     .filter(Standing::isRunning)
                     .count();
             if (2 * running > own.voters().size()) {
@@ -142,7 +141,7 @@ final class Admission implements Runnable {
         Optional<Standing> foundedWithUs = answers.stream()
                 .filter(other -> other.voters().contains(own.peer()))
                 .findAny();
-        Optional<Standing> leader = leaderAmong(answers);
+        Optional<Standing> leader = Standings.leaderAmong(answers);
         if (foundedWithUs.isPresent()) {
             found(foundedWithUs.get().group(), foundedWithUs.get().voters());
         } else if (leader.isPresent()) {
@@ -153,11 +152,11 @@ final class Admission implements Runnable {
             String ids = founders.stream().map(Peer::id).sorted().collect(Collectors.joining(","));
             found(UUID.nameUUIDFromBytes(ids.getBytes(StandardCharsets.UTF_8)), founders);
         } else if (answers.stream().anyMatch(Standing::hasData)) {
-            Survey survey = new Survey(ofOneRegistry(answers));
+            Survey survey = new Survey(Standings.ofOneRegistry(answers));
             if (survey.floor().isPresent() && survey.seatFor(own).isPresent()) {
                 member.enter(survey.best().group());
             } else {
-                waitFor(obstacleIn(survey));
+                waitFor(survey.obstacle());
             }
         } else {
             waitFor(
@@ -170,8 +169,8 @@ final class Admission implements Runnable {
 
     private void stepWaiting(Standing own, Member.Run run) throws IOException {
         Collection<Standing> everyone = neighbours.probe(own);
-        List<Standing> answers = ofSameRegistry(own, everyone);
-        Optional<Standing> leader = leaderAmong(answers);
+        List<Standing> answers = Standings.ofSameRegistry(own, everyone);
+        Optional<Standing> leader = Standings.leaderAmong(answers);
         if (leader.isPresent() && !leader.get().voters().contains(own.peer())) {
             // The old id is given up only once it counts no more.
             if (join(leader.get(), run, false)) {
@@ -181,7 +180,7 @@ final class Admission implements Runnable {
             }
             return;
         }
-        if (answers.size() == 1 && leaderAmong(everyone).isPresent()) {
+        if (answers.size() == 1 && Standings.leaderAmong(everyone).isPresent()) {
             throw new IOException("the data directory " + directory.path()
                     + " belongs to another registry than the one at " + settings.members());
         }
@@ -189,7 +188,7 @@ final class Admission implements Runnable {
         Optional<Floor> floor = survey.floor();
         Optional<Peer> seat = survey.seatFor(own);
         if (floor.isEmpty() || seat.isEmpty()) {
-            waitFor(obstacleIn(survey));
+            waitFor(survey.obstacle());
         } else if ((leader.isPresent() && survey.isVoter(own))
                 || copy(run, survey.best().peer(), floor.get().log())) {
             obstacle = CATCHING_UP;
@@ -216,31 +215,21 @@ final class Admission implements Runnable {
         }
     }
 
-    private static String obstacleIn(Survey survey) {
-        if (!survey.missing().isEmpty()) {
-            return "its disk may be old, so it waits to compare logs with " + survey.missing()
-                    + ". Start them, even on empty directories; if that cannot be done, vouch for this directory";
-        }
-        return survey.floor().isEmpty()
-                ? "no majority of the members has its data"
-                : "it waits for a leader to be elected";
-    }
-
     private void stepRunning(Standing own, Member.Run run) throws IOException {
         if (!joining && run.raft().hasCaughtUp() && run.raft().knowsLeader()) {
             voting();
             return;
         }
-        List<Standing> answers = ofSameRegistry(own, neighbours.probe(own));
+        List<Standing> answers = Standings.ofSameRegistry(own, neighbours.probe(own));
         Survey survey = new Survey(answers);
         // The log that set the floor may have lost its unflushed end since, or its disk.
         survey.floor().map(run.raft().floor()::lowest).ifPresent(run.raft()::setFloor);
-        Optional<Standing> leader = leaderAmong(answers);
+        Optional<Standing> leader = Standings.leaderAmong(answers);
         if (leader.isEmpty()) {
             if (mustCopy(own, run, survey)) {
                 standBy();
             } else if (!obstacle.isEmpty()) {
-                waitFor(obstacleIn(survey));
+                waitFor(survey.obstacle());
             }
         } else if (joining) {
             if (join(leader.get(), run, true)) {
@@ -294,22 +283,5 @@ final class Admission implements Runnable {
             complainedNanos = System.nanoTime();
             LOG.warn("member '{}' does not vote yet: {}", settings.name(), reason);
         }
-    }
-
-    /** A blank member has only its settings to tell it which registry is meant. */
-    private static List<Standing> ofOneRegistry(Collection<Standing> answers) {
-        return ofSameRegistry(new Survey(answers).best(), answers);
-    }
-
-    private static List<Standing> ofSameRegistry(Standing own, Collection<Standing> answers) {
-        return answers.stream()
-                .filter(other -> !other.hasData() || other.group().equals(own.group()))
-                .toList();
-    }
-
-    private static Optional<Standing> leaderAmong(Collection<Standing> answers) {
-        return answers.stream()
-                .filter(other -> other.phase() == Standing.Phase.LEADING)
-                .max(Comparator.comparingLong(Standing::term));
     }
 }

@@ -60,6 +60,15 @@ final class Survey {
                         .orElse(LogEnd.EMPTY)));
     }
 
+    /** For the operator: why a member that has had these answers does not vote yet. */
+    String obstacle() {
+        if (!missing().isEmpty()) {
+            return "its disk may be old, so it waits to compare logs with " + missing()
+                    + ". Start them, even on empty directories; if that cannot be done, vouch for this directory";
+        }
+        return floor().isEmpty() ? "no majority of the members has its data" : "it waits for a leader to be elected";
+    }
+
     boolean isVoter(Standing answer) {
         return answer.hasData() && names(best, answer.peer());
     }

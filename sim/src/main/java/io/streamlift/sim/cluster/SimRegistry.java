@@ -211,7 +211,6 @@ public final class SimRegistry {
     private List<RegistryReply> apply(List<RegistryRequest> requests) {
         List<RegistryReply> replies =
                 state.apply(state.position() + 1, new Command(clusterId, clock.wallMillis(), requests));
-        store.flush();
         String failure = state.failure();
         if (failure != null) {
             throw new Violation("registry", failure);

@@ -1,0 +1,116 @@
+package io.streamlift.registry.raft;
+
+import io.streamlift.registry.wire.Call;
+import java.io.IOException;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/** Hands the messages of other members to Ratis, as far as this member's {@link Floor} allows. */
+final class Inbox {
+    /** Each leader has two messages under way at most, and each follower one. */
+    private static final int QUEUED_MESSAGES = 64;
+
+    /** About a tenth of a second of work. */
+    private static final int MAX_UNAPPLIED = 8;
+
+    private static final long HOLD_MILLIS = 30_000;
+
+    private final RaftServer.Division division;
+    private final RatisStateMachine machine;
+    private final Transport transport;
+    private final Donor donor = new Donor();
+
+    /** One thread, since Ratis writes to disk in these calls and they must keep their order. */
+    private final ExecutorService thread = new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(QUEUED_MESSAGES),
+            Thread.ofPlatform().name("registry-raft-inbox").daemon().factory());
+
+    Inbox(RaftServer.Division division, RatisStateMachine machine, Transport transport) {
+        this.division = division;
+        this.machine = machine;
+        this.transport = transport;
+    }
+
+    /** Fails if the message is refused. */
+    CompletableFuture<byte[]> receive(Call.Raft message) {
+        return CompletableFuture.completedFuture(message)
+                .thenComposeAsync(
+                        _ -> {
+                            try {
+                                return message.kind() == Call.Raft.Kind.COPY
+                                        ? CompletableFuture.completedFuture(
+                                                donor.give(division, Copy.Want.decode(message.payload()))
+                                                        .encode())
+                                        : handle(message).thenApply(MessageLite::toByteArray);
+                            } catch (IOException e) {
+                                return CompletableFuture.failedFuture(e);
+                            }
+                        },
+                        thread);
+    }
+
+    private CompletableFuture<? extends MessageLite> handle(Call.Raft message) throws IOException {
+        RaftServer server = division.getRaftServer();
+        return switch (message.kind()) {
+            case VOTE -> {
+                RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(message.payload());
+                transport.requireVoteAllowed(Logs.end(division), request);
+                // Ratis would ignore a vote from an empty log, which here can only be a founder's.
+                yield CompletableFuture.completedFuture(
+                        server.requestVote(request).toBuilder().clearLastEntry().build());
+            }
+            case APPEND, URGENT_APPEND -> {
+                AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(message.payload());
+                requireLeaderAllowed(request.getLeaderTerm());
+                int owed = message.kind() == Call.Raft.Kind.APPEND ? 2 * request.getEntriesCount() : 0;
+                long enough = machine.getLastAppliedTermIndex().getIndex() + owed;
+                yield server.appendEntriesAsync(request)
+                        .thenCompose(reply -> request.getEntriesCount() == 0
+                                ? CompletableFuture.completedFuture(reply)
+                                : acknowledge(reply, enough));
+            }
+            case SNAPSHOT -> {
+                InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(message.payload());
+                requireLeaderAllowed(request.getLeaderTerm());
+                yield CompletableFuture.completedFuture(server.installSnapshot(request));
+            }
+            case READ, COPY -> throw new IOException("that is not Ratis's to answer");
+        };
+    }
+
+    /**
+     * A follower whose log ran ahead of its state could be elected, and would then serve nobody until it had applied it all. So it
+     * answers only once it has nearly caught up, or has applied {@code enough} to be gaining: the leader may depend on it.
+     */
+    private CompletableFuture<AppendEntriesReplyProto> acknowledge(AppendEntriesReplyProto reply, long enough) {
+        // Ratis acknowledges entries that are sent a second time at once, even if their first write is still under way.
+        if (reply.getMatchIndex() > division.getRaftLog().getFlushIndex()) {
+            return CompletableFuture.failedFuture(new IOException("the entries are not on disk yet"));
+        }
+        return machine.whenApplied(Math.min(enough, reply.getFollowerCommit() - MAX_UNAPPLIED), HOLD_MILLIS)
+                .thenApply(_ -> reply);
+    }
+
+    private void requireLeaderAllowed(long term) throws IOException {
+        if (!transport.floor().allowsLeader(term)) {
+            throw new IOException("the leader's term is over");
+        }
+    }
+
+    void close() {
+        thread.shutdown();
+    }
+}
