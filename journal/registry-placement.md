@@ -47,3 +47,18 @@ median for its replicas is taken as a lump, and its share of slots shrinks by as
 The first version made things worse: a node that shed a fifth of its slots shed a fifth of the giants, onto nodes that were also given more. A giant became one
 by being busy, and nodes report their busy slots anyway, so the registry now adds those reports up (`Growth`) and moves such slots last. It misses a giant that grew slowly,
 or from few large events. Shares in proportion to disk size were rejected on paper: a disk twice as large would bring its node twice the traffic.
+
+## Waves
+
+All of the above is about the slot table, and a wave need not follow it. So the targets that a wave would choose were computed for every slot, at factor 3 in three zones.
+The figures are the busiest node's replicas over the mean:
+
+| nodes | the least that the zones allow | an ordinary upgrade | `onto`, before | `onto`, now |
+|---|---|---|---|---|
+| 14 | 1.17 | 1.19 | 1.39 | 1.19 |
+| 20 | 1.11 | 1.14 | 1.39 | 1.14 |
+| 140 | 1.01 | 1.12 | 1.41 | 1.12 |
+
+`onto` used each variant equally often, which is the first row of the first table again. It now deals a slot table for its own nodes, so the last column is the second by
+construction; `WavesTest` checks the row for 20. A wave also filled a disk to 95% while a neighbour had room, and now spares one that is over 80%.
+It still knows nothing of a stream's bytes or traffic: two hot streams that land together are parted only by a rebalance.

@@ -34,9 +34,23 @@ and asks every voter what it may have forgotten. Whatever it voted for, a candid
 - A suspension excuses a member only once it is known to be committed. A new Ratis leader drops a half-done change's old voters, so an uncommitted one
   can be undone. The model loses an entry without this rule.
 - With two voters, a wiped one must vote, or the registry would be lost with one disk. The first tests of that failed: an old disk's log named ids that
-  had since changed, and Ratis refuses a candidate that its log does not name. Such a log is now set aside.
+  had since changed, and Ratis refuses a candidate that its log does not name. Such a log was set aside.
 
-Reading Ratis's source for this turned up two more things, neither seen in a run. Its linearizable read skips the round with the followers if the commit
+**Third: copy before voting.** The floor still let a member vote before it had caught up, if there was no leader and the candidate's log reached the floor.
+That lost nothing, but P5 says otherwise. It was listed as an exception for an empty disk among two voters; it held for an old disk among three as well.
+These were reasoned, and the last was built.
+
+1. *Wait for an operator.* Safe, but one disk would then stop a registry of two voters.
+2. *Copy the other's directory.* After a power cut the logs differ by a few entries, and the members behind would each copy a gigabyte.
+3. *Let the best member lead without votes until the other has caught up.* Every rule that rests on one leader in a term would need a new proof.
+4. *Fetch what is missing, and hand it to Ratis as if from a leader*, while the member stands by under an id with no vote (`Copier`). Nothing is acknowledged
+   and nothing committed, and Ratis forgets the pretence when it is started again. No log is set aside any more.
+
+`CatchingUpTest` plays a candidate that tells of its log and withholds it. The old code voted in all three of its cases, and the old rule fails in the model.
+The test also found that the new code waited a minute after a snapshot, since loading one woke nobody. A member that joins now has a floor too: by Ratis's
+source, it counts as a voter when it is within 256 entries. Ordinary restarts of all members now take the copying path, so it is not a rare one.
+
+Reading Ratis's source for the second design turned up two more things, neither seen in a run. Its linearizable read skips the round with the followers if the commit
 index has been confirmed before, so a leader that has just been cut off answers from the past; `Rounds` replaces it. And it flushes nothing of a received
 snapshot before it drops the log; `Snapshots.flushReceived` does.
 
