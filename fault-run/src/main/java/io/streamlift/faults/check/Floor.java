@@ -56,10 +56,13 @@ final class Floor {
 
     /**
      * An answer to a request made at {@code start} showed that nothing below the position is kept. That holds for good,
-     * unless a limit was being set just then: what the old one took meanwhile, the new one may keep.
+     * unless a limit was being set just then: what an old age took meanwhile, the new one may keep.
      */
     void observe(long position, long start, Entry answer) {
-        if (rivals(start, answer).noneMatch(limit -> limit.start() < answer.end())) {
+        boolean aged = limits.stream()
+                .anyMatch(
+                        limit -> limit.start() < answer.end() && limit.change().seconds() != Change.UNLIMITED);
+        if (!aged || rivals(start, answer).noneMatch(limit -> limit.start() < answer.end())) {
             gone.raise(position, answer);
         }
     }

@@ -198,13 +198,23 @@ final class RetentionChecks {
         }
     }
 
+    /** By P6, the retry of an append that was stored before the deletion may get its first answer instead of "deleted". */
+    private boolean isFirstAnswer(Entry.Call call, Entry.Call deletion) {
+        return call instanceof Append retry
+                && retry.outcome() == Outcome.OK
+                && sequence.writes().stream()
+                        .filter(write -> write.first().event() == retry.event())
+                        .flatMap(write -> write.storingCall().stream())
+                        .anyMatch(storing -> storing.start() < deletion.end());
+    }
+
     private void checkStaysDeleted(Entry.Call first) {
         String what = "the stream was served after it was deleted for good";
         for (Entry.Call call : history.all(Entry.Call.class)) {
             boolean served = call.outcome() == Outcome.OK
                     || call.outcome() == Outcome.CONFLICT
                     || call.outcome() == Outcome.NO_SUCH_STREAM;
-            if (call.start() > first.end() && served && !showsDeletion(call)) {
+            if (call.start() > first.end() && served && !showsDeletion(call) && !isFirstAnswer(call, first)) {
                 findings.add(Promise.P8, what, call, first);
             }
         }

@@ -59,6 +59,20 @@ class DoctoredAccessTest {
     }
 
     @Test
+    void appendsMayWaitOnlyForAConditionalChangeThatWasOutAsTheRegistryFailed() {
+        Consumer<Story> append = story -> story.failed(3, 1, ANY, Outcome.REFUSED);
+        Consumer<Story> conditional = story -> story.change(Change.delete(false, 3), Outcome.UNKNOWN);
+        Consumer<Story> plain = story -> story.change(Change.truncate(1, ANY), Outcome.UNKNOWN);
+        Consumer<Story> later = story -> story.pass(2 * SECOND);
+        Consumer<Story> read = story -> story.read(0, false, Outcome.REFUSED, List.of());
+        assertThat(during("KILL_REGISTRY", conditional.andThen(append))).isEmpty();
+        assertThat(during("KILL_REGISTRY", plain.andThen(append))).containsExactly(UNSERVED);
+        assertThat(during("KILL_REGISTRY", later.andThen(conditional).andThen(append)))
+                .containsExactly(UNSERVED);
+        assertThat(during("KILL_REGISTRY", conditional.andThen(read))).containsExactly(UNSERVED);
+    }
+
+    @Test
     void aGrpcConnectionMayBreakButNotBeGarbled() {
         assertThat(brokenBy("UNAVAILABLE: io exception")).isEmpty();
         assertThat(brokenBy("INTERNAL: http2 exception"))
@@ -89,8 +103,9 @@ class DoctoredAccessTest {
 
     private List<String> during(String episode, Consumer<Story> request) {
         Story story = new Story(dir).add(new Entry.Extended(0));
-        story.add(new Entry.Note(story.tick(), "episode", episode)).add(new Entry.Span(story.tick(), SECOND, false));
+        story.add(new Entry.Note(story.tick(), "episode", episode))
+                .add(new Entry.Span(story.tick(), 5 * SECOND, false));
         request.accept(story);
-        return story.pass(SECOND).endsWith(0, 1, 2).violations();
+        return story.pass(5 * SECOND).endsWith(0, 1, 2).violations();
     }
 }

@@ -119,6 +119,25 @@ class DoctoredDeletionsTest {
     }
 
     @Test
+    void onlyARetryOfWhatWasStoredBeforeMayStillBeAcknowledged() {
+        passes(gone(story().change(delete(true, 3), OK).acknowledged(1, 2, ANY, 1)));
+        breaks(
+                SERVED,
+                story().failed(3, 1, ANY, REFUSED).change(delete(true, ANY), OK).acknowledged(3, 1, ANY, 3));
+        breaks(
+                BEYOND,
+                story().failed(3, 1, ANY, UNKNOWN).change(delete(true, 3), OK).acknowledged(3, 1, ANY, 3));
+    }
+
+    @Test
+    void onlyWhatAnAgeTookMayReturnWhileANewLimitIsBeingSet() {
+        Story aged = story().change(limit(UNLIMITED, 5), OK).change(limit(UNLIMITED, UNLIMITED), UNKNOWN);
+        passes(ended(aged.pass(7 * SECOND).read(0).read(0, 0, 1, 2), 3));
+        Story lifted = counted().change(limit(UNLIMITED, UNLIMITED), UNKNOWN).acknowledged(4, 1, ANY, 4);
+        breaks(SHOWN, from(from(lifted, 0, 3, 4), 0, 2, 3, 4));
+    }
+
+    @Test
     void positionsMustNotBeUsedAgain() {
         Story deleted = story().change(delete(false, 3), OK, 3, 3);
         breaks("P1 two appends hold position 1", deleted.acknowledged(3, 1, ANY, 1));
