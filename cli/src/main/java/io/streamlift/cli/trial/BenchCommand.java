@@ -1,6 +1,5 @@
 package io.streamlift.cli.trial;
 
-import io.streamlift.cli.session.Output;
 import io.streamlift.workload.display.Display;
 import io.streamlift.workload.report.JsonReport;
 import io.streamlift.workload.report.Recording;
@@ -9,15 +8,10 @@ import io.streamlift.workload.run.MainJob;
 import io.streamlift.workload.run.Runner;
 import io.streamlift.workload.run.Site;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.math.BigDecimal;
-import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Commits are timed against each other with this, so its options, defaults and last lines must stay as they are. */
@@ -35,7 +29,7 @@ import picocli.CommandLine.Option;
             BenchTrials.OfFollowers.class,
             BenchRegistryCommand.class
         })
-public final class BenchCommand implements Callable<Integer> {
+public final class BenchCommand extends MeasuringCommand {
     private static final int HOT_RATE = 4000;
 
     @Option(names = "--streams", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
@@ -57,25 +51,15 @@ public final class BenchCommand implements Callable<Integer> {
             description = "The length of the warm-up, and of the phases before and after. Default: ${DEFAULT-VALUE}.")
     int seconds = 12;
 
-    @Option(names = "--dir", paramLabel = "DIR", description = "Make the cluster under DIR. Default: a temporary one.")
-    @Nullable
-    Path dir;
-
     @Option(names = "--secure", description = "Give the cluster TLS, and the load a token.")
     boolean secure;
 
-    @Mixin
-    Output output;
-
     @Override
-    public Integer call() throws IOException {
+    Map<String, Object> measure(Display display) throws IOException {
         int hotRate = Math.min(HOT_RATE, rate / 5);
         MainJob job = new MainJob(streams, nodes, rate - hotRate, hotRate, seconds);
-        PrintWriter progress = output.err();
-        Recording recording =
-                Runner.run(job.bench(), new Site.Own(dir, false, false, null, secure), Display.on(progress));
-        progress.println("\n" + Summary.text(recording) + "\n");
-        progress.flush();
+        Recording recording = Runner.run(job.bench(), new Site.Own(dir, false, false, null, secure), display);
+        output.warn("\n" + Summary.text(recording) + "\n");
 
         Recording.Wave wave = recording.waves().getFirst();
         Recording.Span after = recording.phase(MainJob.AFTER);
@@ -91,8 +75,7 @@ public final class BenchCommand implements Callable<Integer> {
         figures.put("append_p99_after_ms", appendP99(after));
         figures.put("streams_upgraded_per_second", Math.round(wave.streamsPerSecond()));
         figures.put("appends_per_server_cpu_second", Math.round(after.appendsPerCpuSecond()));
-        output.figures(figures);
-        return recording.verdict().passed() ? 0 : 1;
+        return figures;
     }
 
     private static BigDecimal appendP99(Recording.Span span) {

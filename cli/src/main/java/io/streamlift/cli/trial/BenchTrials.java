@@ -1,6 +1,5 @@
 package io.streamlift.cli.trial;
 
-import io.streamlift.cli.session.Output;
 import io.streamlift.workload.display.Display;
 import io.streamlift.workload.format.WorkloadFile;
 import io.streamlift.workload.trial.Followers;
@@ -13,11 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -28,24 +23,12 @@ final class BenchTrials {
 
     private BenchTrials() {}
 
-    abstract static class TrialCommand implements Callable<Integer> {
-        @Option(
-                names = "--dir",
-                paramLabel = "DIR",
-                description = "Make the cluster under DIR. Default: a temporary one.")
-        @Nullable
-        Path dir;
-
-        @Mixin
-        Output output;
-
+    abstract static class TrialCommand extends MeasuringCommand {
         abstract Trial trial() throws IOException;
 
         @Override
-        public Integer call() throws IOException {
-            Map<String, Object> figures = trial().run(dir, Display.on(output.err()));
-            output.figures(figures);
-            return Objects.equals(figures.get("passed"), true) ? 0 : 1;
+        Map<String, Object> measure(Display display) throws IOException {
+            return trial().run(dir, display);
         }
 
         static int positive(String option, int value) {
