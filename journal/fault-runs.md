@@ -62,3 +62,18 @@ In five (12345, 32619, 65255, 77223, 87812) an empty page was held to the end fr
 record at the read's end. Each was traced, and each correction changes nothing unless a loss has been excused. The reviewer proposed both, and the system's author checked and made them.
 
 Before that, the review's seeds had found a real fault (4480): appends that were written but not committed when a count was loosened hid events that then came back. Such a change now waits for them.
+
+## Review of the scenarios that changed with unopposed ballots
+
+By someone who wrote neither the change nor those scenarios, and who compared the code with the [model](../spec/README.md) too. No rule differed.
+
+| what changed | verdict |
+|---|---|
+| `FiveStepsTest` grows a long stream, since a short one is no longer synced | As strict. The assertions are the same, and the short stream has a test of its own. |
+| `Move` counts a joint mark as the first sign of the joint step | Needed, since a lone owner asks for no votes. But it comes after the owner's promise is flushed, so a crash during that flush was no longer aimed at. Now it is, by the owner's counter. |
+| `CrashAtEachStepTest` has a short and a long origin at factor 1 | Every old case is kept. **But no case reached term 0 after a promotion**, because the owner always left, and none checked which path it had taken. Sixty more cases keep the owner, and crash each party at six moments on both paths. Every case now asserts its path. |
+| `ChangeInDoubtTest`: with the registry stopped in mid-change, appends had to go on; now they must wait if the change relies on the end | **Less strict, and not because the test was wrong about the promise.** While such a change may still land, taking an append breaks P1, as the model shows, so this design cannot pass the old form. Reads must still go on, and so must appends after a plain truncation. The wait is an exception to "settled streams need no registry", which `docs/guarantees.md` now states. |
+| `ChangeInDoubtTest`: an only node that restarted in mid-change had to serve with no registry; now only once that is back | **Less strict**, and a second such exception. It also asked nothing of the node meanwhile. Now an append must be held, and a read is judged by the checker. |
+
+Added as well: `UnopposedTest`, in which others are elected before the owner learns of its promotion, and a member that is behind takes over a joint ballot; three planted bugs, each caught as P1;
+and `SeedsTest` requires the seeds to reach both new branches. No scenario guards the rule that a restarted member of `next` must reach the commit point: only [the model](model.md) does.

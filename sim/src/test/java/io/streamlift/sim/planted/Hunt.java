@@ -16,14 +16,15 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The part of {@code bin/planted-bugs} that runs whatever build is on the class path, and judges how it fails.
  *
  * <p>Its arguments are the promises that should break, with commas between them, and then any number of trials: a
- * scenario as {@code Class.method}, or a number of seeds. For each it prints the verdict, the check, the place and the
- * evidence, with tabs between them.
+ * scenario as {@code Class.method}, or {@code Class.method.CONSTANT} if it takes an enum, or a number of seeds. For each
+ * it prints the verdict, the check, the place and the evidence, with tabs between them.
  */
 final class Hunt {
     /** A planted bug can make the code spin, which no simulated clock would notice. */
@@ -53,14 +54,21 @@ final class Hunt {
     }
 
     private static @Nullable Throwable play(String scenario) throws ReflectiveOperationException {
-        int dot = scenario.indexOf('.');
-        Class<?> type = Class.forName("io.streamlift.sim.scenario." + scenario.substring(0, dot));
+        String[] names = scenario.split("\\.", 3);
+        Class<?> type = Class.forName("io.streamlift.sim.scenario." + names[0]);
         Constructor<?> constructor = type.getDeclaredConstructor();
-        Method method = type.getDeclaredMethod(scenario.substring(dot + 1));
+        Method method = Stream.of(type.getDeclaredMethods())
+                .filter(each -> each.getName().equals(names[1]))
+                .findAny()
+                .orElseThrow(() -> new NoSuchMethodException(scenario));
+        Object[] arguments = Stream.of(method.getParameterTypes())
+                .flatMap(parameter -> Stream.of(parameter.getEnumConstants()))
+                .filter(constant -> constant.toString().equals(names[2]))
+                .toArray();
         constructor.setAccessible(true);
         method.setAccessible(true);
         try {
-            method.invoke(constructor.newInstance());
+            method.invoke(constructor.newInstance(), arguments);
             return null;
         } catch (InvocationTargetException e) {
             return e.getCause();

@@ -14,7 +14,6 @@ import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -49,8 +48,7 @@ class ChangeInDoubtTest {
     private final SimStream stream = cluster.createStreamOn("a");
     private final SimClient deleter = cluster.addClient();
 
-    @BeforeEach
-    void writeAndGrow() {
+    ChangeInDoubtTest() {
         cluster.registry()
                 .administer(new AdminRequest.SetGracePeriod(ofMinutes(60).toMillis()));
         stream.appendAndAwaitAck("0", "1");
@@ -123,9 +121,13 @@ class ChangeInDoubtTest {
         a.start();
         cluster.runUntil(a::isServing);
         cluster.registry().stop();
+        var held = stream.append("held");
+        a.door().readLast(stream, true);
         cluster.runFor(ofSeconds(3));
+        assertThat(held).isNotDone();
         cluster.registry().slowBy(ofSeconds(0));
         cluster.registry().start();
+        cluster.await(held);
 
         requireServing(kind);
     }

@@ -2,10 +2,14 @@ package io.streamlift.sim.scenario;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -31,6 +35,18 @@ class CrashAtEachStepTest {
         ON_THREE_NODES
     }
 
+    /** What a lone owner goes through if it stays in the quorum. Its promises are seen by no other node. */
+    enum Moment {
+        PROMISING_JOINT,
+        JOINT_MARK_SENT,
+        PROMOTION_ASKED,
+        PROMOTED,
+        PROMISING_TERM_0,
+        TERM_0_MARK_SENT
+    }
+
+    private final SimulatedCluster cluster = SimulatedCluster.of(SEED, "a", "b", "c", "d", "e", "f");
+
     static Stream<Arguments> cases() {
         return Stream.of(Origin.values())
                 .flatMap(origin -> Stream.of(Move.Step.values())
@@ -40,10 +56,47 @@ class CrashAtEachStepTest {
                                 .map(party -> Arguments.of(party, step, origin))));
     }
 
+    static Stream<Arguments> casesOfAnOwnerThatStays() {
+        return Stream.of(Origin.SHORT_ON_ONE_NODE, Origin.LONG_ON_ONE_NODE)
+                .flatMap(origin -> Stream.of(Moment.values())
+                        .flatMap(moment -> Stream.of(Party.values())
+                                .filter(party -> party != Party.FOLLOWER)
+                                .map(party -> Arguments.of(party, moment, origin))));
+    }
+
     @ParameterizedTest(name = "{0} at {1}, {2}")
     @MethodSource("cases")
     void theMoveEndsAndLosesNothing(Party party, Move.Step step, Origin origin) {
-        var cluster = SimulatedCluster.of(SEED, "a", "b", "c", "d", "e", "f");
+        var stream = streamFrom(origin);
+        var traffic = new Traffic(cluster, stream, ofMillis(20));
+        var move = new Move(cluster, stream, "d", "e", "f");
+        move.runTo(step);
+        assertThat(move.steps().contains(Move.Step.SYNC))
+                .isEqualTo(origin != Origin.SHORT_ON_ONE_NODE && step != Move.Step.PLAN);
+
+        crashAndFinish(party, move, traffic);
+    }
+
+    @ParameterizedTest(name = "{0} at {1}, {2}")
+    @MethodSource("casesOfAnOwnerThatStays")
+    void soItDoesAroundTheBallotsThatNobodyVotesFor(Party party, Moment moment, Origin origin) {
+        var stream = streamFrom(origin);
+        var traffic = new Traffic(cluster, stream, ofMillis(20));
+        var move = new Move(cluster, stream, "a", "d", "e");
+        switch (moment) {
+            case PROMISING_JOINT -> runUntilTheOwnerCounts("moves_joint_total");
+            case JOINT_MARK_SENT -> move.runTo(Move.Step.JOINT);
+            case PROMOTION_ASKED -> move.runTo(Move.Step.PROMOTE);
+            case PROMOTED -> move.runTo(Move.Step.SETTLE);
+            case PROMISING_TERM_0 -> runUntilTheOwnerCounts("first_terms_total");
+            case TERM_0_MARK_SENT -> runUntilTermZeroIsSent();
+        }
+        assertThat(move.steps().contains(Move.Step.SYNC)).isEqualTo(origin == Origin.LONG_ON_ONE_NODE);
+
+        crashAndFinish(party, move, traffic);
+    }
+
+    private SimStream streamFrom(Origin origin) {
         var stream = cluster.createStreamOn("a");
         if (origin == Origin.ON_THREE_NODES) {
             stream.moveAndAwaitSettled("a", "b", "c");
@@ -51,11 +104,24 @@ class CrashAtEachStepTest {
             stream.appendAndAwaitAck(Move.TOO_LONG_TO_SKIP_SYNC);
         }
         stream.appendAndAwaitAck("from before");
-        var traffic = new Traffic(cluster, stream, ofMillis(20));
-        var move = new Move(cluster, stream, "d", "e", "f");
-        move.runTo(step);
+        return stream;
+    }
 
-        crash(party, cluster);
+    private void runUntilTheOwnerCounts(String counter) {
+        cluster.runUntil(() -> cluster.node("a").stats().getOrDefault(counter, 0L) > 0);
+    }
+
+    private void runUntilTermZeroIsSent() {
+        AtomicBoolean sent = new AtomicBoolean();
+        cluster.onSentTo((_, message) -> sent.compareAndSet(
+                false,
+                message.body() instanceof StreamMessage.Replicate replicate
+                        && replicate.ballot().term() == 0));
+        cluster.runUntil(sent::get);
+    }
+
+    private void crashAndFinish(Party party, Move move, Traffic traffic) {
+        crash(party);
         cluster.runFor(ofSeconds(3));
         cluster.heal();
 
@@ -64,7 +130,7 @@ class CrashAtEachStepTest {
         cluster.healAndVerify();
     }
 
-    private static void crash(Party party, SimulatedCluster cluster) {
+    private void crash(Party party) {
         switch (party) {
             case OWNER -> cluster.node("a").crash();
             case FOLLOWER -> cluster.node("b").crash();

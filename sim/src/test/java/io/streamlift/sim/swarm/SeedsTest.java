@@ -26,6 +26,8 @@ class SeedsTest {
         assertThat(List.of(
                         "moves_promoted",
                         "moves_aborted",
+                        "moves_unsynced",
+                        "first_terms",
                         "logs_cut",
                         "appends_repeated",
                         "replicas_evicted",
