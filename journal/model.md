@@ -39,7 +39,7 @@ then confirmed by it; the others by the search.
 
 ## Rules that turned out not to be needed
 
-Each was written as a weakened rule that ought to fail, and did not. The model now does without the first three, so every run shows
+Each was written as a weakened rule that ought to fail, and did not. The model now does without the first two, so every run shows
 that they are not needed within its bounds. Code that keeps them is stricter than the model, which is safe.
 
 - **The leader's own flush before a commit.** I argued that at factor 5 a leader could commit an entry, crash without it, and then
@@ -47,8 +47,8 @@ that they are not needed within its bounds. Code that keeps them is stricter tha
   is needed is that a leader's summary includes what it has not yet flushed.
 - **No plain ballot by an unproven replica in mid-move.** In a larger quorum its needs already stop it. At factor 1 the rule for
   inherited plans does.
-- **Every member of `next` at the commit point before a promotion.** It was needed for a quorum of one, and is subsumed by asking
-  that member to be proven. Holding the joint mark is enough. So a hot stream need not hold its commits for the slowest member.
+- **Every member of `next` at the commit point before a promotion.** I concluded that holding the joint mark is enough. **That was wrong**
+  for a member that has restarted: see below. The code never dropped the rule.
 - **Sync nodes in the round that proves a replica.** This one is still in the model: the weakened form held in the two runs tried,
   and was dropped.
 
@@ -58,3 +58,24 @@ A node that crashes need not wait for a peer that was long down, provided that i
 with it, flushed, and had the registry witness this. Leaving out the comparison, the stop or the witness each loses data in the
 model. Not waiting for a *retired* id has no such witness, so it is safe only while the other disks are honest about what they
 did with it. That is the limit of one disk at a time, and a run shows it.
+
+## Unopposed ballots, and closing
+
+Three rules came later: a lone owner's joint ballot with no votes, its term 0 of the next epoch, and closing a stream before a conditional deletion.
+The search broke none of them. Term 0 is a choice in the model, beside an ordinary election, since the code may do either.
+
+Each condition is needed. Either ballot loses data if one of three takes it. Term 0 does if it is not the lowest, if it is taken two epochs on, or if it is
+taken after a restart, on an old disk. With no votes, only the witnessed plan and the abort of an inherited one protect a lone owner's joint ballot from its own
+old disk, and both weakenings fail. A deletion needs the closed ballot, its committed mark, and successors that stay closed; at factor 1 it also needs the
+registry to witness the proposer's disk and to refuse its past boots.
+
+**One of the new runs failed**: A -> BCD with B old, from an empty start. It failed with the votes put back too, so the new rules were not the cause. B acknowledges x under the joint
+ballot and is rolled back. It compares with C and D before they have heard of that ballot, and finds nothing. C gets x, and A commits it on B's old answer. B takes the mark again, A promotes
+and leaves, and B and D can elect without x. The code is safe, because of the very rule that is listed above as not needed. The earlier runs that might have shown it either
+began from `START=JOINED`, where every node already holds the joint promise and so casts doubt, or spent one of their two ballots on a sitting leader. A start in mid-story had hidden the fault, and a run that holds says nothing beyond its bounds.
+The model now has the least form of the rule: only a member that has been rolled back must reach the commit point. A leader cannot tell that from any other restart.
+Its weakening for ABC -> BCD held when first tried from a sitting leader, for want of that ballot, and fails from an empty start.
+
+Three of the runs first tried outgrew 6 GB, at 23 to 28 million states, with no failure: A -> ABC with four ballots and two events, the same with A old and local reads, and A -> ABC -> BCD
+with four ballots. The chain with B old failed after 18 million states, before the rule above was added; that failure was not traced. Those, and three more that were stopped, are in `spec/runs` with smaller bounds.
+"Marks only" has no event, which still finds a lost mark.

@@ -87,7 +87,7 @@ inline advanceCommit(b) {
 /* Acks may be reordered, so the leader is given the most favourable one, even from before a rollback. */
 inline acknowledge(b, n) {
   if
-  :: shared >= ballot[b].mark && promotes(b) && fitToOwn(n) && ackWitnessed(n) ->
+  :: shared >= ballot[b].mark && promotes(b) && fitToOwn(n) && ackWitnessed(n) && outgrewPastBoot(b, n, shared) ->
      ballot[b].reliedOn = ballot[b].reliedOn | bit(n)
   :: else
   fi;
@@ -171,7 +171,7 @@ inline vote(b, n) {
      for (i : 0 .. N - 1) { needed[i] = ballot[b].needs[i] };
      carries(b, broken(VOTES_IGNORE_NEEDS), broken(JOINT_SKIPS_OLD), false);
      if
-     :: carried && has(set, ballot[b].owner) ->
+     :: (carried || isUnopposed(b)) && has(set, ballot[b].owner) ->
         ballot[b].won = true; ballot[b].votes = 0;
         for (i : 0 .. N - 1) { ballot[b].needs[i] = 0 }
      :: else
@@ -181,17 +181,20 @@ inline vote(b, n) {
 }
 
 /* Node n learns the record of epoch e and starts ballot b in it, if the rules and the order of ballots allow. */
-inline campaign(b, n, e, joint) {
+inline campaign(b, n, e, joint, isFirst) {
   top = rankOf(e, joint, b);
-  carried = !ballot[b].rank && top > disk[n].promise && mayLead(n, e, joint);
+  carried = !isFirst;
+  for (i : 1 .. BALLOTS) { carried = carried || earnsFirstTerm(n, i, e) };
+  carried = carried && !ballot[b].rank && top > disk[n].promise && mayLead(n, e, joint);
   for (i : 1 .. BALLOTS) {
-    if :: ballot[i].rank && (i < b) != (ballot[i].rank < top) -> carried = false :: else fi
+    if :: ballot[i].rank && (i < b) != (ballot[i].rank < top) -> carried = false :: else fi;
+    if :: epochOf(i) == e && misplacesFirstTerm(b, isFirst, i) -> carried = false :: else fi
   };
   if
   :: carried ->
-     printf("> %c starts ballot %d in epoch %d, joint=%d\n", name(n), b, e, joint);
+     printf("> %c starts ballot %d in epoch %d, joint=%d, first term=%d\n", name(n), b, e, joint, isFirst);
      flush(n); resign(n); begun++;
-     disk[n].epoch = e; ballot[b].rank = top; ballot[b].owner = n; ballot[b].live = true;
+     disk[n].epoch = e; ballot[b].rank = top; ballot[b].owner = n; ballot[b].live = true; ballot[b].first = isFirst;
      if :: !broken(ASKS_BEFORE_PROMISING) -> vote(b, n) :: else fi
   :: else
   fi

@@ -49,6 +49,10 @@
 #define RETIRE 0
 #endif
 
+#ifndef CLOSING           /* after the move, if any, a leader may ask for a conditional deletion; not with Q2 */
+#define CLOSING 0
+#endif
+
 #ifndef SLOW_FLUSH        /* a leader's own flush is a step of its own, so a crash loses entries that it has sent */
 #define SLOW_FLUSH 0
 #endif
@@ -76,8 +80,8 @@
 #if Q2
 #define LAST_EPOCH 5
 #elif Q1
-#define LAST_EPOCH 3
+#define LAST_EPOCH (3 + CLOSING)
 #else
-#define LAST_EPOCH 1
+#define LAST_EPOCH (1 + CLOSING)
 #endif
 #define LOG (BALLOTS + EVENTS)

@@ -18,6 +18,7 @@ inline restart(n) {
     if :: !ballot[i].live && !mayPromote(i) -> ballot[i].reliedOn = 0 :: else fi
   };
   if :: report.pending && report.to == n -> forgetReport() :: else fi;
+  if :: isProposer(n) && !deletion.landed && !broken(DELETION_OUTLIVES_BOOT) -> forgetDeletion() :: else fi;
   if :: broken(DOUBT_IN_MEMORY) -> disk[n].waitsFor = 0 :: else fi;
   boot[n].foundPlan = (isMoving(disk[n].epoch) && (quorum[disk[n].epoch] == bit(n) || (next(disk[n].epoch) == bit(n) && epoch > disk[n].epoch)) -> disk[n].epoch : 0);
   boot[n].prover = 0; boot[n].due = 0; boot[n].toCompare = 0;

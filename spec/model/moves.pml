@@ -1,8 +1,9 @@
 /* The registry's record, and how nodes learn it. */
 
+/* After the run's last move this is any change that keeps the quorum. */
 inline plan() {
-  quorum[epoch + 1] = quorum[epoch]; epoch++;
-  printf("> the registry plans: epoch %d\n", epoch)
+  quorum[epoch + 1] = quorum[epoch]; epoch++; forgetDeletion();
+  printf("> the registry goes to epoch %d, next set %d\n", epoch, next(epoch))
 }
 
 inline settle(promoting) {

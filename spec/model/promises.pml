@@ -49,4 +49,7 @@ inline localReadsAreCommitted() {
   skip
 }
 
-inline audit() { nothingCanBeLost(); noReadIsStale(); localReadsAreCommitted() }
+/* P1: a conditional deletion takes no event that it did not know of, whether committed before it lands or after. */
+inline deletionTakesNoMore() { assert(!deletion.landed || positionOf(last(committed)) <= deletion.position) }
+
+inline audit() { nothingCanBeLost(); noReadIsStale(); localReadsAreCommitted(); deletionTakesNoMore() }

@@ -5,12 +5,14 @@ mtype = {
   ASKS_BEFORE_PROMISING, COMMITS_INHERITED, READS_PAST_COMMIT,
   SYNC_NODE_KEEPS_COPY, RESUMES_OLD_PLAN, PLAN_UNWITNESSED,
   NO_JOINT, PROMOTES_EARLY, JOINT_SKIPS_OLD, JOINT_SKIPS_NEW, JOINT_READS_LOCALLY, NO_TOMBSTONE,
-  PROMOTES_UNPROVEN_OWNER, HEIR_RESUMES_OLD_PLAN, NO_BOOT_CHECK, NEXT_UNWITNESSED, OLD_UNWITNESSED,
+  PROMOTES_UNPROVEN_OWNER, PROMOTES_ON_MARK_ALONE, HEIR_RESUMES_OLD_PLAN, NO_BOOT_CHECK, NEXT_UNWITNESSED, OLD_UNWITNESSED,
   VOTES_IGNORE_NEEDS, ACKS_IGNORE_NEEDS, READS_IGNORE_NEEDS,
   PROOF_BY_MAJORITY, PROOF_TO_COMMIT_POINT,
   COMPARES_POINTS_ONLY, COMPARES_PROMISES_ONLY, JOINT_COMPARES_EQUAL, REPORTS_FLUSHED_ONLY,
   DOUBT_IN_MEMORY, CLEAN_STOP_ENDS_COMPARISON,
-  SHUNS_UNWITNESSED, SHUNS_UNCOMPARED, SHUNS_AND_LISTENS, JOINS_SHUNNED_NEXT, RETIRES_UNWITNESSED
+  SHUNS_UNWITNESSED, SHUNS_UNCOMPARED, SHUNS_AND_LISTENS, JOINS_SHUNNED_NEXT, RETIRES_UNWITNESSED,
+  ANY_JOINT_UNOPPOSED, FIRST_TERM_OF_ANY_LEADER, FIRST_TERM_NOT_LOWEST, FIRST_TERM_AFTER_RESTART, FIRST_TERM_OF_ANY_EPOCH,
+  DOUBT_ON_PROPOSER, SUCCESSOR_REOPENS, DELETES_BEFORE_MARK, DELETION_UNWITNESSED, DELETION_OUTLIVES_BOOT
 };
 #define broken(rule) (BREAK == rule)
 
@@ -32,7 +34,7 @@ inline carriesQuorum(ignoringNeeds) {
 inline carries(b, trusting, skippingOld, skippingNew) {
   members = quorum[epochOf(b)]; carriesQuorum(trusting);
   if :: isJoint(b) && skippingOld -> carried = true :: else fi;
-  if :: carried && isJoint(b) && !skippingNew -> members = next(epochOf(b)); carriesQuorum(trusting) :: else fi
+  if :: carried && isJoint(b) && isMoving(epochOf(b)) && !skippingNew -> members = next(epochOf(b)); carriesQuorum(trusting) :: else fi
 }
 
 /* A report to the registry made after the backup would retire the restored disk, which is as good as a pause.
@@ -63,10 +65,23 @@ inline carries(b, trusting, skippingOld, skippingNew) {
 #define inherited(n, e) (boot[n].foundPlan == e && quorum[e] == bit(n) && !broken(RESUMES_OLD_PLAN))
 
 /* Taking over. A node may vote again, with fewer needs, and may promise a ballot that it only heard of in a refusal. */
-#define mayLead(n, e, joint) (has(quorum[e], n) && !(isMoving(e) && inherited(n, e)) && (!joint || planWitnessed(n, e)))
+#define mayLead(n, e, joint) (has(quorum[e], n) && !(isMoving(e) && inherited(n, e)) && (!joint || !isMoving(e) || planWitnessed(n, e)))
 #define voters(b) (isJoint(b) -> nodes(epochOf(b)) : quorum[epochOf(b)])
 #define collecting(b) (ballot[b].live && !ballot[b].won)
 #define mayVote(b, n) (has(voters(b), n) && ballot[b].rank >= disk[n].promise + !collecting(b) && ballot[b].rank)
+
+/* Unopposed ballots. Votes find what lower ballots may have committed, and stop them. A lone owner has led all of those
+ * itself, so it needs none for its joint ballot, nor for term 0 of the next epoch, if it still leads when it learns of that. */
+#define ownsAlone(b) (quorum[epochOf(b)] == bit(ballot[b].owner))
+#define isUnopposed(b) (ballot[b].first || ownsAlone(b) || (isJoint(b) && broken(ANY_JOINT_UNOPPOSED)))
+#define stillLeads(n, b) \
+  (leads(n, b) || (broken(FIRST_TERM_AFTER_RESTART) && ballot[b].owner == n && disk[n].promise == ballot[b].rank))
+#define earnsFirstTerm(n, b, e) \
+  (stillLeads(n, b) && ballot[b].mark && isJoint(b) && isMoving(epochOf(b)) \
+   && (ownsAlone(b) || broken(FIRST_TERM_OF_ANY_LEADER)) && (e == epochOf(b) + 1 || (e > epochOf(b) && broken(FIRST_TERM_OF_ANY_EPOCH))))
+/* Whether ballot b, about to begin, would be out of order with ballot `other` of its epoch. Boots order two of term 0. */
+#define misplacesFirstTerm(b, isFirst, other) \
+  (!broken(FIRST_TERM_NOT_LOWEST) && (ballot[other].first -> b < other : (isFirst && b > other)))
 
 /* Adopting. A sync node's log counts too: it may hold what an old member forgot after the promotion. */
 #define isBestSoFar(b, n) (last(disk[n].log) > ballot[b].best && (has(quorum[epochOf(b)], n) || !broken(IGNORES_SYNC_LOGS)))
@@ -75,7 +90,7 @@ inline carries(b, trusting, skippingOld, skippingNew) {
 
 /* Following. A sitting leader keeps its ballot when the plan raises the epoch, and syncs under it. */
 #define maySync(b) \
-  (epoch >= planOf(b) && planWitnessed(ballot[b].owner, planOf(b)) && !inherited(ballot[b].owner, planOf(b)))
+  (epoch >= planOf(b) && isMoving(planOf(b)) && planWitnessed(ballot[b].owner, planOf(b)) && !inherited(ballot[b].owner, planOf(b)))
 #define syncsUnder(b, n) (has(next(planOf(b)), n) && (ballot[b].live -> maySync(b) : ballot[b].synced))
 #define accepts(n, b) (ballot[b].rank >= disk[n].promise && (has(voters(b), n) || syncsUnder(b, n)) && hears(n, b))
 #define mayFollow(b, n) (ballot[b].mark && accepts(n, b) && (ballot[b].live || ballot[b].owner != n))
@@ -83,11 +98,33 @@ inline carries(b, trusting, skippingOld, skippingNew) {
 /* Promoting. The registry refuses if a node relied on has restarted: see `restart`. A node that is to be the whole
  * quorum must be proven first, because afterwards nobody is left for it to wait for. */
 #define fitToOwn(n) (next(epoch) != bit(n) || !needsOf(n) || broken(PROMOTES_UNPROVEN_OWNER))
+/* A member that has restarted may have lost what its past boot acked, and found nothing to doubt in peers that had yet to hear
+ * of the ballot. So it counts only once it holds all that those acks have committed, and they can commit no more. */
+#define outgrewPastBoot(b, n, held) \
+  (n != OLD || backup != RESTORED || (held >= ballot[b].commit && held >= ballot[b].match[n]) || broken(PROMOTES_ON_MARK_ALONE))
+#define mayDropPastAcks(b) (backup == RESTORED && promotes(b) && ballot[b].match[OLD] > disk[OLD].log.length)
 #define promotes(b) (epochOf(b) == epoch && isMoving(epoch) && (isJoint(b) || broken(NO_JOINT)))
 #define ackWitnessed(n) (heartbeatsCommit(n) || (has(next(epoch), n) -> broken(NEXT_UNWITNESSED) : broken(OLD_UNWITNESSED)))
 #define mayPromote(b) \
   (has(ballot[b].reliedOn, ballot[b].owner) && (broken(PROMOTES_EARLY) \
    || (covers(ballot[b].reliedOn, next(epoch)) && majority(ballot[b].reliedOn, quorum[epoch]) && (ballot[b].commit || !ballot[b].live))))
+
+/* Closing. A joint ballot on a settled record takes no appends. No plain one of its epoch outranks it, so once its mark is
+ * committed only a new epoch opens the stream. The registry witnesses the proposer's disk, and refuses a past boot: see `restart`. */
+#define CLOSING_EPOCH (LAST_EPOCH - 1)
+#define mayClose(e) (CLOSING && (e) == CLOSING_EPOCH && !broken(DOUBT_ON_PROPOSER))
+#define isClosed(b) (isJoint(b) && !isMoving(epochOf(b)))
+#define isProposer(n) (deletion.asked && deletion.by == n)
+#define holdsAppends(n, b) \
+  (isClosed(b) && !(broken(SUCCESSOR_REOPENS) && deletion.asked && !isProposer(n)) \
+   || (broken(DOUBT_ON_PROPOSER) && isProposer(n)))
+#define mayAppend(n, b) \
+  (leads(n, b) && ballot[b].mark && events < EVENTS && !holdsAppends(n, b) && !(deletion.landed && epochOf(b) == LAST_EPOCH))
+#define mayAskToDelete(n, b) \
+  (CLOSING && !deletion.asked && epoch == CLOSING_EPOCH && epochOf(b) == epoch && leads(n, b) && ballot[b].mark \
+   && (isClosed(b) || broken(DOUBT_ON_PROPOSER)) && (ballot[b].commit == ballot[b].log.length || broken(DELETES_BEFORE_MARK)))
+#define mayDelete \
+  (deletion.asked && epoch == CLOSING_EPOCH && (deletion.witnessed || backup == RESTORED || broken(DELETION_UNWITNESSED)))
 
 /* Comparing. The leader of a joint ballot may have left the record, and so go unasked while it still counts answers. */
 #define differs(n) \

@@ -23,6 +23,7 @@ typedef Ballot {
   byte owner;
   bool live;                      /* its owner has not given it up */
   bool won;
+  bool first;                     /* its term is 0 */
   bool synced;                    /* by the time it was given up, it may have sent to sync nodes */
   byte votes, best, source;       /* the best last point among the votes, and who has it */
   byte mark, commit;              /* as lengths of the log */
@@ -43,12 +44,16 @@ Boot boot[N];
 typedef Report { bool pending; byte to, from, epoch, promise, point }
 Report report;
 
-/* The registry, with its past records. Epochs 2 and 4 are the plans. */
-#define isMoving(e) ((e) == 2 || (e) == 4)
+/* The registry, with its past records. Epochs 2 and 4 are the plans, if the run has them. */
 #define next(e) ((e) == 2 -> (Q1) : ((e) == 4 -> (Q2) : 0))
+#define isMoving(e) (next(e) != 0)
 #define nodes(e) (quorum[e] | next(e))
 byte epoch, quorum[LAST_EPOCH + 1], retired;
 byte shunned;                     /* by the ROLLBACK node, as of its last committed heartbeat */
+
+/* A conditional deletion on its way to the registry, with the position that it was checked at. */
+typedef Deletion { bool asked, witnessed, landed; byte by, position }
+Deletion deletion;
 
 #define NOT_TAKEN 0
 #define TAKEN 1
@@ -59,7 +64,7 @@ Log committed;                    /* what clients may have been told */
 bool forgiven;                    /* some of it was lost within the known limit at factor 1 */
 byte promotedAt;                  /* the joint mark that installed the current quorum */
 byte begun, events, restarts;
-bool ready, pickedJoint; byte pickedBallot, pickedEpoch, pickedPeer;
+bool ready, pickedJoint, pickedFirst; byte pickedBallot, pickedEpoch, pickedPeer;
 
 /* Scratch, dead between steps. */
 hidden byte i, j, k, m, shared, set, members, counted, carried, top, leftOut, needed[N];

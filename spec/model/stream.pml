@@ -7,6 +7,7 @@
 #include "state.pml"
 #include "rules.pml"
 #include "ballots.pml"
+#include "closing.pml"
 #include "moves.pml"
 #include "disks.pml"
 #include "promises.pml"
@@ -16,8 +17,10 @@
 #define UNDER(b) \
   :: d_step { mayVote(b, me) -> vote(b, me) } \
   :: d_step { leads(me, b) && ballot[b].won && !ballot[b].mark -> adopt(b, me) } \
-  :: d_step { leads(me, b) && ballot[b].mark && events < EVENTS -> append(b, me) } \
+  :: d_step { mayAppend(me, b) -> append(b, me) } \
+  :: d_step { mayAskToDelete(me, b) -> askToDelete(b, me) } \
   :: d_step { mayFollow(b, me) -> follow(b, me) } \
+  :: d_step { leads(me, b) && mayDropPastAcks(b) -> ballot[b].match[OLD] = 0; ballot[b].needs[OLD] = 0 } \
   :: d_step { mayPromote(b) && ballot[b].owner == me -> promote(b) } \
   :: d_step { inDoubt(me) && ballot[b].live && ballot[b].mark && boot[me].prover != b -> beginProof(b, me) }
 
@@ -38,8 +41,15 @@ end:
   :: atomic {
        has(LEADERS, me) && begun < BALLOTS ->
        select (pickedBallot : 1 .. BALLOTS); select (pickedEpoch : disk[me].epoch .. epoch);
-       if :: isMoving(pickedEpoch) -> pickedJoint = true :: skip fi;
-       d_step { campaign(pickedBallot, me, pickedEpoch, pickedJoint); pickedBallot = 0; pickedEpoch = 0; pickedJoint = false }
+       if
+       :: isMoving(pickedEpoch) || mayClose(pickedEpoch) -> pickedJoint = true
+       :: isJointRank(disk[me].promise) -> pickedFirst = true
+       :: skip
+       fi;
+       d_step {
+         campaign(pickedBallot, me, pickedEpoch, pickedJoint, pickedFirst);
+         pickedBallot = 0; pickedEpoch = 0; pickedJoint = false; pickedFirst = false
+       }
      }
   :: atomic {
        disk[me].epoch < epoch && newsMatters(me) ->
@@ -65,6 +75,7 @@ end:
   do
   :: d_step { isMoving(epoch) -> settle(false) }  /* abort */
   :: d_step { epoch < LAST_EPOCH && !isMoving(epoch) -> plan() }
+  :: d_step { mayDelete -> delete() }
   :: d_step { ROLLBACK && backup == NOT_TAKEN -> takeBackup() }
   :: d_step { backup == TAKEN -> restoreBackup() }
   :: d_step { mayShun -> shun() }
