@@ -105,6 +105,11 @@ public final class Clients implements AutoCloseable {
         return api.offers(kind) ? api : anyHttp(random);
     }
 
+    /** A client whose deadline is shorter than a takeover. */
+    Api hasty() {
+        return new JavaApi("java-hasty", java.getFirst().client().withDeadline(Duration.ofMillis(300)), payloads);
+    }
+
     boolean isSecured() {
         return reach.access().isSecured();
     }

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The load that an extended run adds. It has a generator of its own, so that it takes no numbers from the rest. */
 public final class Extensions implements AutoCloseable {
+    public static final int VOLLEY_MILLIS = 100;
+
     /** Of the ordinary load's streams and requests, one in so many is added for deleting and retention. */
     private static final int STREAMS_SHARE = 20;
 

@@ -56,14 +56,20 @@ final class Trimming {
         scenes.offer(() -> scenes.pace(perSecond, seeds, scenes, this::play));
     }
 
-    /** Deletes nearly every stream at once, on a condition that holds, and goes on appending to it for some seconds. */
+    /**
+     * Within {@link Extensions#VOLLEY_MILLIS}, deletes nearly every stream on a condition that holds, and goes on appending
+     * to it for some seconds. Most callers give up early, since a retry at the next leader would settle the deletion.
+     */
     void volley(SplittableRandom seeds) {
         for (int seat = 0; seat < seats.length(); seat++) {
             Stream stream = seats.get(seat);
             SplittableRandom random = seeds.split();
             Change deletion = Change.delete(!isSteady(seat) && random.nextInt(3) > 0, stream.length());
             if (deletion.expected() > 0 && !stream.isOver()) {
-                scenes.offer(() -> ask(stream, deletion, random));
+                scenes.offer(() -> {
+                    Thread.sleep(random.nextInt(Extensions.VOLLEY_MILLIS));
+                    clients.change(random.nextInt(4) == 0 ? clients.any(random) : clients.hasty(), stream, deletion);
+                });
                 SplittableRandom later = seeds.split();
                 scenes.offer(() -> {
                     for (int count = 0; count < 4 && scenes.rest(later.nextInt(2_500)) && !stream.isOver(); count++) {

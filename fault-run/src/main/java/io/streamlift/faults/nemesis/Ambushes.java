@@ -24,19 +24,30 @@ final class Ambushes {
     void playNext() throws InterruptedException {
         Thread.sleep(random.nextInt(2_000, 4_000));
         LocalProcess node = Stage.one(stage.cluster.nodes(), random);
-        if (played++ % 2 == 0) {
-            deafLeader(node);
-        } else {
-            lateRegistry(node);
+        switch (played++ % 3) {
+            case 0 -> suddenLoss(node);
+            case 1 -> deafLeader(node);
+            default -> lateRegistry(node);
         }
         Thread.sleep(random.nextInt(3_000, 6_000));
     }
 
+    private void suddenLoss(LocalProcess node) throws InterruptedException {
+        stage.recorder.announce("episode", "LOST_IN_MID_CHANGE");
+        intoAVolley();
+        remove(node);
+    }
+
+    private void intoAVolley() throws InterruptedException {
+        load.volley();
+        Thread.sleep(random.nextInt(Extensions.VOLLEY_MILLIS / 4, Extensions.VOLLEY_MILLIS));
+    }
+
     private void deafLeader(LocalProcess node) throws InterruptedException {
         stage.recorder.announce("episode", "DEAF_LEADER");
+        intoAVolley();
         stage.say("lose the registry's replies to " + node);
         stage.cluster.faults().cutRegistryReplies(node);
-        load.volley();
         Thread.sleep(random.nextInt(500, 2_000));
         remove(node);
     }
