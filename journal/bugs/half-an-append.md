@@ -7,6 +7,6 @@ It was on the main branch for about 70 minutes.
 **How found.** The simulator, 2 seeds in 8,000, and only through the retry; then a fault run, whose checker saw a stream end inside an append. The
 1,500 and 2,500 seeds that I ran before landing the change had passed.
 
-**Fix.** Only committed entries are cut to size (`StreamLog.runEnd`). What is uncommitted is bounded anyway.
+**Fix.** Only committed entries are cut to size (`StreamLog.runEnd`). What is uncommitted is bounded anyway. That [was not enough](recovery-inside-an-append.md).
 
 **What it taught.** The old list of runs kept an invariant that nobody had written down. A change to the log needs tens of thousands of seeds, not a minute's worth.

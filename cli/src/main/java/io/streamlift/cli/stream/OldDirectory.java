@@ -1,28 +1,18 @@
 package io.streamlift.cli.stream;
 
-import io.streamlift.node.log.Ballot;
-import io.streamlift.node.log.Run;
 import io.streamlift.node.log.Salvage;
 import io.streamlift.node.log.StreamLog;
-import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Identity;
 import io.streamlift.storage.disk.SetAsideDirectory;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 
 /** The copies in a directory that no node runs on any more. Changes no file. Any thread may read. */
 final class OldDirectory implements AutoCloseable {
     private static final int PART_BYTES = 512 << 10;
-
-    /** Is given consecutive parts of a stream, from the first event that the copy kept. */
-    interface Reader {
-        void take(long firstPosition, EventBlock events);
-    }
 
     /**
      * What it holds of one stream.
@@ -43,7 +33,7 @@ final class OldDirectory implements AutoCloseable {
         }
         this.path = path;
         files = SetAsideDirectory.open(path);
-        salvage = new Salvage(files.states()::load);
+        salvage = new Salvage(files.states()::load, files::readHistory);
         try {
             requireCluster(cluster, warnings);
             String damage = files.replay(salvage::replay);
@@ -65,45 +55,13 @@ final class OldDirectory implements AutoCloseable {
     }
 
     /** Returns where the intact events end, or 0 if there are none. */
-    long read(StreamName stream, Reader reader) {
-        StreamLog log = salvage.logOf(stream);
-        long position = log.floor();
-        while (position < log.last().position()) {
-            List<Run> runs = position >= log.memoryStart()
-                    ? List.of(new Run(
-                            Ballot.NONE,
-                            position,
-                            log.events(position, log.last().position(), false, PART_BYTES)))
-                    : files.readHistory(stream, position, log.memoryStart(), PART_BYTES).stream()
-                            .map(Run::of)
-                            .toList();
-            if (runs.isEmpty()) {
-                break;
-            }
-            EventBlock part = firstPart(runs, position);
-            reader.take(position, part);
-            position += part.count();
-        }
-        return position == log.floor() ? 0 : position;
+    long read(StreamName stream, Salvage.Reader reader) {
+        return salvage.read(stream, PART_BYTES, reader);
     }
 
     @Override
     public void close() {
         files.close();
-    }
-
-    private static EventBlock firstPart(List<Run> runs, long from) {
-        List<EventBlock> blocks = new ArrayList<>();
-        int bytes = 0;
-        for (Run run : runs) {
-            EventBlock block = run.from(from).events();
-            if (bytes > 0 && bytes + block.sizeBytes() > PART_BYTES) {
-                break;
-            }
-            blocks.add(block);
-            bytes += block.sizeBytes();
-        }
-        return EventBlock.concat(blocks);
     }
 
     private void requireCluster(UUID cluster, Consumer<String> warnings) {

@@ -95,6 +95,26 @@ final class EventBuffer {
         return fits;
     }
 
+    /** As {@link #reach} forward, but to where an append ends. That is at least one, unless the limit comes first. */
+    long reachWhole(long from, long limit, int maxBytes) {
+        long sized = reach(from, limit, maxBytes);
+        long end = sized;
+        while (end > from && end < limit && isInsideAppend(end)) {
+            end--;
+        }
+        if (end == from) {
+            end = sized;
+            while (end < limit && isInsideAppend(end)) {
+                end++;
+            }
+        }
+        return end;
+    }
+
+    private boolean isInsideAppend(long position) {
+        return EventBlock.isContinued(bytes, offsetOf(position - 1));
+    }
+
     private int offsetOf(long position) {
         int index = (int) Objects.checkIndex(position - firstPosition, count + 1L);
         return index == count ? sizeBytes : Bytes.getInt(bytes, slot(bytes, index));

@@ -9,7 +9,7 @@ import io.streamlift.storage.Chunk;
  * Consecutive entries of a log. With no events, it is a ballot's mark.
  *
  * <p>Committed runs are merged, and then the ballot is only that of the last entry. So a run may always lose its
- * head, but its end may be cut only if it is uncommitted or larger than {@link #MERGED_BYTES}.
+ * head, but its end may be cut only if it is uncommitted or larger than {@link #MERGED_BYTES}, and only between appends.
  */
 public record Run(Ballot ballot, long firstPosition, EventBlock events) {
     /** The most that merging puts in one run, and so the usual size of a chunk of a busy stream's history. */

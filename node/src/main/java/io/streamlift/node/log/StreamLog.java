@@ -71,6 +71,10 @@ public final class StreamLog {
             throw new MalformedException("a gap in a sealed log");
         }
         log.write(tail);
+        long least = Math.max(log.floor, log.base.position());
+        if (log.committedPosition < least || log.committedPosition > log.events.endPosition()) {
+            throw new MalformedException("a commit point outside its log");
+        }
         return log;
     }
 
@@ -267,6 +271,11 @@ public final class StreamLog {
                 : events.copy(from, events.reach(from, toExclusive, maxBytes));
     }
 
+    /** The events from a position in memory up to the end of an append: the first, or the last within {@code maxBytes}. */
+    EventBlock wholeAppends(long from, int maxBytes) {
+        return events.copy(from, events.reachWhole(from, events.endPosition(), maxBytes));
+    }
+
     /** Gives up the committed entries as chunks if there are enough to be worth it, and otherwise merges them. */
     List<Chunk> takeChunks() {
         // Only chunks can be deleted, so what lies below the floor must not stay in the state.
@@ -313,11 +322,11 @@ public final class StreamLog {
     }
 
     /**
-     * Where a run that begins at one position ends, within a stretch of one ballot. An append is atomic, and a replica
-     * that took part of one could be elected and commit that part. So only what is committed is ever cut to size.
+     * Where a run that begins at one position ends, within a stretch of one ballot. Never inside an append: a replica that
+     * took part of one could be elected and commit that part, or be the copy that a lost stream is recovered from.
      */
     private long runEnd(long position, long stretchEnd) {
-        long sized = events.reach(position, stretchEnd, Run.MERGED_BYTES);
+        long sized = events.reachWhole(position, stretchEnd, Run.MERGED_BYTES);
         if (sized <= committedPosition || sized == stretchEnd) {
             return sized;
         }

@@ -27,6 +27,7 @@ public final class EventBlock {
     private static final int SHAPE = 24;
     private static final int DATA_LENGTH = 28;
     private static final int JSON_FLAG = 1 << 24;
+    private static final int CONTINUED_FLAG = 2 << 24;
 
     private final byte[] bytes;
     private final int count;
@@ -138,11 +139,22 @@ public final class EventBlock {
         return timeMillis(skip(0, count - 1));
     }
 
-    /** Gives every event its time, in place. Only for the leader, before anyone else holds the block. */
+    /**
+     * Makes the block one append, in place: gives every event its time, and flags all but the last as continued. Only for
+     * the leader, before anyone else holds the block.
+     */
     public void stamp(long timeMillis) {
-        for (int offset = 0; offset < bytes.length; offset = after(offset)) {
+        for (int offset = 0, next; offset < bytes.length; offset = next) {
+            next = after(offset);
+            int shape = Bytes.getInt(bytes, offset + SHAPE) & ~CONTINUED_FLAG;
             Bytes.putLong(bytes, offset + TIME, timeMillis);
+            Bytes.putInt(bytes, offset + SHAPE, next < bytes.length ? shape | CONTINUED_FLAG : shape);
         }
+    }
+
+    /** Whether the encoded event at that offset is followed by more of its append. */
+    public static boolean isContinued(byte[] events, int offset) {
+        return (Bytes.getInt(events, offset + SHAPE) & CONTINUED_FLAG) != 0;
     }
 
     /** The events with indexes from {@code from} up to {@code toExclusive}. */

@@ -35,6 +35,7 @@ public final class Keeping {
     private final List<Change> changes = new ArrayList<>();
 
     private Retention recorded = Retention.EVERYTHING;
+    private int leader;
 
     /** When a client was first told of {@link #recorded}, which from then on is certainly in force. */
     private long confirmedSinceNanos;
@@ -60,6 +61,14 @@ public final class Keeping {
                 goneBelow,
                 recorded.firstPosition(),
                 confirmed && recorded.deleted());
+    }
+
+    /** That node, as the stream's leader, is answering a client. */
+    public void ledBy(int node) {
+        if (node != leader) {
+            leader = node;
+            changes.forEach(change -> change.goneAtTakeover = Math.min(change.goneAtTakeover, goneBelow));
+        }
     }
 
     /** A call begins. */
@@ -100,7 +109,9 @@ public final class Keeping {
         }
         long first = next.firstPosition();
         if (!limitsOf(next).equals(limitsOf(recorded))) {
-            goneBelow = Math.min(goneBelow, Math.max(first, causes.getFirst().outset.goneBelow));
+            // The oldest of the causes is owed the least.
+            goneBelow = Math.min(goneBelow, Math.max(first, causes.getFirst().goneAtTakeover));
+            requireUnexpired(causes.getFirst().outset, first, "was kept by new limits");
         }
         past.add(new Past(recorded, world.nowNanos(), history.highestPossibleEnd()));
         recorded = next;
@@ -268,13 +279,17 @@ public final class Keeping {
 
     private void requireShowable(Outset outset, long position) {
         requireNoneGone(outset, position);
+        requireUnexpired(outset, position, "was shown");
+    }
+
+    private void requireUnexpired(Outset outset, long position, String how) {
         Append append = history.appendAt(position);
         boolean inForce = confirmedSinceNanos <= outset.nanos;
         if (append != null && inForce && history.clocksAlwaysAgreed()) {
             long leastAge = millisSince(append.placedNanos)
                     - millisSince(outset.nanos)
                     - StreamHistory.CLOCK_AGREEMENT.toMillis();
-            require(!recorded.hasExpired(0, leastAge), "event " + position + " was shown after it had expired");
+            require(!recorded.hasExpired(0, leastAge), "event " + position + " " + how + " after it had expired");
         }
     }
 

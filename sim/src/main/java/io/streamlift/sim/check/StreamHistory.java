@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,7 @@ public final class StreamHistory {
     private final Map<Long, Long> times = new HashMap<>();
     private final List<Duplicate> lateDuplicates = new ArrayList<>();
     private final Keeping keeping;
+    private final WholeAppends whole;
     private long knownEnd;
 
     /** Those of calls that are open or ended unknown. */
@@ -60,6 +62,7 @@ public final class StreamHistory {
         this.world = world;
         this.name = name;
         this.keeping = new Keeping(world, this);
+        this.whole = new WholeAppends(name);
     }
 
     public Keeping keeping() {
@@ -108,7 +111,7 @@ public final class StreamHistory {
         require(append.expected != Request.ANY_POSITION, "P3", "%s had no condition, yet met a conflict", append);
         require(end != append.expected, "P3", "%s met a conflict at the very position that it expected", append);
         requireFresh("P3", "a conflict", endBefore, end);
-        saw(end);
+        endedAt(end);
         // Once its id is forgotten, a retry is known only by its event, and not at all if that has been deleted.
         boolean recognisable = (isRemembered(append) && clocksAgreedFor(append))
                 || !keeping.mayBeGoneBelow(append.expected + 1, append.begunNanos);
@@ -137,6 +140,9 @@ public final class StreamHistory {
             requireFresh("P2", "a read that stopped short", backward ? 0 : endBefore, last + 1);
         }
         shown("P2", first, page);
+        if (backward ? last != from : page.size() < limit) {
+            endedAt(last + 1);
+        }
     }
 
     /** A read was told that the stream has no events. */
@@ -148,7 +154,7 @@ public final class StreamHistory {
     public void subscribed(long endBefore, long asked, long from) {
         if (asked == Request.END) {
             requireFresh("P7", "a tail from the end", endBefore, from);
-            saw(from);
+            endedAt(from);
         } else {
             require(from == asked, "P7", "a tail from %d was opened at %d", asked, from);
         }
@@ -162,6 +168,7 @@ public final class StreamHistory {
     /** The stream was read to its end, after every call had finished. */
     public void endsAt(long end) {
         requireFresh("P1", "the final read", knownEnd(), end);
+        endedAt(end);
         for (Duplicate duplicate : lateDuplicates) {
             Long first = times.get(duplicate.append.firstPosition);
             Long second = times.get(duplicate.firstPosition);
@@ -206,12 +213,14 @@ public final class StreamHistory {
      * Forgets what was lost, and checks every position again. No answer from before the loss may still be on its way.
      *
      * @param kept events that must now follow the loss, although they may never have been committed before
+     * @param idsFrom the copy that is left lacks the events below this, which were deleted, and so their ids
      */
-    public void checkAgain(List<UUID> kept) {
+    public void checkAgain(List<UUID> kept, long idsFrom) {
         long lostFrom = checkedBelow;
         knownEnd = knownEnd();
         checkedBelow = Long.MAX_VALUE;
         sequence.keySet().removeIf(position -> position >= lostFrom);
+        whole.lostFrom(lostFrom);
         times.keySet().removeIf(position -> position >= lostFrom);
         lateDuplicates.removeIf(
                 duplicate -> Math.max(duplicate.firstPosition, duplicate.append.firstPosition) >= lostFrom);
@@ -219,8 +228,7 @@ public final class StreamHistory {
             Append append = origin.append;
             append.endBefore = Math.min(append.endBefore, lostFrom);
             append.lostItsRace &= append.expected < lostFrom;
-            // The copy that is left need not have had what was deleted, and then it does not know the ids either.
-            boolean known = append.firstPosition < lostFrom && append.firstPosition >= keeping.firstRecorded();
+            boolean known = append.firstPosition < lostFrom && append.firstPosition >= idsFrom;
             append.firstPosition = known ? append.firstPosition : Append.UNPLACED;
         }
         long position = lostFrom;
@@ -236,7 +244,22 @@ public final class StreamHistory {
     /** Any other answer has said where the stream ends. */
     public void toldEnd(long endBefore, long end) {
         requireFresh("P2", "an answer about retention", endBefore, end);
+        endedAt(end);
+    }
+
+    /** Some replica's log ends with this event, or would if it took what it is being sent. */
+    public void mayEndWith(UUID id, Supplier<String> where) {
+        Origin origin = written.get(id);
+        if (origin != null && origin.index < origin.append.events.size() - 1) {
+            throw violation("P1", "%s ends after %d of %s", where.get(), origin.index + 1, origin.append);
+        }
+    }
+
+    private void endedAt(long end) {
         saw(end);
+        if (isChecked(end)) {
+            whole.endedAt(end);
+        }
     }
 
     StreamName name() {
@@ -274,6 +297,8 @@ public final class StreamHistory {
                 throw violation(promise, "nobody wrote the event shown at %d", position);
             }
             place(origin.append, position - origin.index);
+            // What is committed of an append is all of it.
+            saw(position - origin.index + origin.append.events.size());
             if (position < checkedBelow) {
                 long time = times.computeIfAbsent(position, _ -> stored.timeMillis());
                 require(time == stored.timeMillis(), promise, "the time of event %d changed", position);
@@ -302,6 +327,9 @@ public final class StreamHistory {
                 first,
                 append.endBefore);
         append.placedNanos = world.nowNanos();
+        if (isChecked(first + append.events.size() - 1)) {
+            whole.placed(append, first);
+        }
         boolean fresh = false;
         for (int index = 0; index < append.events.size(); index++) {
             Origin origin = new Origin(append, index);

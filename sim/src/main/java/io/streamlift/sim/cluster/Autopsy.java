@@ -90,6 +90,11 @@ final class Autopsy {
         }
     }
 
+    static UUID lastId(EventBlock events) {
+        EventBlock last = events.slice(events.count() - 1, events.count());
+        return new UUID(last.idHigh(0), last.idLow(0));
+    }
+
     private StreamLog log(StreamName stream) {
         return ReplicaState.of(stream, blank ? null : storage.loadNow(stream)).log();
     }

@@ -89,6 +89,12 @@ public final class Door {
         return answer;
     }
 
+    CompletableFuture<Response> restore(SimStream stream, long firstPosition, EventBlock events) {
+        CompletableFuture<Response> answer = new CompletableFuture<>();
+        ask(new Request.Restore(ID, stream.name(), stream.record().epoch(), firstPosition, events), answer::complete);
+        return answer;
+    }
+
     /** A node that does not serve, or dies first, never answers. */
     private void ask(Request.ForStream request, Consumer<Response> answered) {
         Life life = machine.life();
@@ -120,6 +126,7 @@ public final class Door {
         @Override
         public void send(List<Response> responses) {
             narrate("-> ", responses.getFirst());
+            life.machine.cluster.stream(request.stream()).answeredBy(life.machine, responses.getFirst());
             answered.accept(responses.getFirst());
             life.input.execute(session::close);
         }

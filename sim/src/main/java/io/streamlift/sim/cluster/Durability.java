@@ -1,10 +1,12 @@
 package io.streamlift.sim.cluster;
 
+import io.streamlift.node.log.Piece;
+import io.streamlift.node.log.Run;
+import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.sim.world.Dice;
 import io.streamlift.sim.world.Violation;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,9 +43,7 @@ final class Durability {
     /** A node is sending a client word that these events, from that position on, are in the stream. */
     void shown(SimStream stream, long firstPosition, EventBlock events) {
         if (events.count() > 0 && shouldLook(ANSWER_SAMPLE)) {
-            List<UUID> ids = new ArrayList<>();
-            Autopsy.addIds(events, ids);
-            requireOnMajority(stream, firstPosition + ids.size() - 1, ids.getLast(), new HashMap<>());
+            requireOnMajority(stream, firstPosition + events.count() - 1, Autopsy.lastId(events), new HashMap<>());
         }
     }
 
@@ -61,6 +61,34 @@ final class Durability {
             stream.record().quorum().stream()
                     .filter(node -> !cluster.excuses().isHarmed(node))
                     .forEach(node -> requireAgreement(stream, node, autopsy(node, autopsies)));
+        }
+    }
+
+    /** A node is sending another a message. Where a piece of the log ends, the other's copy may end for good. */
+    void sent(SimNode target, StreamMessage message) {
+        Piece piece = switch (message.body()) {
+            case StreamMessage.Replicate replicate -> replicate.piece();
+            case StreamMessage.Fetched fetched -> fetched.piece();
+            default -> null;
+        };
+        if (piece == null) {
+            return;
+        }
+        for (Run run : piece.runs()) {
+            if (run.events().count() > 0) {
+                UUID last = Autopsy.lastId(run.events());
+                cluster.stream(message.stream()).history().mayEndWith(last, () -> run + ", sent to " + target + ",");
+            }
+        }
+    }
+
+    /** Neither the log on that disk, as recovery finds it, nor its committed part may end inside an append. */
+    static void requireWholeAppends(SimStream stream, int node, Autopsy disk) {
+        for (long end : new long[] {disk.committedEnd(stream.name()), disk.end(stream.name())}) {
+            if (end > disk.floor(stream.name())) {
+                disk.ids(stream.name(), end - 1, end)
+                        .forEach(id -> stream.history().mayEndWith(id, () -> "node " + node + "'s log to " + end));
+            }
         }
     }
 
@@ -108,6 +136,9 @@ final class Durability {
                 || autopsy(node, autopsies)
                         .ids(stream.name(), position, position + 1)
                         .contains(id));
+        quorum.stream()
+                .filter(node -> !cluster.excuses().isHarmed(node))
+                .forEach(node -> requireWholeAppends(stream, node, autopsy(node, autopsies)));
         cluster.count("durability_checks");
         if (!quorum.majority(holders::contains)
                 && stream.history().isChecked(position)
@@ -120,6 +151,7 @@ final class Durability {
     }
 
     private static void requireAgreement(SimStream stream, int node, Autopsy disk) {
+        requireWholeAppends(stream, node, disk);
         long end = disk.committedEnd(stream.name());
         long floor = disk.floor(stream.name());
         if (!stream.history().keeping().mayBeGoneBelow(floor, Long.MAX_VALUE)) {

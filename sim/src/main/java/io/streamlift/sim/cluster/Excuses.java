@@ -78,16 +78,23 @@ final class Excuses {
     void clusterIsAtRest() {
         cluster.streams().stream()
                 .filter(stream -> stream.history().isForgiven())
-                .forEach(stream -> checkAgain(stream, List.of()));
+                .forEach(stream -> checkAgain(stream, List.of(), 0));
     }
 
-    /** A forced recovery may lose what the chosen copy lacks, and must keep all that it holds, committed or not. */
-    void recovering(SimStream stream, SimNode machine) {
+    /**
+     * A forced recovery may lose what the chosen copy lacks, and must keep all that it holds, committed or not.
+     *
+     * @param certainEnd a salvaged copy is all marked as committed, though it was so only up to here
+     */
+    void recovering(SimStream stream, SimNode machine, long certainEnd) {
         Autopsy copy = machine.disk().autopsy();
-        long committed = Math.max(
-                copy.committedEnd(stream.name()), stream.record().retention().firstPosition());
+        Durability.requireWholeAppends(stream, machine.id(), copy);
+        long firstKept = stream.record().retention().firstPosition();
+        long committed = Math.max(Math.min(certainEnd, copy.committedEnd(stream.name())), firstKept);
+        // A copy that does not reach what is kept is of no use, and is given up whole.
+        long idsFrom = copy.end(stream.name()) < firstKept ? firstKept : Math.min(firstKept, copy.floor(stream.name()));
         stream.history().forgiveLossFrom(committed);
-        checkAgain(stream, copy.ids(stream.name(), committed, Long.MAX_VALUE));
+        checkAgain(stream, copy.ids(stream.name(), committed, Long.MAX_VALUE), idsFrom);
     }
 
     /** Every replica has been shown whole, so a disk that was rolled back and admitted counts in full again. */
@@ -115,7 +122,7 @@ final class Excuses {
     }
 
     /** Subscribers that are past the loss, or may yet be told an end that is, cannot go on. The others must. */
-    private void checkAgain(SimStream stream, List<UUID> kept) {
+    private void checkAgain(SimStream stream, List<UUID> kept, long idsFrom) {
         cluster.clients().stream()
                 .flatMap(client -> client.tails().stream())
                 .filter(tail -> tail.stream().equals(stream))
@@ -124,7 +131,7 @@ final class Excuses {
                         || !stream.history().isChecked(tail.nextPosition() - 1))
                 .toList()
                 .forEach(SimTail::close);
-        stream.history().checkAgain(kept);
+        stream.history().checkAgain(kept, idsFrom);
     }
 
     private void compare(Replica replica, Autopsy before, Autopsy after) {

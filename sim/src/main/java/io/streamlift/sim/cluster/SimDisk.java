@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -117,6 +118,10 @@ public final class SimDisk {
             case STATE -> contents.damageState(dice::anyLong);
             case FILE -> contents.damageFile(dice::anyLong);
         };
+    }
+
+    List<MemoryDisk> setAside() {
+        return contents.setAsideDisks();
     }
 
     Autopsy autopsy() {

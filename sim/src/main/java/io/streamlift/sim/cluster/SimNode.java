@@ -8,7 +8,11 @@ import io.streamlift.sim.world.Network;
 import io.streamlift.sim.world.World;
 import io.streamlift.storage.memory.MemoryDisk;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +32,8 @@ public final class SimNode {
     private final String name;
     private final Network.Endpoint endpoint;
     private final SimDisk disk;
+    private final List<MemoryDisk> setAsideBefore = new ArrayList<>();
+    private final Map<Integer, OldDisk> oldDisks = new HashMap<>();
     private @Nullable Life life;
     private boolean powered = true;
     private boolean wanted;
@@ -216,7 +222,18 @@ public final class SimNode {
     }
 
     void wasGivenId(int given) {
-        id = Math.max(id, given);
+        if (given > id) {
+            List<MemoryDisk> fresh = new ArrayList<>(disk.setAside());
+            fresh.removeAll(setAsideBefore);
+            fresh.stream().findFirst().ifPresent(old -> oldDisks.put(id, new OldDisk(old, hardware)));
+            setAsideBefore.addAll(fresh);
+            id = given;
+        }
+    }
+
+    /** What it held under an earlier id, unless that disk was wiped. */
+    Optional<OldDisk> oldDiskOf(int earlierId) {
+        return Optional.ofNullable(oldDisks.get(earlierId));
     }
 
     void exited(Life exiting, String how) {

@@ -91,7 +91,30 @@ public final class SimStream {
 
     /** The operator's {@code stream recover --accept-data-loss}, onto that machine's copy. No call may be open. */
     public void recoverOn(String node) {
-        cluster.excuses().recovering(this, cluster.node(node));
+        recover(node, Long.MAX_VALUE);
+    }
+
+    /** The same with {@code --from-dir}, onto a machine that the record does not list. It must then have the whole copy. */
+    public void salvageOnto(String node, OldDisk.Copy copy) {
+        SimNode heir = cluster.node(node);
+        copy.parts().forEach(part -> OldDisk.send(this, part, heir));
+        if (!heir.disk().autopsy().ids(name, copy.first(), Long.MAX_VALUE).equals(copy.ids())) {
+            throw new Violation("P1", name + ": " + heir + " has not durably stored the salvaged copy");
+        }
+        cluster.count("salvages");
+        recover(node, copy.committedEnd());
+    }
+
+    /** What the retired members of its quorum have set aside. */
+    public List<OldDisk> oldDisks() {
+        return record.quorum().stream()
+                .boxed()
+                .flatMap(id -> cluster.machineOf(id).oldDiskOf(id).stream())
+                .toList();
+    }
+
+    private void recover(String node, long certainEnd) {
+        cluster.excuses().recovering(this, cluster.node(node), certainEnd);
         cluster.count("forced_recoveries");
         RegistryReply reply = cluster.registry().administer(new AdminRequest.Recover(name, record.epoch(), node));
         if (!isSettledOn(node)) {
@@ -179,6 +202,14 @@ public final class SimStream {
         }
         record = changed;
         history.keeping().recorded(changed.retention());
+    }
+
+    void answeredBy(SimNode machine, Response answer) {
+        if (!(answer instanceof Response.Redirect
+                || answer instanceof Response.Failure
+                || answer instanceof Response.Inspected)) {
+            history.keeping().ledBy(machine.id());
+        }
     }
 
     boolean wasMovingSince(long sinceNanos) {

@@ -58,6 +58,7 @@ public final class SimulatedCluster {
         this.network = new Network(world);
         this.registry = new SimRegistry(this);
         this.durability = new Durability(this);
+        onSentTo(durability::sent);
         world.every(PATROL_PERIOD, this::patrol);
     }
 
@@ -250,11 +251,9 @@ public final class SimulatedCluster {
     }
 
     void sentTo(SimNode target, byte[] frame) {
-        for (BiConsumer<SimNode, StreamMessage> listener : eavesdroppers) {
-            for (PeerMessage message : PeerFrame.decode(frame).messages()) {
-                if (message instanceof StreamMessage aboutStream) {
-                    listener.accept(target, aboutStream);
-                }
+        for (PeerMessage message : PeerFrame.decode(frame).messages()) {
+            if (message instanceof StreamMessage aboutStream) {
+                eavesdroppers.forEach(listener -> listener.accept(target, aboutStream));
             }
         }
     }

@@ -5,6 +5,7 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
+import io.streamlift.sim.cluster.OldDisk;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps streams moving: grows, moves, shrinks, drains and rebalances, and changes its mind. Asks only what can be done. */
 final class Operator {
+    private static final int MAX_PART_BYTES = 512 << 10;
+
     private final SimulatedCluster cluster;
     private final Mix mix;
     private final Dice dice;
@@ -59,8 +62,28 @@ final class Operator {
         List<SimStream> chosen = cluster.streams().stream()
                 .filter(stream -> stream.isLost() && dice.chance(0.5))
                 .toList();
-        chosen.forEach(stream -> stream.recoverOn(dice.pick(sound).name()));
+        chosen.forEach(stream -> recover(stream, dice.pick(sound)));
         return !chosen.isEmpty();
+    }
+
+    /** From what was set aside if it can, and then half the time after a first try that the heir did not survive. */
+    private void recover(SimStream stream, SimNode heir) {
+        OldDisk.Copy copy = stream.oldDisks().isEmpty() || stream.record().lists(heir.id()) || dice.chance(0.2)
+                ? null
+                : dice.pick(stream.oldDisks()).copyOf(stream, (int) dice.spread(1, MAX_PART_BYTES));
+        if (copy == null) {
+            stream.recoverOn(heir.name());
+            return;
+        }
+        if (dice.chance(0.5)) {
+            copy.parts().stream()
+                    .limit(dice.between(1, copy.parts().size()))
+                    .forEach(part -> OldDisk.send(stream, part, heir));
+            heir.crash();
+            heir.start();
+            cluster.runUntil(heir::isServing);
+        }
+        stream.salvageOnto(heir.name(), copy);
     }
 
     private void startSomething() {

@@ -68,6 +68,31 @@ class KeepingTest {
     }
 
     @Test
+    void liftingACountBringsBackOnlyWhatItTookAfterATakeover() {
+        change(limits(Retention.UNLIMITED, Retention.UNLIMITED), Retention.EVERYTHING);
+        change(limits(Retention.UNLIMITED, 6), new Retention(0, Retention.UNLIMITED, 6, false));
+        keeping.called(limits(Retention.UNLIMITED, Retention.UNLIMITED), Request.ANY_POSITION);
+        append();
+        keeping.outset();
+        keeping.ledBy(2);
+        append();
+        keeping.outset();
+        keeping.recorded(Retention.EVERYTHING);
+
+        keeping.read(keeping.outset(), 5, 1, false, events.subList(5, 6));
+        breaks("came back", () -> keeping.read(keeping.outset(), 4, 1, false, events.subList(4, 5)));
+    }
+
+    @Test
+    void liftingAnAgeLimitBringsBackWhatHadExpired() {
+        change(limits(100_000, Retention.UNLIMITED), new Retention(0, 100_000, Retention.UNLIMITED, false));
+        world.runFor(Duration.ofSeconds(140));
+        keeping.called(limits(Retention.UNLIMITED, Retention.UNLIMITED), Request.ANY_POSITION);
+
+        breaks("expired", () -> keeping.recorded(Retention.EVERYTHING.from(END - 1)));
+    }
+
+    @Test
     void theRecordChangesInAWayThatNobodyAskedFor() {
         change(new RetentionChange(Request.END, null, false), Retention.EVERYTHING.from(END));
         world.runFor(Duration.ofMillis(1));

@@ -11,6 +11,7 @@ import io.streamlift.sim.world.Violation;
 import io.streamlift.sim.world.World;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
@@ -126,7 +127,7 @@ class StreamHistoryTest {
     void lostPositionsMayBeUsedOnceMore() {
         history.acknowledged(call(0), 0, 1);
         history.forgiveLossFrom(0);
-        history.checkAgain(List.of());
+        history.checkAgain(List.of(), 0);
         Append one = call(0);
         Append other = call(0);
 
@@ -138,7 +139,7 @@ class StreamHistoryTest {
     void aRecoveryThatDropsWhatTheCopyHeld() {
         Append uncommitted = call(0);
         history.forgiveLossFrom(0);
-        history.checkAgain(List.of(uncommitted.events().getFirst().id()));
+        history.checkAgain(List.of(uncommitted.events().getFirst().id()), 0);
 
         breaks("P1", () -> history.endsAt(0));
     }
@@ -157,9 +158,54 @@ class StreamHistoryTest {
         breaks("P6", () -> history.acknowledged(later, 2, 3));
     }
 
+    @Test
+    void aReadEndsTheStreamInsideAnAppend() {
+        Append pair = call(0, 2);
+
+        history.read(0, 0, 1, false, List.of(stored(pair, 0)));
+        breaks("P1", () -> history.read(0, 0, 2, false, List.of(stored(pair, 0))));
+        breaks("P1", () -> history.read(0, Request.END, 1, true, List.of(stored(pair, 0))));
+        breaks("P2", () -> history.read(history.knownEnd(), 1, 1, false, List.of()));
+    }
+
+    @Test
+    void anAppendTurnsOutToSpanAnEndThatWasTold() {
+        Append pair = call(0, 2);
+        history.toldEnd(0, 1);
+
+        breaks("P1", () -> history.acknowledged(pair, 0, 2));
+    }
+
+    @Test
+    void aLogEndsInsideAnAppend() {
+        Append pair = call(0, 2);
+
+        history.mayEndWith(pair.events().getLast().id(), () -> "a log");
+        breaks("P1", () -> history.mayEndWith(pair.events().getFirst().id(), () -> "a log"));
+    }
+
+    @Test
+    void aRecoveryForgetsOnlyTheIdsThatItsCopyLacks() {
+        Append lacked = call(Request.ANY_POSITION);
+        Append held = call(Request.ANY_POSITION);
+        history.acknowledged(lacked, 0, 1);
+        history.acknowledged(held, 1, 2);
+        history.forgiveLossFrom(2);
+        history.checkAgain(List.of(), 1);
+
+        history.acknowledged(lacked, 2, 3);
+        breaks("P6", () -> history.acknowledged(held, 3, 4));
+    }
+
     private Append call(long expected) {
-        Event event = new Event(new UUID(0, ++events), "", new byte[0], new byte[0], false);
-        Append append = history.prepare(List.of(event), expected);
+        return call(expected, 1);
+    }
+
+    private Append call(long expected, int count) {
+        List<Event> batch = Stream.generate(() -> new Event(new UUID(0, ++events), "", new byte[0], new byte[0], false))
+                .limit(count)
+                .toList();
+        Append append = history.prepare(batch, expected);
         history.called(append);
         return append;
     }

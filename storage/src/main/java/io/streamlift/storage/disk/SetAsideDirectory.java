@@ -27,10 +27,12 @@ public final class SetAsideDirectory implements AutoCloseable {
     private static final long MEMORY_BYTES = 64 << 20;
 
     private final Folder folder;
+    private final Geometry geometry;
     private final SealedStore store;
 
-    private SetAsideDirectory(Folder folder, SealedStore store) {
+    private SetAsideDirectory(Folder folder, Geometry geometry, SealedStore store) {
         this.folder = folder;
+        this.geometry = geometry;
         this.store = store;
     }
 
@@ -45,8 +47,12 @@ public final class SetAsideDirectory implements AutoCloseable {
     }
 
     public static SetAsideDirectory open(Path directory) {
-        Folder folder = new DiskFolder(directory, false);
-        return new SetAsideDirectory(folder, new SealedStore(folder, StoreSizes.within(MEMORY_BYTES)));
+        return open(new DiskFolder(directory, false), Geometry.STANDARD);
+    }
+
+    /** For a simulated disk, whose journal has other sizes. */
+    public static SetAsideDirectory open(Folder folder, Geometry geometry) {
+        return new SetAsideDirectory(folder, geometry, new SealedStore(folder, StoreSizes.within(MEMORY_BYTES)));
     }
 
     public @Nullable Identity identity() {
@@ -73,7 +79,7 @@ public final class SetAsideDirectory implements AutoCloseable {
      */
     public @Nullable String replay(Consumer<byte[]> batches) {
         Progress progress = store.progress();
-        Recovery recovery = Recovery.scan(folder, Geometry.STANDARD, progress.salt(), progress.replayFrom());
+        Recovery recovery = Recovery.scan(folder, geometry, progress.salt(), progress.replayFrom());
         recovery.replay(batches);
         return recovery.damage();
     }
