@@ -78,6 +78,11 @@
         <artifactId>jackson-databind</artifactId>
         <version>3.3.0</version>
       </dependency>
+      <dependency>
+        <groupId>com.code-intelligence</groupId>
+        <artifactId>jazzer-junit</artifactId>
+        <version>0.30.0</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 
@@ -112,6 +117,10 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- A build only replays a fuzz test's inputs, and Jazzer would slow down every other test in its process. -->
+          <systemPropertyVariables>
+            <jazzer.hooks>false</jazzer.hooks>
+          </systemPropertyVariables>
           <!-- One class of tests at a time for every eight cores, since some start a whole cluster. -->
           <forkCount>0.125C</forkCount>
         </configuration>

@@ -38,8 +38,7 @@ class DecodersTest {
             new Change.Prove(1),
             new Change.Doubt(NEEDS));
 
-    @Test
-    void peerFrames() {
+    static List<PeerMessage> messages() {
         List<PeerMessage> messages = new ArrayList<>();
         List.of(
                         new StreamMessage.Notice(),
@@ -66,8 +65,26 @@ class DecodersTest {
                 new PeerMessage.Pong(1, -5),
                 compare,
                 new PeerMessage.Compared(compare, List.of(new Summary(STREAM, RECORD, JOINT, POINT)), null)));
+        return messages;
+    }
 
-        for (PeerMessage message : messages) {
+    static List<Change> changes() {
+        List<Change> changes = new ArrayList<>(CHANGES);
+        changes.add(new Change.Skip(POINT, 5));
+        changes.add(new Change.Propose(2));
+        changes.add(new Change.Drop(3, RECORD));
+        return changes;
+    }
+
+    static ReplicaState state() {
+        ReplicaState state = ReplicaState.of(STREAM, null);
+        CHANGES.forEach(state::apply);
+        return state;
+    }
+
+    @Test
+    void peerFrames() {
+        for (PeerMessage message : messages()) {
             byte[] bytes = encode(new PeerFrame(List.of(message), new Sender(1, 2, 3, 4)));
             assertThat(PeerFrame.decode(bytes).messages())
                     .usingRecursiveComparison()
@@ -78,11 +95,7 @@ class DecodersTest {
 
     @Test
     void journalChanges() {
-        List<Change> changes = new ArrayList<>(CHANGES);
-        changes.add(new Change.Skip(POINT, 5));
-        changes.add(new Change.Propose(2));
-        changes.add(new Change.Drop(3, RECORD));
-        for (Change change : changes) {
+        for (Change change : changes()) {
             WireWriter out = new WireWriter();
             change.write(out);
             assertThat(Change.read(new WireReader(out.toByteArray())))
@@ -94,9 +107,7 @@ class DecodersTest {
 
     @Test
     void sealedStates() {
-        ReplicaState state = ReplicaState.of(STREAM, null);
-        CHANGES.forEach(state::apply);
-        byte[] sealed = state.seal(new WireWriter(), List.of()).state();
+        byte[] sealed = state().seal(new WireWriter(), List.of()).state();
 
         ReplicaState restored = ReplicaState.of(STREAM, sealed);
 
@@ -107,7 +118,7 @@ class DecodersTest {
         fuzz(sealed, MUTATIONS, bytes -> ReplicaState.of(STREAM, bytes));
     }
 
-    private static byte[] encode(PeerFrame frame) {
+    static byte[] encode(PeerFrame frame) {
         WireWriter out = new WireWriter();
         frame.messages().forEach(message -> PeerFrame.add(message, out));
         return PeerFrame.finish(frame.sender(), out);

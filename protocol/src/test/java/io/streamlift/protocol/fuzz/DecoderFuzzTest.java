@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Coverage-guided fuzzing. An ordinary build replays the seeds and any saved findings. To search:
- * {@code JAZZER_FUZZ=1 mvn -pl protocol test -Dtest=DecoderFuzzTest}.
+ * {@code bin/fuzz}.
  */
 class DecoderFuzzTest {
     /** One message of every kind, after a byte that picks its codec. */
@@ -30,7 +30,7 @@ class DecoderFuzzTest {
     }
 
     @MethodSource("seeds")
-    @FuzzTest(maxDuration = "1m")
+    @FuzzTest
     void anyBytesAreMalformedOrHarmless(byte[] input) {
         if (input != null && input.length > 0) {
             Codec.ALL

@@ -70,7 +70,7 @@ class DecoderFuzzTest {
     private final SplittableRandom random = new SplittableRandom(1);
 
     /** One of every request, in an order in which each gets a real answer. */
-    private List<RegistryRequest> requests() {
+    List<RegistryRequest> requests() {
         Scene.Node node = scene.node(1);
         WaveSpec spec =
                 new WaveSpec(new Selection("s", STREAM, StreamName.of("t"), "n1"), 2, List.of("n1", "n2"), 5, false);
@@ -119,7 +119,7 @@ class DecoderFuzzTest {
                 scene.bootOf(scene.node(4)));
     }
 
-    private List<Call> calls() {
+    List<Call> calls() {
         Stream<Call> others = Stream.of(
                 new Call.Locate(Scene.CLUSTER),
                 new Call.Probe(),
@@ -128,7 +128,7 @@ class DecoderFuzzTest {
                 .toList();
     }
 
-    private List<Answer> answers() {
+    List<Answer> answers() {
         Peer peer = new Peer("a@1", "a:1");
         Stream<Answer> others = Stream.of(
                 new Answer.Reply(new Unavailable("no")),
@@ -207,7 +207,7 @@ class DecoderFuzzTest {
         return bytes;
     }
 
-    private static <T> Optional<T> decode(byte[] bytes, Function<WireReader, T> reader) {
+    static <T> Optional<T> decode(byte[] bytes, Function<WireReader, T> reader) {
         try {
             return Optional.of(reader.apply(new WireReader(bytes)));
         } catch (MalformedException expected) {
@@ -215,7 +215,7 @@ class DecoderFuzzTest {
         }
     }
 
-    private static byte[] encode(Consumer<WireWriter> writer) {
+    static byte[] encode(Consumer<WireWriter> writer) {
         WireWriter out = new WireWriter();
         writer.accept(out);
         return out.toByteArray();

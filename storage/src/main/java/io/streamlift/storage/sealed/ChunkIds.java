@@ -55,11 +55,16 @@ public record ChunkIds(long firstPosition, long firstTimeMillis, long[] halves) 
     /** Null if they are damaged. */
     static @Nullable ChunkIds read(Entry entry) {
         byte[] value = entry.value();
-        if (value == null || entry.count() <= 0 || value.length != TIMES_BYTES + 2L * Long.BYTES * entry.count()) {
+        return value == null ? null : parse(entry.first(), entry.count(), value);
+    }
+
+    /** Null unless the value is the ids of that many events. */
+    static @Nullable ChunkIds parse(long first, int count, byte[] value) {
+        if (count <= 0 || value.length != TIMES_BYTES + 2L * Long.BYTES * count) {
             return null;
         }
-        long[] halves = new long[2 * entry.count()];
+        long[] halves = new long[2 * count];
         ByteBuffer.wrap(value).position(TIMES_BYTES).asLongBuffer().get(halves);
-        return new ChunkIds(entry.first(), Bytes.getLong(value, Long.BYTES), halves);
+        return new ChunkIds(first, Bytes.getLong(value, Long.BYTES), halves);
     }
 }

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class IdentityFileFuzzTest {
     /** Gives the bytes a valid checksum, so that they reach the parser. */
-    @FuzzTest(maxDuration = "20s")
+    @FuzzTest
     void anyBytesDecodeOrAreRefused(byte[] body) {
         CRC32C crc = new CRC32C();
         crc.update(body);

@@ -14,7 +14,7 @@ class RecoveryFuzzTest {
     private static final Geometry GEOMETRY = new Geometry(64, 256, 512, 2);
 
     /** Tries the bytes as a segment, and again with a valid header, so that they reach the parser of pieces. */
-    @FuzzTest(maxDuration = "20s")
+    @FuzzTest
     void anyBytesReplayOrAreDamage(byte[] bytes) {
         byte[] segment = Arrays.copyOf(bytes, GEOMETRY.segmentBytes());
         recover(segment);

@@ -19,7 +19,7 @@ class TableFuzzTest {
     private static final int VALUE_BYTES = 40;
     private static final byte[] NAME = {'s'};
 
-    @FuzzTest(maxDuration = "20s")
+    @FuzzTest
     void anySectionIsReadOrIsDamage(byte[] bytes) {
         WireWriter head = new WireWriter();
         SectionBuilder top = new SectionBuilder();
@@ -30,12 +30,12 @@ class TableFuzzTest {
         walk(bytes, head.toByteArray());
     }
 
-    @FuzzTest(maxDuration = "20s")
+    @FuzzTest
     void anyHeadIsReadOrIsDamage(byte[] bytes) {
         walk(new byte[VALUE_BYTES], bytes);
     }
 
-    @FuzzTest(maxDuration = "20s")
+    @FuzzTest
     void anyListOfTablesDecodesOrIsRefused(byte[] bytes) {
         try {
             SortedRun run =
