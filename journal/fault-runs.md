@@ -55,7 +55,7 @@ By someone who wrote none of them, of every fault test that changed between 2563
 | P8: a recovered copy may be empty if all was deleted | Right. It excuses only what the record has deleted, and each change of the record is checked. |
 | `returning-member-keeps-log` has a new scenario | As strict. The old one is still run with the other tests. |
 
-A copy of the checker with the two loose allowances closed, which also looked for an answer that ends a stream inside an append, found nothing more in seeds 1 to 100,000. It was not kept, so those gaps remain.
+A copy of the checker with the two loose allowances closed, which also looked for an answer that ends a stream inside an append, found nothing more in seeds 1 to 100,000. It was not kept. Those gaps, and the one in fuzzing, [were closed later](stricter-checks.md).
 
 **Two checks of P8 were wrong**, and failed six of those seeds. Both concern a read that overlaps a deletion, after the only copy was rolled back as the limits allow.
 In five (12345, 32619, 65255, 77223, 87812) an empty page was held to the end from before the loss. In 86377 an event that only a count had hidden showed again, which the check meant to excuse, but it went by the

@@ -5,7 +5,7 @@ catching up could end inside an append, and so could a chunk. If the others were
 chunk, it ended inside the append for good. That breaks P1's "together or not at all".
 
 **How found.** By reading, while writing the simulator's check that no log ends inside an append: it could not be strict without an exception for exactly this.
-The old cut is kept as the planted bug `catch-up-cuts-append`. The check finds it in the first few seeds.
+The old cut is kept as the planted bug `catch-up-cuts-append`. The check finds it in the first few seeds. With the check switched off, a client of `WholeAppendsTest` read 18 events of an append of 50.
 
 **Fix.** The leader flags every event of an append but the last, in a spare bit of its header, and a run is cut only after an event with no flag (`EventBuffer.reachWhole`).
 So every piece, chunk and salvaged part ends where an append does.

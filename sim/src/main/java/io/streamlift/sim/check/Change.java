@@ -15,9 +15,6 @@ public final class Change {
     /** Whether the record has changed in a way that nothing else can account for. */
     boolean tookEffect;
 
-    /** What had gone when another node first took over while this was under way. What a count takes after that, the new may keep. */
-    long goneAtTakeover = Long.MAX_VALUE;
-
     Change(RetentionChange wanted, long expected, Keeping.Outset outset) {
         this.wanted = wanted;
         this.expected = expected;

@@ -35,7 +35,6 @@ public final class Keeping {
     private final List<Change> changes = new ArrayList<>();
 
     private Retention recorded = Retention.EVERYTHING;
-    private int leader;
 
     /** When a client was first told of {@link #recorded}, which from then on is certainly in force. */
     private long confirmedSinceNanos;
@@ -61,14 +60,6 @@ public final class Keeping {
                 goneBelow,
                 recorded.firstPosition(),
                 confirmed && recorded.deleted());
-    }
-
-    /** That node, as the stream's leader, is answering a client. */
-    public void ledBy(int node) {
-        if (node != leader) {
-            leader = node;
-            changes.forEach(change -> change.goneAtTakeover = Math.min(change.goneAtTakeover, goneBelow));
-        }
     }
 
     /** A call begins. */
@@ -109,8 +100,7 @@ public final class Keeping {
         }
         long first = next.firstPosition();
         if (!limitsOf(next).equals(limitsOf(recorded))) {
-            // The oldest of the causes is owed the least.
-            goneBelow = Math.min(goneBelow, Math.max(first, causes.getFirst().goneAtTakeover));
+            // Only what expires while they are being set may be kept.
             requireUnexpired(causes.getFirst().outset, first, "was kept by new limits");
         }
         past.add(new Past(recorded, world.nowNanos(), history.highestPossibleEnd()));

@@ -154,7 +154,6 @@ final class Connection implements Transport.Channel, SessionWatch.Surroundings {
 
     private void requireDurable(Request.ForStream request, Response response) {
         SimStream stream = cluster.stream(request.stream());
-        stream.answeredBy(machine, response);
         if (response instanceof Response.Appended appended && request instanceof Request.Append append) {
             cluster.durability().shown(stream, appended.firstPosition(), append.events());
         } else if (response instanceof Response.Page page) {

@@ -126,7 +126,6 @@ public final class Door {
         @Override
         public void send(List<Response> responses) {
             narrate("-> ", responses.getFirst());
-            life.machine.cluster.stream(request.stream()).answeredBy(life.machine, responses.getFirst());
             answered.accept(responses.getFirst());
             life.input.execute(session::close);
         }

@@ -204,14 +204,6 @@ public final class SimStream {
         history.keeping().recorded(changed.retention());
     }
 
-    void answeredBy(SimNode machine, Response answer) {
-        if (!(answer instanceof Response.Redirect
-                || answer instanceof Response.Failure
-                || answer instanceof Response.Inspected)) {
-            history.keeping().ledBy(machine.id());
-        }
-    }
-
     boolean wasMovingSince(long sinceNanos) {
         return record.isMoving() || settledAtNanos >= sinceNanos;
     }

@@ -68,13 +68,10 @@ class KeepingTest {
     }
 
     @Test
-    void liftingACountBringsBackOnlyWhatItTookAfterATakeover() {
+    void liftingACountBringsBackWhatItTookMeanwhile() {
         change(limits(Retention.UNLIMITED, Retention.UNLIMITED), Retention.EVERYTHING);
         change(limits(Retention.UNLIMITED, 6), new Retention(0, Retention.UNLIMITED, 6, false));
         keeping.called(limits(Retention.UNLIMITED, Retention.UNLIMITED), Request.ANY_POSITION);
-        append();
-        keeping.outset();
-        keeping.ledBy(2);
         append();
         keeping.outset();
         keeping.recorded(Retention.EVERYTHING);
