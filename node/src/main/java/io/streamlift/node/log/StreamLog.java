@@ -70,10 +70,14 @@ public final class StreamLog {
         if (tail.gap() > 0) {
             throw new MalformedException("a gap in a sealed log");
         }
-        log.write(tail);
-        long least = Math.max(log.floor, log.base.position());
-        if (log.committedPosition < least || log.committedPosition > log.events.endPosition()) {
-            throw new MalformedException("a commit point outside its log");
+        log.write(new Piece(tail.after(), tail.runs(), tail.after()));
+        // A commit point can always be learnt again, so one that is no point of the log is not worth the whole disk.
+        Point committed = tail.committed().min(log.last());
+        if (log.holds(committed)) {
+            log.commit(committed);
+        }
+        if (log.floor > log.committedPosition) {
+            throw new MalformedException("a log that has let go of what is not committed");
         }
         return log;
     }

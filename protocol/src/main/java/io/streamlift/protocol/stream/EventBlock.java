@@ -72,6 +72,10 @@ public final class EventBlock {
             if (content > bytes.length - offset - HEADER_BYTES) {
                 throw new MalformedException("event " + count + " is cut short");
             }
+            // A salvaged event keeps the time that it is sent with, and a replica's state could not record this one.
+            if (Bytes.getLong(bytes, offset + TIME) < 0) {
+                throw new MalformedException("event " + count + " has a negative time");
+            }
             offset += HEADER_BYTES + (int) content;
         }
         return count == 0 ? EMPTY : new EventBlock(bytes, count);
