@@ -1,0 +1,24 @@
+# Closing the gaps that the review found
+
+**Problem.** [The review](fault-runs.md#review-of-the-tests-that-were-replaced-later) named checks that excused too much, and parts that nothing checked.
+
+| gap | now | shown to fail by |
+|---|---|---|
+| Any call ever made could justify a change of retention | One call must account for it, and be open or have ended unknown in that epoch. A call that was refused, or met a conflict, must have changed nothing. | `KeepingTest` |
+| A conditional deletion could take later appends | Nothing is committed at or past its position, whatever its caller was told. | `ChangeInDoubtTest`, on the code before its fix |
+| A lifted limit could bring back all since it was first asked for | A count brings back nothing. An age limit may keep only what expired during the call. | `KeepingTest` |
+| Any excused loss could forget the ids of deleted events | Only a forced recovery may, and only of events that its copy lacks or gives up. | `StreamHistoryTest` |
+| A stream could end inside an append | Checked in every run that is sent, on sampled disks, in recovered copies and in answers. It found [a bug](bugs/recovery-inside-an-append.md). | two planted bugs |
+| Salvage was not simulated | 1,190 of 10,000 seeds salvage, and there are three scenarios. | `salvage-acked-before-flush` |
+| Decoders without fuzzing | [23 targets](../docs/fuzzing.md). They found [one family of bugs](bugs/states-that-decode-and-do-not-seal.md). | its saved inputs; for HTTP and gRPC, a test that throws behind them |
+
+Seeds 1 to 20,000 passed, in three batches on successive versions of these checks; the last 5,000 on the final one.
+
+**Named scenarios.** Every party crashes at each of the five steps in `CrashAtEachStepTest`, and each of the other systems' bugs had a scenario but one: BookKeeper's recovery read that does not
+fence, which is now `FencingTest`. With a voter patched to go on following the old leader, its own assertion fails. No check of a promise fired, so that patch is not among the planted bugs.
+
+**A scenario that was replaced.** As first written, `ChangeInDoubtTest` also demanded appends from a stream whose change was in doubt while the registry was down, and 9 cases failed on that. With the fix those cases
+demand reads, and that appends wait; an only node that restarts in doubt serves nothing. That is **less strict**. For a conditional deletion for good nothing else is possible, since an append could be taken by a change that was
+made. For the other kinds it is a choice. [retention.md](../docs/retention.md#limits) states it as a limit.
+
+**Jazzer in the build.** It instruments every class in its process, which is why two modules gave each class of tests a process of its own. With its hooks off an ordinary build instruments nothing, and only `bin/fuzz` searches.
