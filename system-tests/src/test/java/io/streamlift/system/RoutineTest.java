@@ -3,7 +3,6 @@ package io.streamlift.system;
 import static io.streamlift.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.streamlift.client.Events;
 import io.streamlift.local.LocalProcess;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -22,10 +21,10 @@ class RoutineTest {
     @Test
     void steerAWaveThenRebalanceOntoANewNode() throws Exception {
         try (TestCluster cluster = new TestCluster("steering", 2)) {
-            List<String> streams = TestCluster.names("chat/", 60);
-            streams.forEach(stream -> cluster.blocking.append(stream, List.of(Events.binary("", new byte[64 << 10]))));
+            List<String> streams = TestCluster.names("chat/", 1_000);
+            cluster.appendToEach(streams);
 
-            // At a byte a second, only each loop's first burst gets through, and the streams hold more than that.
+            // At a byte a second, each of the four loops begins 200 moves at most. Those finish even under a pause.
             long id = cluster.json("wave start --all --factor 2 --cap 0.000001")
                     .get("id")
                     .asLong();
@@ -43,12 +42,13 @@ class RoutineTest {
             assertThat(cluster.json("wave resume " + id + " --watch")
                             .get("upgraded")
                             .asInt())
-                    .isEqualTo(61);
+                    .isEqualTo(1_001);
 
             cluster.local.addNodes(1);
             assertThat(cluster.json("rebalance --watch").get("state").asString())
                     .isEqualTo("done");
-            assertThat(cluster.status().nodes()).allMatch(node -> node.leads() > 0 && node.replicas() < 61);
+            assertThat(cluster.status().nodes())
+                    .allMatch(node -> node.leads() > 0 && node.replicas() <= streams.size());
             assertThat(streams).allMatch(stream -> cluster.readAll(stream).size() == 1);
 
             cluster.local.process("node-3").stop();
