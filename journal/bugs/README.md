@@ -1,0 +1,39 @@
+# Bugs
+
+One entry for each bug in the system: what it was, how it was found, and what it taught.
+
+- [A candidate could adopt a log other than the one that was voted](adopting-from-a-changed-log.md)
+- [A backward read could loop for ever on a damaged key](backward-read-loops-on-damaged-key.md)
+- [A target that had just been given up was chosen again](bad-target-chosen-again.md)
+- [The bulk comparison missed a leader that had left the record](comparison-misses-departed-leader.md)
+- [A conditional deletion took appends that were acknowledged after its check](deletion-takes-later-appends.md)
+- [With TLS, no peer could connect](early-frames-decrypted-twice.md)
+- [Expired events were shown from above damaged history](expired-above-damage.md)
+- [What the first 10,000 seeds found in the core](first-simulator-runs.md)
+- [The gRPC server wrote frames inside a frame](frames-inside-a-frame.md)
+- [One gRPC read could have a gap inside it](grpc-read-with-a-gap.md)
+- [Half of an append was stored](half-an-append.md)
+- [After a restart of everything, the cluster says that it is healthy before it is fast](healthy-before-it-is-fast.md) (open)
+- [A new sole owner forgot a vote while former members still competed](heir-forgets-its-vote.md)
+- [An append to a settled stream was answered after 9 s while the registry was down](late-answer-without-registry.md)
+- [A lone owner could forget what it had synced](lone-owner-forgets-its-sync.md)
+- [Streams lost in mid-move counted as moving for ever](lost-streams-count-as-moving.md)
+- [One client could run a node out of memory by reading](one-reader-exhausts-the-heap.md)
+- [A forward read of a busy stream went on until it had its limit](read-chases-the-tail.md)
+- [A forced recovery could keep half of an append](recovery-inside-an-append.md)
+- [A node could lose the registry when its members were replaced](registry-link-missed-new-members.md)
+- [A restarted registry member never got back in](registry-member-deaf-after-cold-start.md)
+- [A linearizable read could stop a registry member for ever](registry-read-barrier-deadlock.md)
+- [Two replicas disagreed about an event's time](restamped-in-place.md)
+- [A change of retention that the replicas never heard of](retention-nobody-hears-of.md)
+- [A leader retired before it had proven itself](retired-before-it-was-proven.md)
+- [Retries kept a cluster down, and spread one node's trouble to all](retries-keep-a-cluster-down.md)
+- [A shrink could keep the one damaged copy](shrinking-onto-damage.md)
+- [Readers over HTTP or gRPC could run a node out of memory](slow-tails-exhaust-the-heap.md)
+- [History that was only staged came back in place of new events](staged-history-returns.md)
+- [Compaction at the lowest priority brought a busy node down](starved-compaction.md)
+- [A starved registry elected no leader](starved-registry-elects-nobody.md)
+- [Sealed states that decoded, and could not be sealed again](states-that-decode-and-do-not-seal.md)
+- [A cluster that fell behind never came back](the-idle-leader.md)
+- [Truncating before position -1 deleted the whole stream](truncating-before-minus-one.md)
+- [An unproven node could be promoted to be the whole quorum](unproven-sole-target.md)
