@@ -34,7 +34,7 @@ member made up the majority when another was killed.
 
 ## With 1,000 nodes
 
-`bench registry` was run on a machine so busy that rates say little; they are in [docs/registry.md](../docs/registry.md#measuring-it). Profiles guided what follows.
+`bench registry` was run on a machine so busy that rates say little: 22,000 changes a second in a wave, and no run reached its end. Profiles guided what follows.
 **None of it has a fair before and after.**
 
 - **Reads and inserts were four fifths of an apply** (2 million records: 40% `Get`, 38% `Write`), and Ratis under a tenth of the leader. A stream's move cost two reads and six writes.
@@ -51,3 +51,31 @@ member made up the majority when another was killed.
 
 Recovery after a loss of all power had gone from 12-23 s to 23-41 s between two sets of fault runs. That is **still unexplained**. The third member no longer has to be removed, added and sent a snapshot
 after such a start, which was part of that time, but the runs were not repeated.
+
+## On a machine of its own
+
+With 8 cores to itself the benchmark ran to its end unchanged; the figures are in [docs/registry.md](../docs/registry.md#measuring-it). The first four changes below were made
+together, so **none has a figure of its own**. Together they took a creation from 24 to 15 µs of a member's CPU. For a wave the runs differ too much to give one number.
+
+- **Compaction was over 40% of a member's CPU.** Each flush spans all names, so compacting by levels rewrote a whole level for every few flushes. RocksDB now merges runs of like
+  size. In profiles of 8 s that was between 1% and 19%. Reads pay for it, with up to eight runs to look in, and now and then everything is rewritten at once.
+- **Copies under every member of a quorum were mostly never read**, since work goes to the first that is up. Only the first has one now, so a move is two writes instead of four.
+  A node reads behind a first that is down by merging its copies with its own (`CopyCursor`).
+- **Inserts were two fifths of an apply.** A command's rows are sorted, and RocksDB searches on from the last insert.
+- **Asking whether a new stream exists was another two fifths.** A request's creations are read in one call.
+- Files are 8 MiB instead of 64, and an old snapshot's are deleted with rests between, for the sake of [journals on the same disk](flushes-beside-a-wave.md). The effect on those was not measured.
+
+Commands that are not full are still 15 ms apart. Halving that would double the flushes, to save a few milliseconds of a move that a node's window already hides. That was reasoned.
+
+**Failover** was 2.9 to 3.4 s with 1,000 nodes. The worst of three, with 6 million records:
+
+| | seconds | what the logs showed |
+|---|---|---|
+| An election as soon as the leader is silent (`Vigil`). Ratis's own timer takes 0.5 to 2 s | 3.9 | No gain. Also six needless elections while the nodes joined, presumably as Raft's messages waited behind views |
+| and a thread of their own for those messages | 4.1 | No needless election. But 3.4 s from standing to leading, when the other survivor had just restarted |
+| and no wait for that follower's backlog (chosen) | 1.2 | |
+
+The first guess, that the election was slow, was the smaller part. The larger was our own rule that a follower holds its acknowledgement until it has applied nearly all. It now
+holds nothing from a leader that is not ready yet, and otherwise only until it has applied twice as many commands as it was sent.
+
+A restart that is silent for 10 s gets the member suspended, which adds a join. That happened in several runs at full load, and is why the worst restarts are near 25 s.
