@@ -17,5 +17,5 @@ lightly compiled code, and its compiler 3.2 s. On separate machines, new nodes t
 **Chosen:** the rehearsal. A starting node runs a five-node cluster of the simulator in memory, on a thread of its own, through four waves and a
 failover (`Rehearsal`). The simulator already runs the very classes that the server does, so this took 70 lines.
 
-**The price.** About five seconds of one core at each start, which a one-core node takes from its clients; `--no-warm-up` saves it. The server's
+**The price.** About five seconds of one core at each start, [once the node is proven](restarting.md), which a one-core node takes from its clients; `--no-warm-up` saves it. The server's
 process now holds the simulator's classes. Sockets are not rehearsed: a node's first link to a peer still holds its loop for up to 50 ms.
