@@ -114,7 +114,7 @@ final class Launcher {
             flags.addAll(List.of("-XX:+UseZGC", "-XX:ZCollectionIntervalMinor=10", "-XX:ZUncommitDelay=20"));
             if (isSmall(entry)) {
                 // Ordinary load then fills the heap to its soft limit, so that a wave needs no fresh pages.
-                flags.addAll(List.of("-XX:ZCollectionIntervalMinor=40", "-XX:ZUncommitDelay=30"));
+                flags.add("-XX:ZCollectionIntervalMinor=40");
             }
         }
         if (!entry.registry()) {
