@@ -44,3 +44,5 @@ where every node sat. A node with one core now aims at 40% for itself. On a quic
 **Wrong guess.** That the collector's or the compiler's share of the core made the stalls. They were as long with a third of the compiling, and with plenty of the core idle.
 
 **Still missed:** half the core during a wave. The pacer takes what appends can spare, and is not told to leave any.
+
+**Also wrong:** that memory would have to be kept longer than 20 s to stay level. With 30 an idle node still had 540 MiB after three minutes, and a busy one goes round its heap in 13 s anyway.
