@@ -22,3 +22,6 @@ demand reads, and that appends wait; an only node that restarts in doubt serves 
 made. For the other kinds it is a choice. [retention.md](../docs/retention.md#limits) states it as a limit.
 
 **Jazzer in the build.** It instruments every class in its process, which is why two modules gave each class of tests a process of its own. With its hooks off an ordinary build instruments nothing, and only `bin/fuzz` searches.
+
+**The last search.** All 23 targets ran for 180 s each, twelve at a time on 8 cores, and found nothing more. Most took 0.5 to 18 million inputs. The three that load a registry for each
+input took only 19,000 to 39,000, so that search is shallow. All 31 planted bugs were still caught.
