@@ -13,7 +13,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [The gRPC server wrote frames inside a frame](frames-inside-a-frame.md)
 - [One gRPC read could have a gap inside it](grpc-read-with-a-gap.md)
 - [Half of an append was stored](half-an-append.md)
-- [After a restart of everything, the cluster says that it is healthy before it is fast](healthy-before-it-is-fast.md) (open)
+- [After a restart of everything, the cluster said that it was healthy before it was fast](healthy-before-it-is-fast.md)
 - [A new sole owner forgot a vote while former members still competed](heir-forgets-its-vote.md)
 - [An append to a settled stream was answered after 9 s while the registry was down](late-answer-without-registry.md)
 - [A lone owner could forget what it had synced](lone-owner-forgets-its-sync.md)

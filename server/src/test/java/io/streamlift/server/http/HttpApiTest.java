@@ -216,6 +216,7 @@ class HttpApiTest {
         try (Socket socket =
                 new Socket(api.address().getAddress(), api.address().getPort())) {
             String request = line + " HTTP/1.1\r\nConnection: close\r\n" + headers + "\r\n\r\n";
+            socket.setSoTimeout(30_000);
             socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
             return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         }
