@@ -27,7 +27,7 @@ The rule is unchanged: every shared stream's summary is still held against the s
 |---|---|---|
 | Before | 3.5, 3.4, 3.2 | 12.6, 11.9, 11.3 |
 | All but the larger pages, with a quicker command line and [less inlining](one-core.md) | 2.9, 2.6 | 8.9, 8.6 |
-| Those too | 2.5, 3.1 | 6.1, 7.6 |
+| Those too | 2.5, 3.1, 2.9 | 6.1, 7.6, 6.9 |
 | One core: before | 11.5 | 39.6 |
 | The first two remedies and less inlining, under the profiler | 13.7 | 40.3 |
 | The warm-up put off, likewise | 9.8 | 33.8 |
