@@ -35,6 +35,23 @@ presumably by the heartbeat that follows a pause. Cutting the node from the regi
 letting the cut take hold first, 8 of 13. A node can outlive a full disk for 25 s, so it is now also started on one. The verdict counts
 such outcomes, which is how both were noticed.
 
+## Extending it to gRPC, deletions and tokens
+
+- *Behind an option*, since seeds that had failed must be repeated as they were. The additions have a generator of their own.
+- *Two bounds for P8, and no model of the stream.* A change in doubt has no moment at which it happened, so the checker keeps what must have gone by
+  each time and what may have. An unconditional deletion in doubt makes the second bound useless, so most streams never get one.
+- *grpc-java, and a schema written anew* from KurrentDB's field numbers. When connections were garbled, the client library was the first suspect, since it has had
+  just such a bug with newer versions of Netty. Its shaded build failed alike, and only a capture of the packets showed that the node was at fault.
+  Until then the run took those errors for broken connections, and passed them. Now they fail it.
+- *Aiming at a deletion in doubt took three tries*, each run against the code from before its fix. Deletions at a steady rate never met a takeover. A volley sent
+  after the registry was out of reach seems never to have got there, and the client's retry at the next leader settled it anyway. Losing the leader in the midst of a volley,
+  with callers that give up after 300 ms, caught it twice in 150 s.
+
+**Two checks were replaced when the documents changed**, by their author, after seeds 107 and 108 had failed on them. Nobody else has reviewed this yet.
+
+1. *"Appends never wait for the registry."* Now they may, if a change that closes the stream was out within a second of the registry's failing. Reads may not.
+2. *"Nothing is answered after a deletion for good."* Now a retry may be acknowledged, if an attempt that could have stored it began before that.
+
 ## Review of the tests that were replaced later
 
 By someone who wrote none of them, of every fault test that changed between 2563099 and 2212b94. The fault runs' own checks, limits and episodes did not change.
