@@ -130,7 +130,7 @@ class BadInputTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"application/json, 100", "application/json, 1000000"})
+    @CsvSource({"application/json, 100", "application/json, 1000000", "text/event-stream, 1000000"})
     void httpReadersThatAskForMoreThanTheHeapAndReadNothingHarmOnlyThemselves(String accepted, int eventBytes)
             throws Exception {
         String stream = "long-" + UUID.randomUUID();

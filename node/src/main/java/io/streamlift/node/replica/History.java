@@ -11,6 +11,7 @@ import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.ShardStorage;
@@ -68,10 +69,12 @@ public final class History {
             Consumer<EventBlock> done) {
         StreamLog log = replica.log();
         ReadBudget budget = from < log.memoryStart() ? fromDisk : fromMemory;
+        // However little is asked for, one whole event is read.
+        int mostBytes = Math.max(maxBytes, Limits.MAX_EVENT_BYTES);
         Runnable read = () -> {
-            budget.reserve(maxBytes);
+            budget.reserve(mostBytes);
             readEvents(replica, from, toExclusive, backward, maxBytes, events -> {
-                budget.settle(maxBytes, events.sizeBytes());
+                budget.settle(mostBytes, events.sizeBytes());
                 done.accept(events);
             });
         };
