@@ -1,38 +1,32 @@
 package io.streamlift.node.batch;
 
 import io.streamlift.node.host.Host;
+import io.streamlift.node.peer.StrainReport;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Admits background work at a pace set by feedback: it rises while this shard and the peers it works on are at ease, and
- * is cut when they are strained. The floor ends every wave, however busy the node.
+ * Admits background work at the shard's {@link Pace}, evenly: bursts are what appends notice.
  *
- * <p>There are two budgets, since a wave spends two things. Copying costs the disk, by the byte. Starting a move, or any
- * other round of elections, costs the loops, and about the same for an empty stream as for a full one.
+ * <p>A wave spends two things. Copying costs the disk, by the byte. Starting a move, or any other round of elections,
+ * costs the loops, and about the same for an empty stream as for a full one.
  */
 public final class Pacer {
     // What a pace of 1 allows.
     private static final double BYTES_PER_SECOND = 32 << 20;
     private static final double STARTS_PER_SECOND = 1_400;
 
-    private static final double FLOOR_PACE = 0.125;
-    private static final double FIRST_PACE = 0.25;
+    /** Twice what a move needs, so that this budget only spreads steps out, and never holds a wave back. */
+    private static final double STEPS_PER_START = 6;
+
     private static final double UNPACED = 1 << 15;
-
-    /** The pace is steady when this many appends in a thousand are slower than they should be. */
-    private static final double TOLERATED_PERMILLE = 8;
-
-    private static final double GAIN_PER_TICK = 0.05;
-    private static final double DEEPEST_CUT = 0.8;
 
     /** So that an operator's cap holds back a wave of empty streams too. */
     private static final int START_BYTES = 4 << 10;
 
-    // The most that may be saved up. Bursts are what appends notice, but a lone copy must not lose what falls due
-    // while it waits for the disk.
+    // The most that may be saved up. A lone copy must not lose what falls due while it waits for the disk.
     private static final double BURST_BYTES = 256 << 10;
     private static final double BURST_STARTS = 4;
     private static final double BURST_SECONDS = 0.003;
@@ -43,22 +37,21 @@ public final class Pacer {
     private final Host host;
     private final Turn turn;
     private final Stats stats;
+    private final Pace pace = new Pace();
     private final Budget bytes = new Budget(BURST_BYTES, BURST_SECONDS);
     private final Budget starts = new Budget(BURST_STARTS, BURST_SECONDS);
-
+    private final Budget steps = new Budget(BURST_STARTS, BURST_SECONDS);
     private final ArrayDeque<Runnable> urgentCopies = new ArrayDeque<>();
     private final ArrayDeque<Runnable> firstPieces = new ArrayDeque<>();
     private final ArrayDeque<Runnable> laterPieces = new ArrayDeque<>();
     private final ArrayDeque<Runnable> urgentStarts = new ArrayDeque<>();
     private final ArrayDeque<Runnable> otherStarts = new ArrayDeque<>();
-
-    private double pace = FIRST_PACE;
+    private final ArrayDeque<Runnable> nextSteps = new ArrayDeque<>();
     private long capBytesPerSecond;
     private boolean paced = true;
     private long refilledNanos;
     private boolean scheduled;
     private boolean limited;
-    private int worstPeerPermille;
 
     public Pacer(Host host, Turn turn, Stats stats) {
         this.host = host;
@@ -81,6 +74,11 @@ public final class Pacer {
         admit(isUrgent ? urgentStarts : otherStarts, step);
     }
 
+    /** Runs the next step of a move soon. The registry answers hundreds at once, and they must not go on in lockstep. */
+    public void spread(Runnable step) {
+        admit(nextSteps, step);
+    }
+
     public int waitingStarts() {
         return urgentStarts.size() + otherStarts.size();
     }
@@ -95,28 +93,17 @@ public final class Pacer {
         paced = byFeedback;
     }
 
-    /** Notes the {@link Strain} of a peer that is being given such work. */
-    public void observePeer(int permille) {
-        worstPeerPermille = Math.max(worstPeerPermille, permille);
+    /** Notes the strain of a peer that is being given such work. */
+    public void observePeer(StrainReport peer) {
+        pace.observePeer(peer);
     }
 
     public void tick(long elapsedMillis, int ownPermille) {
-        int permille = Math.max(ownPermille, worstPeerPermille);
-        double factor = Math.max(DEEPEST_CUT, 1 + GAIN_PER_TICK * (1 - permille / TOLERATED_PERMILLE));
-        double usedPace = Math.max(bytes.takeSpent() / BYTES_PER_SECOND, starts.takeSpent() / STARTS_PER_SECOND)
-                * 1e3
-                / elapsedMillis;
-        if (factor < 1 && usedPace > 0) {
-            pace = Math.max(FLOOR_PACE, pace * factor);
+        double spent = Math.max(bytes.takeSpent() / BYTES_PER_SECOND, starts.takeSpent() / STARTS_PER_SECOND);
+        if (pace.steer(ownPermille, spent * 1e3 / elapsedMillis, limited)) {
             stats.count(Stat.PACER_CUTS);
-        } else if (pace > 2 * usedPace) {
-            // The pace never stays far ahead of what is used, or a cut would take many ticks to bite.
-            pace = Math.max(Math.min(pace, FIRST_PACE), pace * (1 - GAIN_PER_TICK / 2));
-        } else if (limited) {
-            pace *= factor;
         }
         limited = false;
-        worstPeerPermille = 0;
         stats.set(Stat.COPY_BUDGET_BYTES_PER_SECOND, (long) bytesPerSecond());
     }
 
@@ -132,20 +119,24 @@ public final class Pacer {
         long now = host.nanoTime();
         bytes.refill(bytesPerSecond(), now - refilledNanos);
         starts.refill(STARTS_PER_SECOND * pace(), now - refilledNanos);
+        steps.refill(STEPS_PER_START * STARTS_PER_SECOND * Math.max(pace(), Pace.FIRST), now - refilledNanos);
         refilledNanos = now;
         for (Runnable step = next(); step != null; step = next()) {
             step.run();
         }
-        scheduled = waitingStarts() > 0 || waitingCopies() > 0;
+        boolean waiting = waitingStarts() > 0 || waitingCopies() > 0;
+        limited |= waiting;
+        scheduled = waiting || !nextSteps.isEmpty();
         if (scheduled) {
-            limited = true;
-            long forBytes = waitingCopies() > 0 || starts.isOpen() ? bytes.millisUntilOpen() : Long.MAX_VALUE;
-            long forStarts = waitingStarts() > 0 && !starts.isOpen() ? starts.millisUntilOpen() : Long.MAX_VALUE;
-            host.schedule(Math.clamp(Math.min(forBytes, forStarts), 1, 10), this::drain);
+            host.schedule(Math.clamp(millisUntilDue(), 1, 10), this::drain);
         }
     }
 
     private @Nullable Runnable next() {
+        if (steps.isOpen() && !nextSteps.isEmpty()) {
+            steps.spend(1);
+            return nextSteps.remove();
+        }
         if (starts.isOpen() && waitingStarts() > 0 && mayStart()) {
             starts.spend(1);
             bytes.spend(START_BYTES);
@@ -165,12 +156,22 @@ public final class Pacer {
         return ahead < MAX_WAITING_COPIES && bytes.owes() < 2 * BURST_BYTES && (bytes.isOpen() || waitingCopies() > 0);
     }
 
+    private long millisUntilDue() {
+        if (!nextSteps.isEmpty()) {
+            return 0;
+        }
+        // A start that its own budget allows is waiting for bytes.
+        long forBytes = waitingCopies() > 0 || starts.isOpen() ? bytes.millisUntilOpen() : Long.MAX_VALUE;
+        long forStarts = waitingStarts() > 0 && !starts.isOpen() ? starts.millisUntilOpen() : Long.MAX_VALUE;
+        return Math.min(forBytes, forStarts);
+    }
+
     private int waitingCopies() {
         return urgentCopies.size() + firstPieces.size() + laterPieces.size();
     }
 
     private double pace() {
-        return paced ? pace : UNPACED;
+        return paced ? pace.value() : UNPACED;
     }
 
     private double bytesPerSecond() {

@@ -1,5 +1,9 @@
 package io.streamlift.node.batch;
 
+import io.streamlift.node.peer.StrainReport;
+import java.util.HashSet;
+import java.util.Set;
+
 /**
  * How much worse a shard is doing than it usually does, as appends would notice it. It watches how long journal batches
  * wait, which takes in the disk, the loop and the processor alike, and exists on followers as well as on leaders.
@@ -25,6 +29,9 @@ public final class Strain {
     /** Copying is cut to its floor in less than this, so strain that lasts longer has another cause, and is learnt. */
     private static final int LASTING_TICKS = 20;
 
+    private final Set<Integer> sources = new HashSet<>();
+    private int earlierSources;
+    private int ticks;
     private double usualNanos = 2_000_000;
     private long worstNanos;
     private int ticksSinceMove = MEMORY_TICKS;
@@ -41,14 +48,19 @@ public final class Strain {
         ticksSinceMove = 0;
     }
 
+    /** Notes that a stream is being copied here from that node. */
+    public void observeCopyFrom(int node) {
+        sources.add(node);
+        observeMove();
+    }
+
     /** Notes that a client's append is passing through. */
     public void observeAppend() {
         ticksSinceAppend = 0;
     }
 
-    /** Roughly how many in a thousand of the latest appends waited longer than they should have. */
-    public int permille() {
-        return (int) Math.round(permille);
+    public StrainReport report() {
+        return new StrainReport((int) Math.round(permille), Math.max(sources.size(), earlierSources));
     }
 
     public void tick(long elapsedMillis) {
@@ -65,6 +77,10 @@ public final class Strain {
             usualNanos *= 1 + 2 * (Math.clamp((worstNanos - usualNanos) / tickNanos, 0, 0.1) - 0.01);
         }
         worstNanos = 0;
+        if (++ticks % MEMORY_TICKS == 0) {
+            earlierSources = sources.size();
+            sources.clear();
+        }
         ticksSinceMove = Math.min(MEMORY_TICKS, ticksSinceMove + 1);
         ticksSinceAppend = Math.min(MEMORY_TICKS, ticksSinceAppend + 1);
     }

@@ -58,7 +58,9 @@ public record PeerFrame(List<PeerMessage> messages, Sender sender) {
                         default -> throw new MalformedException("unknown peer message " + tag);
                     });
         }
-        return new PeerFrame(messages, new Sender(in.varint(), in.varint(), in.varlong(), in.varint()));
+        return new PeerFrame(
+                messages,
+                new Sender(in.varint(), in.varint(), in.varlong(), new StrainReport(in.varint(), in.varint())));
     }
 
     /** Adds a message to a frame in the making. */
@@ -101,7 +103,8 @@ public record PeerFrame(List<PeerMessage> messages, Sender sender) {
         out.varint(sender.node());
         out.varint(sender.boot());
         out.varint(sender.journalPosition());
-        out.varint(sender.strainPermille());
+        out.varint(sender.strain().permille());
+        out.varint(sender.strain().sources());
         return out.toByteArray();
     }
 

@@ -1,5 +1,7 @@
 package io.streamlift.node.log;
 
+import io.streamlift.node.peer.StrainReport;
+
 import static io.streamlift.node.log.Logs.STREAM;
 import static io.streamlift.node.log.Logs.term;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -85,7 +87,7 @@ class DecodersTest {
     @Test
     void peerFrames() {
         for (PeerMessage message : messages()) {
-            byte[] bytes = encode(new PeerFrame(List.of(message), new Sender(1, 2, 3, 4)));
+            byte[] bytes = encode(new PeerFrame(List.of(message), new Sender(1, 2, 3, new StrainReport(4, 5))));
             assertThat(PeerFrame.decode(bytes).messages())
                     .usingRecursiveComparison()
                     .isEqualTo(List.of(message));

@@ -1,5 +1,7 @@
 package io.streamlift.node.log;
 
+import io.streamlift.node.peer.StrainReport;
+
 import static io.streamlift.node.log.Logs.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,7 +19,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class NodeFuzzTest {
     static List<byte[]> frames() {
         return DecodersTest.messages().stream()
-                .map(message -> DecodersTest.encode(new PeerFrame(List.of(message), new Sender(1, 2, 3, 4))))
+                .map(message -> DecodersTest.encode(new PeerFrame(List.of(message), new Sender(1, 2, 3, new StrainReport(4, 5)))))
                 .toList();
     }
 
