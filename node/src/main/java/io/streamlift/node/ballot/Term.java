@@ -118,6 +118,10 @@ public final class Term {
         return committed >= endPosition;
     }
 
+    public boolean hasCommittedMark() {
+        return hasCommitted(0);
+    }
+
     /** Asks for a round that begins after now, and returns it. It needs no flush, and rides with the next batch. */
     public long requestRound() {
         wantedRound = shard.nextRound();
@@ -303,7 +307,7 @@ public final class Term {
 
     /** Whether the members that hold the mark, in their present boots, carry the ballot. */
     public boolean isMarkHeld() {
-        return hasCommitted(0) && members.voters.carries(members.holding(0));
+        return hasCommittedMark() && members.voters.carries(members.holding(0));
     }
 
     /** Keeps the commit point still, so that the slowest member of a hot stream can reach it. */

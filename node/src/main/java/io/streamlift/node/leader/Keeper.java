@@ -169,7 +169,7 @@ final class Keeper {
     }
 
     void serveAgain(Call call) {
-        if (leader.isResigned()) {
+        if (leader.isOver()) {
             call.redirect(replica.record(), NodeList.NOBODY);
         } else {
             leader.serve(call);

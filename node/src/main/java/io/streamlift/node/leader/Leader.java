@@ -32,20 +32,12 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
 
     private static final int OVERHEAD_BYTES = 900;
 
-    /** With no headway for this long, the leader has lost touch with its majority, whatever the pings say. */
-    private static final long STUCK_MILLIS = 1_200;
-
-    /** The same when no client waits, so that a slow moment does not undo background work. */
-    private static final long UNHURRIED_STUCK_MILLIS = 8_000;
-
-    /** A preferred leader gets its streams back once it has been alive for this long. */
-    private static final long STEADY_MILLIS = 2_000;
-
     private final ShardContext shard;
     private final Leaders leaders;
     private final Replica replica;
     private final Reads reads;
     private final Appends appends;
+    private final Headway headway = new Headway();
     private @Nullable Keeper keeper;
     private @Nullable Tails tails;
     private @Nullable Canvass canvass;
@@ -56,10 +48,10 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
     /** The highest ballot of another node that is known to exist. */
     private Ballot seen = Ballot.NONE;
 
-    private long headway;
-    private long headwayMillis;
-    private boolean handingBack;
-    private boolean resigned;
+    private @Nullable HandBack handBack;
+
+    /** Whether it has resigned or retired. */
+    private boolean over;
 
     // Owned by Leaders.
     final Agenda.Entry onAgenda = new Agenda.Entry(this);
@@ -98,7 +90,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
 
     /** Seeks a ballot that takes no appends, if it leads under one that does. */
     void close() {
-        if (term != null && !resigned && !term.ballot().joint()) {
+        if (term != null && !over && !term.ballot().joint()) {
             shard.stats.count(Stat.STREAMS_CLOSED);
             endBallot();
             seekBallot(true);
@@ -199,7 +191,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
 
     @Override
     public void progressed() {
-        if (resigned) {
+        if (over) {
             return;
         }
         Term current = term;
@@ -271,24 +263,20 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         } else if (election != null) {
             election.tick();
         }
-        boolean busy = !resigned && (term == null || term.tick());
-        if (resigned || giveUpIfStuck(now)) {
+        boolean busy = !over && (term == null || term.tick());
+        if (over || giveUpIfStuck(now)) {
             return false;
         }
-        busy |= handBack();
+        busy |= considerHandingBack();
         return (tails != null && tails.tick()) || busy || move != null || !appends.isEmpty() || !reads.isEmpty();
     }
 
     /** The rule for tails, among others: a leader that cannot reach its majority sends everyone elsewhere. */
     private boolean giveUpIfStuck(long now) {
         StreamRecord record = replica.record();
-        if (term != null && (term.isQuiet() || term.headway() != headway)) {
-            noteHeadway();
-        }
         boolean inDemand = !appends.isEmpty() || !reads.isEmpty() || hasTails();
-        long idleMillis = Math.min(now - headwayMillis, election == null ? Long.MAX_VALUE : election.idleMillis());
         boolean cutOff = !record.quorum().majority(shard.peers::isAlive);
-        boolean stuck = idleMillis > (inDemand ? STUCK_MILLIS : UNHURRIED_STUCK_MILLIS) || shard.journal.isStalled();
+        boolean stuck = headway.isStuck(term, election, inDemand, now) || shard.journal.isStalled();
         // A sole owner has nowhere to send anyone. Its requests time out one by one.
         if (!cutOff && !(stuck && (record.factor() > 1 || term == null))) {
             return false;
@@ -303,31 +291,15 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         return true;
     }
 
-    /** Returns the stream to its preferred leader, where clients look first. Says whether it is too soon to. */
-    private boolean handBack() {
-        int preferred = replica.record().quorum().get(0);
-        if (!mayHandBack()) {
-            return false;
+    /** Says whether to be asked again. */
+    private boolean considerHandingBack() {
+        if (handBack == null && mayHandBack()) {
+            handBack = new HandBack(shard, this);
         }
-        if (!shard.peers.isSteady(preferred, STEADY_MILLIS)) {
-            return true;
-        }
-        if (!handingBack) {
-            // A node that returns is owed a third of its peers' streams, and is at its slowest.
-            handingBack = true;
-            shard.pacer.admitStart(
-                    () -> {
-                        handingBack = false;
-                        if (equals(replica.role()) && mayHandBack()) {
-                            handOver(replica.record().quorum().get(0));
-                        }
-                    },
-                    false);
-        }
-        return false;
+        return handBack != null && handBack.tick();
     }
 
-    private boolean mayHandBack() {
+    boolean mayHandBack() {
         boolean busy = move != null || replica.state().isRecordInDoubt();
         return term != null
                 && !busy
@@ -354,7 +326,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         }
         term.end();
         onAgenda.unlist();
-        resigned = true;
+        over = true;
         RecentIds ids = appends.ids();
         replica.setRole(ids == null ? null : new Dormant(shard.self(), replica, ids));
         shard.cache.account(replica);
@@ -362,7 +334,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
 
     private boolean isIdle() {
         int preferred = replica.record().quorum().get(0);
-        return !resigned
+        return !over
                 && appends.isEmpty()
                 && reads.isEmpty()
                 && !hasTails()
@@ -374,7 +346,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
                 && (preferred == shard.self() || !shard.peers.isAlive(preferred));
     }
 
-    private void handOver(int heir) {
+    void handOver(int heir) {
         if (canvass == null) {
             shard.stats.count(Stat.HANDOVERS);
             shard.send(heir, replica, new StreamMessage.Handover(replica.state().promised()));
@@ -384,7 +356,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
 
     private void resign(int leader) {
         endBallot();
-        resigned = true;
+        over = true;
         move = null;
         replica.setRole(null);
         appends.redirectAll(leader);
@@ -444,8 +416,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
     }
 
     void noteHeadway() {
-        headway = term == null ? 0 : term.headway();
-        headwayMillis = shard.nowMillis();
+        headway.note(term, shard.nowMillis());
     }
 
     boolean hasTails() {
@@ -456,8 +427,8 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         return onAgenda.isListed();
     }
 
-    boolean isResigned() {
-        return resigned;
+    boolean isOver() {
+        return over;
     }
 
     StreamRecord record() {

@@ -130,7 +130,7 @@ public final class Leaders {
     public void tick() {
         long now = shard.nowMillis();
         for (Leader leader = agenda.nextDue(now); leader != null; leader = agenda.nextDue(now)) {
-            if (leader.isResigned() || !leader.tick()) {
+            if (leader.isOver() || !leader.tick()) {
                 leader.onAgenda.unlist();
                 review(leader);
             }

@@ -180,7 +180,7 @@ final class Move {
             boolean hold = jointMillis >= HOLD_AFTER_MILLIS
                     && jointMillis < HOLD_UNTIL_MILLIS
                     && phase == Phase.JOINT
-                    && term.hasCommitted(0);
+                    && term.hasCommittedMark();
             shard.stats.add(Stat.MOVES_HELD_COMMITS, hold ? 1 : 0);
             term.holdCommits(hold);
         }

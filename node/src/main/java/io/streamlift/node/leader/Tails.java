@@ -39,7 +39,7 @@ final class Tails implements Subscription.Source {
     /** Delivers what has been committed since the last call. */
     void advance(Term term) {
         long committed = replica.log().committed().position();
-        if (replica.record().retention().deleted() && term.hasCommitted(0)) {
+        if (replica.record().retention().deleted() && term.hasCommittedMark()) {
             List.copyOf(subscriptions).forEach(Subscription::failAsDeleted);
         } else if (committed > announcedEnd) {
             announcedEnd = committed;
