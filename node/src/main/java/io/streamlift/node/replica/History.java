@@ -26,6 +26,8 @@ public final class History {
     /** Small enough that a piece never holds up the appends that share its connection and its flush. */
     public static final int PIECE_BYTES = 128 << 10;
 
+    private record Copied(StreamLog log, long from, long toExclusive, EventBlock events) {}
+
     private final ShardStorage storage;
     private final Membership membership;
     private final Peers peers;
@@ -35,6 +37,9 @@ public final class History {
     // Two, so that a live tail never waits behind the disk.
     private final ReadBudget fromMemory;
     private final ReadBudget fromDisk;
+
+    /** A stream's tails all ask for the same events, one after another. */
+    private @Nullable Copied lastCopied;
 
     History(
             ShardStorage storage,
@@ -100,6 +105,7 @@ public final class History {
 
     /** Follows the sending of a turn's answers. */
     void flush() {
+        lastCopied = null;
         fromMemory.flush();
         fromDisk.flush();
     }
@@ -108,8 +114,7 @@ public final class History {
             Replica replica, long from, long toExclusive, boolean backward, int maxBytes, Consumer<EventBlock> done) {
         StreamLog log = replica.log();
         long split = Math.clamp(log.memoryStart(), from, toExclusive);
-        EventBlock recent =
-                split == toExclusive ? EventBlock.EMPTY : log.events(split, toExclusive, backward, maxBytes);
+        EventBlock recent = split == toExclusive ? EventBlock.EMPTY : copy(log, split, toExclusive, backward, maxBytes);
         if (split == from || (backward && recent.count() < toExclusive - split)) {
             done.accept(recent);
             return;
@@ -119,6 +124,20 @@ public final class History {
             boolean adjacent = backward || from + old.count() == split;
             done.accept(adjacent && recent.count() > 0 ? EventBlock.concat(List.of(old, recent)) : old);
         });
+    }
+
+    private EventBlock copy(StreamLog log, long from, long toExclusive, boolean backward, int maxBytes) {
+        Copied last = lastCopied;
+        if (last != null
+                && last.log() == log
+                && last.from() == from
+                && last.toExclusive() == toExclusive
+                && last.events().sizeBytes() <= maxBytes) {
+            return last.events();
+        }
+        EventBlock events = log.events(from, toExclusive, backward, maxBytes);
+        lastCopied = events.count() == toExclusive - from ? new Copied(log, from, toExclusive, events) : null;
+        return events;
     }
 
     /** Reads the next piece of the log after one of its points. Gives null if that failed as for {@link #events}. */
