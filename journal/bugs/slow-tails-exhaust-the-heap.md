@@ -12,7 +12,7 @@ resumes from its last id. A gRPC call that has been evicted drops its pages with
 
 The HTTP test still failed after that. The core had a hole of its own: a tail's read from disk reserves what its credit allows, 128 KiB or less, but always
 gets one whole event, of up to 1 MiB. So 900 reads were admitted on room for an eighth of them. It now reserves room for the largest event.
-How much of the first failure was HTTP's own is therefore not known.
+With that fix alone, and HTTP's bound lifted, the test runs out of memory too, so both were needed.
 
 Plain HTTP reads have the same gap as tails, and got the same treatment; each also gathers less when many run at once. That is reasoned, not measured: 900 of them did not
 exhaust the heap, on a busy machine, perhaps only because their deadline came first.

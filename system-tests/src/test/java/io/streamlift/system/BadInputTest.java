@@ -3,8 +3,10 @@ package io.streamlift.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.AppendResult;
+import io.streamlift.client.Credentials;
 import io.streamlift.client.Events;
 import io.streamlift.local.LocalProcess;
+import io.streamlift.local.Probe;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ClientCodec;
 import io.streamlift.protocol.client.Request;
@@ -161,6 +163,7 @@ class BadInputTest {
                 assertThat(new String(reader.getInputStream().readNBytes(12), StandardCharsets.US_ASCII))
                         .isIn("HTTP/1.1 200", "HTTP/1.1 503");
             }
+            TestCluster.eventually("most tails are cut off", () -> httpTails() < readers.size() / 2);
             bystanders.awaitProgress();
             assertThat(cluster.readAll(stream)).hasSize(8 * eventsInAnAppend);
         } finally {
@@ -194,6 +197,14 @@ class BadInputTest {
             stranger.start();
             assertThat(other.readAll("theirs")).hasSize(1);
         }
+    }
+
+    private double httpTails() {
+        String metrics = Probe.with(Credentials.NONE)
+                .get(node.http() + "/metrics", (int) TestCluster.PATIENCE.toMillis())
+                .orElseThrow()
+                .text();
+        return Double.parseDouble(metrics.replaceFirst("(?s).*\\nstreamlift_http_tails (\\S+).*", "$1"));
     }
 
     private Cli runNodeOn(Path dataDir) throws IOException {
