@@ -32,9 +32,9 @@ final class RetainCall extends StreamCall {
 
     @Override
     Request attempt(Link link, long id) {
+        int ask = change.equals(RetentionChange.NONE) ? Request.Retain.ONLY_ASK : Request.Retain.ASK_BEFORE_CHANGING;
         return basis == null
-                ? new Request.Retain(
-                        id, stream, route.epoch(), insist, Request.Retain.ONLY_ASK, expected, Retention.EVERYTHING)
+                ? new Request.Retain(id, stream, route.epoch(), insist, ask, expected, Retention.EVERYTHING)
                 : new Request.Retain(id, stream, route.epoch(), insist, epochOf(basis), expected, wanted(basis));
     }
 

@@ -23,11 +23,14 @@ import io.streamlift.protocol.stream.EventBlock;
  * <p>A registry write fences nobody. So a change that relies on where the stream ends first closes it, as a move goes joint.
  */
 final class Keeper {
+    private static final TimeSearch.Found NOTHING_FOUND = new TimeSearch.Found(0, 0);
+
     private final ShardContext shard;
     private final Replica replica;
     private final Leader leader;
 
-    private TimeSearch.Found unexpired = new TimeSearch.Found(0, 0);
+    private TimeSearch.Found unexpired = NOTHING_FOUND;
+    private Retention searchedUnder;
     private long searchedMillis = Long.MIN_VALUE;
     private boolean searching;
     private int changesOut;
@@ -36,6 +39,16 @@ final class Keeper {
         this.shard = shard;
         this.replica = replica;
         this.leader = leader;
+        searchedUnder = replica.record().retention();
+    }
+
+    /** What one age limit was found to hide, the next may keep. Another leader would show it, so this one must too. */
+    void recordChanged(Retention retention) {
+        if (!retention.equals(searchedUnder)) {
+            searchedUnder = retention;
+            unexpired = NOTHING_FOUND;
+            searchedMillis = Long.MIN_VALUE;
+        }
     }
 
     /** The position of the first event that may be shown, or the committed end. */
@@ -99,8 +112,10 @@ final class Keeper {
                 : shard.host.wallMillis() - retention.maxAgeMillis();
         TimeSearch.run(shard.history, replica, firstKept(), since, found -> {
             searching = false;
-            searchedMillis = began;
-            unexpired = found.position() >= unexpired.position() ? found : unexpired;
+            if (retention.equals(searchedUnder)) {
+                searchedMillis = began;
+                unexpired = found.position() >= unexpired.position() ? found : unexpired;
+            }
             leader.progressed();
         });
     }

@@ -217,6 +217,9 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
     public void recordChanged(StreamRecord record) {
         boolean ownedAlone = move != null && move.isFromLoneOwner();
         move = null;
+        if (keeper != null) {
+            keeper.recordChanged(record.retention());
+        }
         leaders.patrol.include(this);
         int preferred = record.quorum().get(0);
         boolean wasJoint = replica.state().promised().joint();

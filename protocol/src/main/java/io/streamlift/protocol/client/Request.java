@@ -60,8 +60,11 @@ public sealed interface Request {
         /** As {@code ifEpoch}: change nothing, and create nothing. */
         public static final int ONLY_ASK = 0;
 
+        /** The same, but it needs the right to make a change: the answer may show that none is needed. */
+        public static final int ASK_BEFORE_CHANGING = Integer.MAX_VALUE;
+
         public boolean onlyAsks() {
-            return ifEpoch == ONLY_ASK;
+            return ifEpoch == ONLY_ASK || ifEpoch == ASK_BEFORE_CHANGING;
         }
     }
 

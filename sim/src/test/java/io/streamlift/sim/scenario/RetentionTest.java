@@ -1,5 +1,6 @@
 package io.streamlift.sim.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -65,6 +66,21 @@ class RetentionTest {
         cluster.runUntil(() -> tail.nextPosition() == 4);
 
         assertThat(stream.readAll()).containsExactly("fresh");
+    }
+
+    @Test
+    void theAnswerToANewLimitSaysWhatTheNextReadShows() {
+        stream.retainAndAwait(limits(500, Retention.UNLIMITED));
+        stream.appendAndAwaitAck("young when the change began");
+        cluster.registry().slowBy(ofSeconds(1));
+        var change = stream.retain(Request.ANY_POSITION, limits(Retention.UNLIMITED, 5));
+        cluster.runFor(ofMillis(700));
+        assertThat(stream.readAll()).isEmpty();
+
+        var answer = (Response.Retained) cluster.await(change);
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(stream.readAll()).hasSize((int) (answer.nextPosition() - answer.firstPosition()));
     }
 
     @Test
