@@ -108,19 +108,11 @@ final class Launcher {
                 "-XX:ErrorFile=" + home.resolve("crash.log"),
                 "-XX:ActiveProcessorCount=" + processors,
                 "-Xmx" + heapMib + "m"));
+        // These and the collector's are explained in bin/streamlift.
+        flags.addAll(List.of("-XX:MaxInlineLevel=6", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
         if (overrides.stream().noneMatch(flag -> flag.matches("-XX:\\+Use\\w+GC"))) {
-            // Left alone, the collector walks through gigabytes of fresh pages, and each fault stalls a loop. And it
-            // keeps them for minutes after the load has gone. See journal/collectors.md.
-            flags.addAll(List.of("-XX:+UseZGC", "-XX:ZCollectionIntervalMinor=10", "-XX:ZUncommitDelay=20"));
-            if (isSmall(entry)) {
-                // Ordinary load then fills the heap to its soft limit, so that a wave needs no fresh pages.
-                flags.add("-XX:ZCollectionIntervalMinor=40");
-            }
-        }
-        if (!entry.registry()) {
-            // Less inlining takes two thirds off the compiler's work, and costs a loop about a hundredth. See
-            // journal/one-core.md.
-            flags.addAll(List.of("-XX:MaxInlineLevel=6", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
+            String timer = "-XX:ZCollectionIntervalMinor=" + (entry.registry() ? 10 : 40);
+            flags.addAll(List.of("-XX:+UseZGC", timer, "-XX:ZUncommitDelay=30"));
         }
         flags.addAll(overrides);
         return flags;

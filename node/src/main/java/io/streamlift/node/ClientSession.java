@@ -1,7 +1,5 @@
 package io.streamlift.node;
 
-import io.streamlift.storage.engine.Running;
-
 import io.streamlift.node.agent.Shards;
 import io.streamlift.node.call.Caller;
 import io.streamlift.node.host.ClientLink;

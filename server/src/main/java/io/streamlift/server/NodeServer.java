@@ -102,9 +102,10 @@ public final class NodeServer {
         NodeSettings settings = new NodeSettings(
                 options.name(), options.zone(), options.advertised(), options.advertisedHttp(), heapBytes / 3);
         node = new Node(settings, storage.storage(), hosts, UUID::randomUUID, new Outcome());
-        Plateau.level();
+
         Ebb ebb = new Ebb(() -> node.stats().snapshot().getOrDefault("cached_replicas", 0L), Ebb::collectInBackground);
         acceptor.repeat(Ebb.CHECK_MILLIS, ebb::check);
+        Plateau.of(options.loops()).ifPresent(plateau -> acceptor.repeat(Plateau.CHECK_MILLIS, plateau::level));
         kurrent = new KurrentApi(options.advertisedHttp(), new GrpcDoorkeeper(gate), this::ownClient, this::isServing);
         http = new HttpApi(
                 Addresses.resolve(options.http()), gate, this::ownClient, this::isServing, this::stats, kurrent::adopt);

@@ -3,30 +3,61 @@ package io.streamlift.server;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.VMOption;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.lang.management.MemoryUsage;
 import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 
 /**
- * Keeps the heap of a node with one core at the same size before a wave and during it.
+ * Keeps the heap at the same size before a wave and during it.
  *
- * <p>The thread that takes the heap beyond its high-water mark waits for the fresh pages, on some virtual machines for a
- * third of a second, and a wave doubles what the loop allocates. So the launchers let ordinary load fill the heap, by a slow
- * timer, and a soft limit has a wave collect sooner instead of growing it. See journal/one-core.md.
+ * <p>The thread that takes the heap beyond its high-water mark waits for the fresh pages: a millisecond for each megabyte, and
+ * on some virtual machines a third of a second now and then. A wave trebles what a loop allocates. So the launchers let
+ * ordinary load fill the heap, by a slow timer, and a soft limit has a wave collect sooner instead of growing it. The limit
+ * rises only with what is live. See journal/collectors.md.
  */
 final class Plateau {
+    static final long CHECK_MILLIS = 1_000;
+
     private static final String SOFT_LIMIT = "SoftMaxHeapSize";
 
-    private Plateau() {}
+    /** A few seconds of what a loop allocates when it is as busy as it can be. */
+    private static final long ROOM_BYTES_A_LOOP = 768 << 20;
 
-    /** No flag gives the limit as a share of the heap. One that the operator has set stays. */
-    static void level() {
-        Runtime runtime = Runtime.getRuntime();
-        if (runtime.availableProcessors() > 1) {
-            return;
-        }
+    private final HotSpotDiagnosticMXBean jvm;
+    private final List<MemoryPoolMXBean> generations = ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(pool -> pool.getType() == MemoryType.HEAP)
+            .toList();
+    private final long roomBytes;
+    private long limitBytes;
+
+    private Plateau(HotSpotDiagnosticMXBean jvm, int loops) {
+        this.jvm = jvm;
+        this.roomBytes = loops * ROOM_BYTES_A_LOOP;
+    }
+
+    /** Empty if the operator has set a limit, which then stays. */
+    static Optional<Plateau> of(int loops) {
         HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
         VMOption.Origin origin = jvm.getVMOption(SOFT_LIMIT).getOrigin();
-        if (EnumSet.of(VMOption.Origin.DEFAULT, VMOption.Origin.ERGONOMIC).contains(origin)) {
-            jvm.setVMOption(SOFT_LIMIT, Long.toString(runtime.maxMemory() / 3 * 2));
+        return EnumSet.of(VMOption.Origin.DEFAULT, VMOption.Origin.ERGONOMIC).contains(origin)
+                ? Optional.of(new Plateau(jvm, loops))
+                : Optional.empty();
+    }
+
+    void level() {
+        long liveBytes = generations.stream()
+                .map(MemoryPoolMXBean::getCollectionUsage)
+                .filter(Objects::nonNull)
+                .mapToLong(MemoryUsage::getUsed)
+                .sum();
+        long wanted = Math.min(liveBytes + roomBytes, Runtime.getRuntime().maxMemory() / 3 * 2);
+        if (wanted > limitBytes) {
+            limitBytes = wanted;
+            jvm.setVMOption(SOFT_LIMIT, Long.toString(wanted));
         }
     }
 }

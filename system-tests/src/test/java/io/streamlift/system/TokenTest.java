@@ -106,7 +106,9 @@ class TokenTest {
             assertDenied(() -> app.describe("bank/1"));
             assertThat(client.retention("chat/1").get().join()).isNotNull();
             assertDenied(() -> BlockingClient.await(client.retention("bank/1").get()));
-            assertDenied(() -> BlockingClient.await(client.retention("chat/1").delete())); assertDenied(() -> BlockingClient.await(client.retention("chat/never-written").delete()));
+            assertDenied(() -> BlockingClient.await(client.retention("chat/1").delete()));
+            assertDenied(() ->
+                    BlockingClient.await(client.retention("chat/never-written").delete()));
             assertDenied(() -> BlockingClient.await(client.retention("log/1").truncateBefore(1)));
             assertDenied(() -> app.inspect("node-1", "bank/1"));
             assertDenied(() -> BlockingClient.await(tailsEnd(client, "bank/new")));

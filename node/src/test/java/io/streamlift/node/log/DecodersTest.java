@@ -1,7 +1,5 @@
 package io.streamlift.node.log;
 
-import io.streamlift.node.peer.StrainReport;
-
 import static io.streamlift.node.log.Logs.STREAM;
 import static io.streamlift.node.log.Logs.term;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.node.peer.PeerFrame;
 import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.peer.Sender;
+import io.streamlift.node.peer.StrainReport;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;

@@ -1,13 +1,12 @@
 package io.streamlift.node.log;
 
-import io.streamlift.node.peer.StrainReport;
-
 import static io.streamlift.node.log.Logs.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.streamlift.node.peer.PeerFrame;
 import io.streamlift.node.peer.Sender;
+import io.streamlift.node.peer.StrainReport;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
@@ -19,7 +18,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class NodeFuzzTest {
     static List<byte[]> frames() {
         return DecodersTest.messages().stream()
-                .map(message -> DecodersTest.encode(new PeerFrame(List.of(message), new Sender(1, 2, 3, new StrainReport(4, 5)))))
+                .map(message -> DecodersTest.encode(
+                        new PeerFrame(List.of(message), new Sender(1, 2, 3, new StrainReport(4, 5)))))
                 .toList();
     }
 

@@ -25,7 +25,8 @@ public final class Preloader {
     /** Of all runners together, since every one of them is a creation that waits for the same registry. */
     private static final int STREAMS_IN_FLIGHT = 32_768;
 
-    private static final int BATCH_BYTES = 512 << 10;
+    /** An append is stored and copied whole, and a real history is made of small ones. */
+    private static final int BATCH_BYTES = 64 << 10;
 
     /**
      * Of all runners together. Without it everything in flight ends up at the slowest node, which then spends itself
