@@ -112,7 +112,7 @@ final class Launcher {
         flags.addAll(List.of("-XX:MaxInlineLevel=6", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
         if (overrides.stream().noneMatch(flag -> flag.matches("-XX:\\+Use\\w+GC"))) {
             String timer = "-XX:ZCollectionIntervalMinor=" + (entry.registry() ? 10 : 40);
-            flags.addAll(List.of("-XX:+UseZGC", timer, "-XX:ZUncommitDelay=30"));
+            flags.addAll(List.of("-XX:+UseZGC", timer, "-XX:ZUncommitDelay=20"));
         }
         flags.addAll(overrides);
         return flags;

@@ -163,7 +163,7 @@ class BadInputTest {
                 assertThat(new String(reader.getInputStream().readNBytes(12), StandardCharsets.US_ASCII))
                         .isIn("HTTP/1.1 200", "HTTP/1.1 503");
             }
-            TestCluster.eventually("most tails are cut off", () -> httpTails() < readers.size() / 2);
+            TestCluster.eventually("most tails are cut off", () -> httpTails() < readers.size() / 2.0);
             bystanders.awaitProgress();
             assertThat(cluster.readAll(stream)).hasSize(8 * eventsInAnAppend);
         } finally {
