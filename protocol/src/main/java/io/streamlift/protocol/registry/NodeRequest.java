@@ -79,10 +79,4 @@ public sealed interface NodeRequest extends RegistryRequest {
      * @param avoid nodes that it cannot reach or has found too slow; they get new copies only if no others can
      */
     record FindWork(int node, long job, @Nullable StreamName after, int limit, NodeList avoid) implements NodeRequest {}
-
-    /**
-     * Asks which of these streams {@link FindWork} would give the node in a job, so that it can begin with those that will
-     * take longest. Answered {@code Work}, in the order asked. Only the first 1,024 are looked at.
-     */
-    record FindWorkAmong(int node, long job, List<StreamName> streams, NodeList avoid) implements NodeRequest {}
 }

@@ -5,7 +5,6 @@ import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.NodeRequest.Boot;
 import io.streamlift.protocol.registry.NodeRequest.Change;
 import io.streamlift.protocol.registry.NodeRequest.FindWork;
-import io.streamlift.protocol.registry.NodeRequest.FindWorkAmong;
 import io.streamlift.protocol.registry.NodeRequest.Heartbeat;
 import io.streamlift.protocol.registry.NodeRequest.Lookup;
 import io.streamlift.protocol.registry.RecordChange.Abort;
@@ -44,16 +43,6 @@ final class NodeRequestCodec {
                     out.fixed64(find.job());
                     Optionals.writeName(find.after(), out);
                     out.varint(find.limit());
-                    find.avoid().write(out);
-                });
-        codec.add(
-                6,
-                FindWorkAmong.class,
-                in -> new FindWorkAmong(in.varint(), in.fixed64(), in.list(StreamName::read), NodeList.read(in)),
-                (find, out) -> {
-                    out.varint(find.node());
-                    out.fixed64(find.job());
-                    out.list(find.streams(), StreamName::write);
                     find.avoid().write(out);
                 });
     }

@@ -151,7 +151,7 @@ public final class RegistryLink implements AutoCloseable {
     private @Nullable Connection route(Question question) {
         Connection leader = members.leader();
         boolean forFollower = switch (question.request) {
-            case NodeRequest.FindWork _, NodeRequest.FindWorkAmong _ -> leader != null;
+            case NodeRequest.FindWork _ -> leader != null;
             case NodeRequest.Lookup lookup -> leader == null && !lookup.fresh();
             default -> false;
         };

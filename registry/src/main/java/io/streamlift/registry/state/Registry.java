@@ -35,7 +35,6 @@ import io.streamlift.protocol.registry.AdminRequest.Status;
 import io.streamlift.protocol.registry.NodeRequest.Boot;
 import io.streamlift.protocol.registry.NodeRequest.Change;
 import io.streamlift.protocol.registry.NodeRequest.FindWork;
-import io.streamlift.protocol.registry.NodeRequest.FindWorkAmong;
 import io.streamlift.protocol.registry.NodeRequest.Heartbeat;
 import io.streamlift.protocol.registry.NodeRequest.Lookup;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -137,7 +136,6 @@ public final class Registry {
         return switch (request) {
             case Lookup _,
                     FindWork _,
-                    FindWorkAmong _,
                     Describe _,
                     Status _,
                     GetActivity _,
@@ -239,10 +237,7 @@ public final class Registry {
         return switch (request) {
             case Lookup lookup -> records(lookup.streams());
             case Describe(StreamName stream) -> records(List.of(stream));
-            case FindWork find ->
-                new WorkFinder(tables, waves, find.node(), find.job(), find.avoid()).page(find.after(), find.limit());
-            case FindWorkAmong find ->
-                new WorkFinder(tables, waves, find.node(), find.job(), find.avoid()).among(find.streams());
+            case FindWork find -> new WorkFinder(tables, waves, find).find();
             case Status _ -> reports.status();
             case GetActivity(int seconds) -> new RegistryReply.Recent(activity.last(seconds, tables.nodes::isUp));
             case CheckRestart(String node) -> reports.checkRestart(node);

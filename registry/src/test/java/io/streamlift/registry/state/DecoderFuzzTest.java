@@ -31,7 +31,6 @@ import io.streamlift.protocol.registry.AdminRequest.Status;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.NodeRequest.Change;
 import io.streamlift.protocol.registry.NodeRequest.FindWork;
-import io.streamlift.protocol.registry.NodeRequest.FindWorkAmong;
 import io.streamlift.protocol.registry.NodeRequest.Lookup;
 import io.streamlift.protocol.registry.RecordChange.Abort;
 import io.streamlift.protocol.registry.RecordChange.Create;
@@ -89,7 +88,6 @@ class DecoderFuzzTest {
                 new Drain(scene.token(), "n1", 0),
                 scene.heartbeatOf(node, NodeList.of(3), false, true),
                 new FindWork(1, 1, StreamName.of("a"), 10, NodeList.EMPTY),
-                new FindWorkAmong(1, 1, List.of(StreamName.of("a")), NodeList.EMPTY),
                 new Lookup(List.of(STREAM), true),
                 new Describe(STREAM),
                 new Explain(List.of(STREAM)),

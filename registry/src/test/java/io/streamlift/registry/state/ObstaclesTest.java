@@ -13,7 +13,6 @@ import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WorkItem;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What the registry does, and says, when a stream cannot simply be moved. */
@@ -33,25 +32,6 @@ class ObstaclesTest {
 
         assertThat(itemOf(wave, usual).target().stream()).hasSize(3).doesNotContain(usual);
         assertThat(itemOf(wave, 2, 3, 4).target()).isEqualTo(itemOf(wave).target());
-    }
-
-    @Test
-    void aNodeCanAskForItsBusiestStreamsAheadOfTheirTurn() {
-        List.of("a", "hot", "z").forEach(name -> scene.create(1, name));
-        scene.create(2, "elsewhere");
-        long wave = scene.startWave(WaveSpec.of(Selection.ofRange(StreamName.of("b"), null), 3));
-        List<StreamName> asked = Stream.of("z", "a", "elsewhere", "missing", "hot")
-                .map(StreamName::of)
-                .toList();
-        var find = new NodeRequest.FindWorkAmong(1, wave, asked, NodeList.EMPTY);
-
-        assertThat(((RegistryReply.Work) scene.ask(find)).items())
-                .contains(itemOf(wave))
-                .extracting(item -> item.stream().toString())
-                .containsExactly("z", "hot");
-
-        scene.ask(new AdminRequest.PauseWave(wave));
-        assertThat(((RegistryReply.Work) scene.ask(find)).items()).isEmpty();
     }
 
     @Test
