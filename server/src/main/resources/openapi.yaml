@@ -56,7 +56,8 @@ paths:
       summary: Read events, or with "Accept text/event-stream" follow them live.
       description: >-
         Needs the read right. A read sees every append that was acknowledged before it began. It stops at about 4 MiB,
-        or sooner on a busy node, so only an empty answer means that there is no more.
+        and then says so. Any other answer with fewer events than the limit has reached an end of the stream, or events
+        that were deleted while it was being read.
         A tail creates the stream if there is none.
       parameters:
         - name: from
@@ -76,6 +77,7 @@ paths:
                 required: [events]
                 properties:
                   events: { type: array, items: { $ref: "#/components/schemas/Event" } }
+                  more: { type: boolean, description: Present if it stopped short of the limit though more may follow. }
             text/event-stream:
               schema: { type: string, description: Each message's id is a position and its data an Event. }
         default: { $ref: "#/components/responses/Error" }

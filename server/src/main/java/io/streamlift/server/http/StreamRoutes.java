@@ -5,12 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.access.Right;
-import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.server.access.Caller;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** Appending to, reading and describing one stream. */
 record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
@@ -19,10 +17,6 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
 
     private static final Duration TAIL_DEADLINE = Duration.ofSeconds(10);
     private static final int DEFAULT_LIMIT = 1_000;
-    private static final int MAX_READ_BYTES = 4 << 20;
-
-    /** A read gathers its pages inside the client, uncounted. So the n-th at a time may gather only an n-th of this. */
-    private static final int GATHERED_BYTES = 16 << 20;
 
     CompletableFuture<Reply> append(String stream) {
         caller.require(Right.APPEND, stream);
@@ -63,13 +57,25 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
         if (from == StreamliftClient.END && !backward) {
             throw ApiException.malformed("only a backward read or a tail can start at the end");
         }
-        int limit = limit();
-        AtomicInteger reads = request.traffic().reads;
-        StreamliftClient reader = client.withDeadline(DEADLINE)
-                .withMaxReadBytes(Math.min(MAX_READ_BYTES, GATHERED_BYTES / reads.incrementAndGet()));
-        return (backward ? reader.readBackward(stream, from, limit) : reader.read(stream, from, limit))
-                .whenComplete((_, _) -> reads.decrementAndGet())
-                .thenCompose(this::page);
+        long dueNanos = System.nanoTime() + DEADLINE.toNanos();
+        Gathering.Source source = (start, count, maxBytes) -> {
+            long leftMillis = Math.max(1, (dueNanos - System.nanoTime()) / 1_000_000);
+            StreamliftClient reader =
+                    client.withDeadline(Duration.ofMillis(leftMillis)).withMaxReadBytes(maxBytes);
+            return backward ? reader.readBackward(stream, start, count) : reader.read(stream, start, count);
+        };
+        Gathering gathering = new Gathering(request.traffic(), source, limit(), backward);
+        return gathering
+                .from(from)
+                .<Reply>thenApplyAsync(
+                        page -> Reply.json(out -> {
+                            Json.objects(out, "events", page.events(), EventJson::write);
+                            if (page.cutShort()) {
+                                out.writeBooleanProperty("more", true);
+                            }
+                        }),
+                        request.thread())
+                .whenComplete((_, _) -> gathering.release());
     }
 
     CompletableFuture<Reply> describe(String stream) {
@@ -110,20 +116,5 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
 
     private int limit() {
         return (int) request.number("limit", 1, Integer.MAX_VALUE, DEFAULT_LIMIT);
-    }
-
-    /** The events count from the moment they arrive, since they come faster than they can be made into JSON. */
-    private CompletableFuture<Reply> page(List<StoredEvent> events) {
-        Traffic traffic = request.traffic();
-        long bytes =
-                events.stream().mapToLong(stored -> stored.event().heapBytes()).sum();
-        if (!traffic.hasRoomForAnswer(bytes)) {
-            throw ApiException.overloaded();
-        }
-        traffic.hold(bytes);
-        return CompletableFuture.<Reply>supplyAsync(
-                        () -> Reply.json(out -> Json.objects(out, "events", events, EventJson::write)),
-                        request.thread())
-                .whenComplete((_, _) -> traffic.release(bytes));
     }
 }
