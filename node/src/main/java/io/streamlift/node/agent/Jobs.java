@@ -100,7 +100,7 @@ final class Jobs {
                 }
             }
         }
-        limit(jobs.stream().filter(job -> job.kind() == Job.Kind.WAVE).toList());
+        limit(jobs);
         if (!jobs.isEmpty()) {
             gatherAvoided(() -> {});
         }
@@ -126,9 +126,11 @@ final class Jobs {
                 });
     }
 
-    /** Waves share one budget, so the strictest limits apply to all. */
-    private void limit(List<Job> waves) {
-        long cap = waves.stream()
+    /** Waves, and the moves that stopped ones left under way, share one budget. So the strictest limits apply to all. */
+    private void limit(List<Job> jobs) {
+        List<Job> waves =
+                jobs.stream().filter(job -> job.kind() == Job.Kind.WAVE).toList();
+        long cap = jobs.stream()
                 .mapToLong(Job::capBytesPerSecond)
                 .filter(each -> each > 0)
                 .min()

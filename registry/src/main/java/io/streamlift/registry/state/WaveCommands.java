@@ -113,7 +113,9 @@ final class WaveCommands {
     RegistryReply setCap(long id, long bytesPerSecond) {
         return withWave(id, wave -> {
             requireCap(bytesPerSecond);
-            requireActive(wave);
+            if (!wave.isWindingDown()) {
+                requireActive(wave);
+            }
             waves.setCap(wave, bytesPerSecond);
         });
     }

@@ -63,7 +63,7 @@ public final class JobBoard {
                 .toList();
         Posting repair = standing(REPAIR, Job.Kind.REPAIR);
         Posting drop = standing(DROP, Job.Kind.DROP);
-        Posting finish = standing(FINISH, Job.Kind.FINISH);
+        Posting finish = new Posting(new Job(FINISH, Job.Kind.FINISH, waves.capOfStopped(), true), new BitSet());
         tables.census.forEach((shape, count) -> {
             if (targets.needsRepair(shape.quorum())) {
                 if (shape.isMoving() || targets.canRepair(shape.quorum())) {

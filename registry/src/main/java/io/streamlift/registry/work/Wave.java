@@ -62,6 +62,9 @@ public final class Wave {
     long shortAtEnd;
     long lostAtEnd;
 
+    /** It was cancelled, and moves that it began may still be under way. */
+    boolean windingDown;
+
     private final Set<String> onto;
     private final NodeTable nodes;
 
@@ -105,6 +108,10 @@ public final class Wave {
 
     public boolean isActive() {
         return state == State.RUNNING || state == State.PAUSED;
+    }
+
+    public boolean isWindingDown() {
+        return windingDown;
     }
 
     /**
@@ -175,6 +182,7 @@ public final class Wave {
         wave.endedUptimeMillis = in.varlong();
         wave.shortAtEnd = in.varlong();
         wave.lostAtEnd = in.varlong();
+        wave.windingDown = in.bool();
         return wave;
     }
 
@@ -197,5 +205,6 @@ public final class Wave {
         out.varint(endedUptimeMillis);
         out.varint(shortAtEnd);
         out.varint(lostAtEnd);
+        out.bool(windingDown);
     }
 }

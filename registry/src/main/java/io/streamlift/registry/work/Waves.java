@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,7 @@ public final class Waves {
     private final NavigableMap<Long, Wave> all = new TreeMap<>();
     private final Set<Wave> dirty = new LinkedHashSet<>();
     private List<Wave> active = List.of();
+    private List<Wave> windingDown = List.of();
 
     /** The upgrades that have a say, latest first: the oldest that is active or has just ended, and all since. */
     private List<Wave> contenders = List.of();
@@ -112,6 +114,7 @@ public final class Waves {
         if (!wave.isActive()) {
             wave.shortAtEnd = remaining(wave, _ -> true);
             wave.lostAtEnd = remaining(wave, shape -> tables.nodes.isLost(shape.quorum()));
+            wave.windingDown = state == State.CANCELLED;
             wave.pending.clear();
             wave.forgetOwnSlots();
             wave.endRank = tables.globals.wavesEnded++;
@@ -173,6 +176,7 @@ public final class Waves {
                 setState(wave, State.DONE);
             }
         }
+        endWindingDown();
         dismissOldestContender();
         forgetOldest();
     }
@@ -183,6 +187,17 @@ public final class Waves {
             wave.pending.save();
         }
         dirty.clear();
+    }
+
+    /** The strictest cap of the paused and cancelled waves that may have moves under way, or 0 for none. */
+    long capOfStopped() {
+        Stream<Wave> paused = active.stream()
+                .filter(wave -> wave.state == State.PAUSED && (!wave.counted || remaining(wave, this::isUnderWay) > 0));
+        return Stream.concat(paused, windingDown.stream())
+                .mapToLong(wave -> wave.spec.capBytesPerSecond())
+                .filter(cap -> cap > 0)
+                .min()
+                .orElse(0);
     }
 
     boolean isPending(Wave wave, StreamName stream, Row row) {
@@ -244,10 +259,31 @@ public final class Waves {
 
     private void reindex() {
         active = all.values().stream().filter(Wave::isActive).toList();
+        windingDown = all.values().stream().filter(Wave::isWindingDown).toList();
         contenders = all.tailMap(tables.globals.oldestContender).values().stream()
                 .filter(wave -> wave.kind == Kind.UPGRADE)
                 .toList()
                 .reversed();
+    }
+
+    /** A cancelled wave no longer counts its streams, so it winds down until active waves account for every move. */
+    private void endWindingDown() {
+        List<Wave> due = windingDown.stream()
+                .filter(wave -> tables.globals.nowMillis - wave.endedUptimeMillis >= STALE_PLAN_MILLIS)
+                .toList();
+        if (!due.isEmpty()
+                && tables.census.sum(this::isUnderWay)
+                        <= active.stream()
+                                .mapToLong(wave -> remaining(wave, this::isUnderWay))
+                                .sum()) {
+            due.forEach(wave -> wave.windingDown = false);
+            dirty.addAll(due);
+            reindex();
+        }
+    }
+
+    private boolean isUnderWay(Shape shape) {
+        return shape.isMoving() && !tables.nodes.isLost(shape.quorum());
     }
 
     private void dismissOldestContender() {
@@ -263,7 +299,7 @@ public final class Waves {
     private void forgetOldest() {
         if (all.size() > MAX_REMEMBERED) {
             all.values().stream()
-                    .filter(wave -> !wave.isActive() && !contenders.contains(wave))
+                    .filter(wave -> !wave.isActive() && !wave.windingDown && !contenders.contains(wave))
                     .findFirst()
                     .ifPresent(wave -> {
                         all.remove(wave.id);

@@ -65,16 +65,18 @@ public final class WorkFinder {
         int limit = Math.clamp(request.limit(), 1, MAX_ITEMS);
         List<WorkItem> items = new ArrayList<>();
         IntPredicate isAway = first -> !tables.nodes.isUp(first);
-        StreamName last = tables.records.scanNode(request.node(), isAway, range.after(request.after()), (stream, row) -> {
-            StreamRecord record = row.record();
-            if (targets.worker(record.quorum()) == request.node() && inJob.test(stream, row)) {
-                NodeList target = record.isMoving() ? retreatOf(record) : choose(choice, stream, record.quorum());
-                if (record.isMoving() || !target.isEmpty()) {
-                    items.add(new WorkItem(stream, record, target));
-                }
-            }
-            return items.size() < limit;
-        });
+        StreamName last =
+                tables.records.scanNode(request.node(), isAway, range.after(request.after()), (stream, row) -> {
+                    StreamRecord record = row.record();
+                    if (targets.worker(record.quorum()) == request.node() && inJob.test(stream, row)) {
+                        NodeList target =
+                                record.isMoving() ? retreatOf(record) : choose(choice, stream, record.quorum());
+                        if (record.isMoving() || !target.isEmpty()) {
+                            items.add(new WorkItem(stream, record, target));
+                        }
+                    }
+                    return items.size() < limit;
+                });
         return new Work(items, last);
     }
 

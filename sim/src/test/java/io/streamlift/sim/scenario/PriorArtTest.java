@@ -120,6 +120,8 @@ class PriorArtTest {
         assertThat(cluster.wave(wave).state()).isEqualTo(WaveStatus.State.CANCELLED);
         assertThat(stream.isMoving()).isTrue();
         stream.appendAndAwaitAck("meanwhile");
+        // At its cap the copy would outlast what a healed cluster is allowed.
+        cluster.registry().administer(new AdminRequest.SetWaveCap(wave, 0));
         cluster.healAndVerify();
     }
 
