@@ -25,3 +25,16 @@ made. For the other kinds it is a choice. [retention.md](../docs/retention.md#li
 
 **The last search.** All 23 targets ran for 180 s each, twelve at a time on 8 cores, and found nothing more. Most took 0.5 to 18 million inputs. The three that load a registry for each
 input took only 19,000 to 39,000, so that search is shallow. All 31 planted bugs were still caught.
+
+## Three checks that were wrong
+
+Each failed a seed in which the system had done right.
+
+| seeds | the mistake | now | tested by |
+|---|---|---|---|
+| 301155 at `d7ad256` | Any new epoch shut out the changes that had ended unknown, even the stream's creation. But a change to a new stream names that first epoch. | Creation shuts out nothing, and must itself keep everything. Every later epoch does as before. | `KeepingTest` |
+| 7922 at `bf9ad5c`, 473752 at `c691bdb` | A subscriber that was rightly told "lost" never subscribed again, and was found lagging once the damage had been truncated. | It subscribes again once its stream is owed to it, and must catch up. Closing it would have been less strict. | `DamageAndRetentionTest` |
+| 7505 at `bf9ad5c` | After an unnoticed rollback, the highest possible end fell to the point of loss, though appends had been acknowledged since. What a count had taken seemed skipped. | Until the final read of that round, the bound is the highest end that any answer showed. After a forced recovery it is exact, as before. | `KeepingTest` |
+
+**A scenario that relied on a bug.** `PriorArtTest.cancellingDoesNotWaitForTheCopyThatItCancels` gave 90 s to a copy that needs 160 s at its cap, and passed only because [cancelling lifted the cap](bugs/pause-lifts-the-cap.md).
+It now lifts the cap itself, as the random runs' operator does. Its assertions and limits are the same.

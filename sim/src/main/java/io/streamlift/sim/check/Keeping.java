@@ -79,6 +79,11 @@ public final class Keeping {
         require(!denied || !change.tookEffect, change + " took effect, but was answered " + answer);
     }
 
+    /** The registry has made the record. That shuts nothing out: a change to a new stream names this first epoch. */
+    public void created(Retention first) {
+        require(first.equals(recorded), "it was created with " + first);
+    }
+
     /** The registry has given the stream's record a new epoch, which shuts out what was asked of the old one. */
     public void recorded(Retention next) {
         if (!next.equals(recorded)) {

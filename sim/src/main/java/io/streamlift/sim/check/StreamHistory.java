@@ -54,6 +54,9 @@ public final class StreamHistory {
     /** Those of calls that are open or ended unknown. */
     private long eventsInDoubt;
 
+    /** Appends after a rollback may have reached this far, though they were not checked. The final read settles it. */
+    private long uncheckedEnd;
+
     private long checkedBelow = Long.MAX_VALUE;
 
     private long clocksAgreeSinceNanos;
@@ -169,6 +172,7 @@ public final class StreamHistory {
     public void endsAt(long end) {
         requireFresh("P1", "the final read", knownEnd(), end);
         endedAt(end);
+        uncheckedEnd = 0;
         for (Duplicate duplicate : lateDuplicates) {
             Long first = times.get(duplicate.append.firstPosition);
             Long second = times.get(duplicate.firstPosition);
@@ -218,6 +222,7 @@ public final class StreamHistory {
     public void checkAgain(List<UUID> kept, long idsFrom) {
         long lostFrom = checkedBelow;
         knownEnd = knownEnd();
+        uncheckedEnd = 0;
         checkedBelow = Long.MAX_VALUE;
         sequence.keySet().removeIf(position -> position >= lostFrom);
         whole.lostFrom(lostFrom);
@@ -239,6 +244,13 @@ public final class StreamHistory {
             saw(++position);
         }
         keeping.afterLoss();
+    }
+
+    /** As {@link #checkAgain}, for a stream that went on taking appends after its loss, so that its end is not known. */
+    public void checkAgainAfterRollback() {
+        long reached = Math.max(knownEnd, uncheckedEnd);
+        checkAgain(List.of(), 0);
+        uncheckedEnd = reached;
     }
 
     /** Any other answer has said where the stream ends. */
@@ -275,7 +287,7 @@ public final class StreamHistory {
     /** There is no bound if an append may have been stored twice, or the end has moved back. */
     long highestPossibleEnd() {
         return clocksAlwaysAgreed() && !isForgiven() && lateDuplicates.isEmpty()
-                ? knownEnd + eventsInDoubt
+                ? Math.max(knownEnd, uncheckedEnd) + eventsInDoubt
                 : Long.MAX_VALUE;
     }
 

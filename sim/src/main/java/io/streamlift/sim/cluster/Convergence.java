@@ -218,11 +218,14 @@ final class Convergence {
     }
 
     private Optional<String> laggingTail() {
-        return cluster.clients().stream()
+        List<SimTail> owed = cluster.clients().stream()
                 .flatMap(client -> client.tails().stream())
-                .filter(tail -> isOwed(tail.stream())
-                        && (tail.stream().isDeleted()
-                                || tail.nextPosition() < tail.stream().history().knownEnd()))
+                .filter(tail -> isOwed(tail.stream()))
+                .toList();
+        owed.forEach(SimTail::reopenIfToldLost);
+        return owed.stream()
+                .filter(tail -> tail.stream().isDeleted()
+                        || tail.nextPosition() < tail.stream().history().knownEnd())
                 .findFirst()
                 .map(tail -> tail.stream() + ": a tail is still at " + tail.nextPosition());
     }

@@ -6,10 +6,8 @@ import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.DamagedException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 
 /**
  * Every exception that the checks make, in one place. Each is earned by a fault that was really injected, and reaches
@@ -78,7 +76,10 @@ final class Excuses {
     void clusterIsAtRest() {
         cluster.streams().stream()
                 .filter(stream -> stream.history().isForgiven())
-                .forEach(stream -> checkAgain(stream, List.of(), 0));
+                .forEach(stream -> {
+                    closeTailsPastLoss(stream);
+                    stream.history().checkAgainAfterRollback();
+                });
     }
 
     /**
@@ -94,7 +95,8 @@ final class Excuses {
         // A copy that does not reach what is kept is of no use, and is given up whole.
         long idsFrom = copy.end(stream.name()) < firstKept ? firstKept : Math.min(firstKept, copy.floor(stream.name()));
         stream.history().forgiveLossFrom(committed);
-        checkAgain(stream, copy.ids(stream.name(), committed, Long.MAX_VALUE), idsFrom);
+        closeTailsPastLoss(stream);
+        stream.history().checkAgain(copy.ids(stream.name(), committed, Long.MAX_VALUE), idsFrom);
     }
 
     /** Every replica has been shown whole, so a disk that was rolled back and admitted counts in full again. */
@@ -122,7 +124,7 @@ final class Excuses {
     }
 
     /** Subscribers that are past the loss, or may yet be told an end that is, cannot go on. The others must. */
-    private void checkAgain(SimStream stream, List<UUID> kept, long idsFrom) {
+    private void closeTailsPastLoss(SimStream stream) {
         cluster.clients().stream()
                 .flatMap(client -> client.tails().stream())
                 .filter(tail -> tail.stream().equals(stream))
@@ -131,7 +133,6 @@ final class Excuses {
                         || !stream.history().isChecked(tail.nextPosition() - 1))
                 .toList()
                 .forEach(SimTail::close);
-        stream.history().checkAgain(kept, idsFrom);
     }
 
     private void compare(Replica replica, Autopsy before, Autopsy after) {

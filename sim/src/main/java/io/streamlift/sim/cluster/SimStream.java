@@ -200,8 +200,13 @@ public final class SimStream {
         if (record.isMoving()) {
             settledAtNanos = cluster.world().nowNanos();
         }
+        boolean existed = record.exists();
         record = changed;
-        history.keeping().recorded(changed.retention());
+        if (existed) {
+            history.keeping().recorded(changed.retention());
+        } else {
+            history.keeping().created(changed.retention());
+        }
     }
 
     boolean wasMovingSince(long sinceNanos) {

@@ -25,6 +25,7 @@ public final class SimTail {
     private long next;
     private int openings;
     private boolean closed;
+    private boolean toldLost;
 
     SimTail(SimClient client, SimStream stream, long from, Dice dice) {
         this.client = client;
@@ -58,6 +59,14 @@ public final class SimTail {
 
     SimStream stream() {
         return stream;
+    }
+
+    /** Opens it again if it ended with "lost". Once the damage has been deleted, it is owed the rest like any other. */
+    void reopenIfToldLost() {
+        if (toldLost) {
+            toldLost = false;
+            open();
+        }
     }
 
     private void open() {
@@ -94,7 +103,9 @@ public final class SimTail {
                 ErrorCode code = client.requireExcusable(stream, response);
                 if (code == ErrorCode.DELETED) {
                     close();
-                } else if (code != ErrorCode.LOST) {
+                } else if (code == ErrorCode.LOST) {
+                    toldLost = true;
+                } else {
                     world.after(REOPEN_DELAY, this::open);
                 }
             }

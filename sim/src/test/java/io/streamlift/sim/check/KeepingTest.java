@@ -146,6 +146,39 @@ class KeepingTest {
     }
 
     @Test
+    void aChangeThatEndedUnknownOutlivesTheCreationOfItsStreamAndNoMore() {
+        keeping.ended(keeping.called(limits(35_000, 0), Request.ANY_POSITION), failure(ErrorCode.UNKNOWN));
+        keeping.ended(keeping.called(limits(1_000, 0), Request.ANY_POSITION), failure(ErrorCode.UNKNOWN));
+        breaks("was created with", () -> keeping.created(new Retention(0, 35_000, 0, false)));
+        keeping.created(Retention.EVERYTHING);
+
+        keeping.recorded(new Retention(0, 35_000, 0, false));
+        breaks("nobody asked", () -> keeping.recorded(new Retention(0, 1_000, 0, false)));
+    }
+
+    @Test
+    void afterARollbackACountTakesNoMoreThanTheUncheckedAppendsAllow() {
+        change(limits(0, 2), new Retention(0, 0, 2, false));
+        history.forgiveLossFrom(4);
+        history.checkAgainAfterRollback();
+
+        keeping.subscribed(keeping.outset(), 0, END - 2);
+        breaks("skipped", () -> keeping.subscribed(keeping.outset(), 0, END - 1));
+
+        history.endsAt(6);
+        breaks("skipped", () -> keeping.subscribed(keeping.outset(), 0, 5));
+    }
+
+    @Test
+    void afterAForcedRecoveryACountIsMeasuredFromTheRecoveredEnd() {
+        change(limits(0, 2), new Retention(0, 0, 2, false));
+        history.forgiveLossFrom(4);
+        history.checkAgain(List.of(), 0);
+
+        breaks("skipped", () -> keeping.subscribed(keeping.outset(), 0, 3));
+    }
+
+    @Test
     void aStreamIsSaidToBeDeletedTooEarlyOrNotAtAll() {
         breaks("said to be deleted", keeping::saidDeleted);
         change(new RetentionChange(Request.END, null, true), new Retention(END, 0, 0, true));
