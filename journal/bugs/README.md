@@ -6,6 +6,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A backward read could loop for ever on a damaged key](backward-read-loops-on-damaged-key.md)
 - [A target that had just been given up was chosen again](bad-target-chosen-again.md)
 - [The bulk comparison missed a leader that had left the record](comparison-misses-departed-leader.md)
+- [Events that were both damaged and gone blocked their stream](damaged-and-gone.md)
 - [A conditional deletion took appends that were acknowledged after its check](deletion-takes-later-appends.md)
 - [With TLS, no peer could connect](early-frames-decrypted-twice.md)
 - [Expired events were shown from above damaged history](expired-above-damage.md)
@@ -19,6 +20,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A lone owner could forget what it had synced](lone-owner-forgets-its-sync.md)
 - [Streams lost in mid-move counted as moving for ever](lost-streams-count-as-moving.md)
 - [One client could run a node out of memory by reading](one-reader-exhausts-the-heap.md)
+- [Pausing a capped wave made it copy faster](pause-lifts-the-cap.md)
 - [A forward read of a busy stream went on until it had its limit](read-chases-the-tail.md)
 - [A forced recovery could keep half of an append](recovery-inside-an-append.md)
 - [A node could lose the registry when its members were replaced](registry-link-missed-new-members.md)
@@ -28,6 +30,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A change of retention that the replicas never heard of](retention-nobody-hears-of.md)
 - [A leader retired before it had proven itself](retired-before-it-was-proven.md)
 - [Retries kept a cluster down, and spread one node's trouble to all](retries-keep-a-cluster-down.md)
+- [A busy node's HTTP answer looked like the end of the stream](short-answer-in-a-crowd.md)
 - [A shrink could keep the one damaged copy](shrinking-onto-damage.md)
 - [Readers over HTTP or gRPC could run a node out of memory](slow-tails-exhaust-the-heap.md)
 - [History that was only staged came back in place of new events](staged-history-returns.md)

@@ -7,6 +7,9 @@ chunk, it ended inside the append for good. That breaks P1's "together or not at
 **How found.** By reading, while writing the simulator's check that no log ends inside an append: it could not be strict without an exception for exactly this.
 The old cut is kept as the planted bug `catch-up-cuts-append`. The check finds it in the first few seeds. With the check switched off, a client of `WholeAppendsTest` read 18 events of an append of 50.
 
+Seed 203761 at `d7ad256`, before the fix, met another effect. A wild clock had let an append be stored twice, and a new leader loaded the recent ids from a chunk that began inside the first copy.
+It took a retry for a misuse of ids.
+
 **Fix.** The leader flags every event of an append but the last, in a spare bit of its header, and a run is cut only after an event with no flag (`EventBuffer.reachWhole`).
 So every piece, chunk and salvaged part ends where an append does.
 

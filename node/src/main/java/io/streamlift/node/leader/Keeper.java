@@ -23,7 +23,7 @@ import io.streamlift.protocol.stream.EventBlock;
  * <p>A registry write fences nobody. So a change that relies on where the stream ends first closes it, as a move goes joint.
  */
 final class Keeper {
-    private static final TimeSearch.Found NOTHING_FOUND = new TimeSearch.Found(0, 0);
+    private static final TimeSearch.Found NOTHING_FOUND = new TimeSearch.Found(0, 0, false);
 
     private final ShardContext shard;
     private final Replica replica;
@@ -98,7 +98,7 @@ final class Keeper {
             kept++;
         }
         if (kept > Math.max(position, unexpired.position())) {
-            unexpired = new TimeSearch.Found(kept, 0);
+            unexpired = new TimeSearch.Found(kept, 0, false);
             searchedMillis = Long.MIN_VALUE;
         }
         return kept == position;
@@ -135,6 +135,11 @@ final class Keeper {
             }
         } else if (request.wanted().firstPosition() > end) {
             call.fail(ErrorCode.INVALID, "the stream ends at " + end);
+        } else if (mayBringBackExpired(request.wanted(), end)) {
+            call.fail(ErrorCode.REFUSED, "damaged history hides which events have expired; truncate past it, or retry");
+            if (replica.state().isClosed()) {
+                shard.proposals.fence(replica);
+            }
         } else if (shard.registrar.isOverloaded()) {
             call.fail(ErrorCode.REFUSED, "the node is overloaded");
         } else if (replica.state().isClosed() || !(conditional || loosensCount(request))) {
@@ -189,6 +194,18 @@ final class Keeper {
         } else {
             leader.serve(call);
         }
+    }
+
+    /** A looser age must write down all that the old one took, and a search that met damage has not found it all. */
+    private boolean mayBringBackExpired(Retention wanted, long end) {
+        return unexpired.blocked()
+                && !wanted.deleted()
+                && wanted.firstPosition() < end
+                && ageOf(wanted) > ageOf(replica.record().retention());
+    }
+
+    private static long ageOf(Retention retention) {
+        return retention.maxAgeMillis() == Retention.UNLIMITED ? Long.MAX_VALUE : retention.maxAgeMillis();
     }
 
     /** Each append that commits moves the old count on, and what that takes must not come back under a looser one. */

@@ -8,6 +8,7 @@ import io.streamlift.node.peer.StreamMessage.Ack;
 import io.streamlift.node.peer.StreamMessage.Canvass;
 import io.streamlift.node.peer.StreamMessage.Fetch;
 import io.streamlift.node.peer.StreamMessage.Fetched;
+import io.streamlift.node.peer.StreamMessage.Freed;
 import io.streamlift.node.peer.StreamMessage.Handover;
 import io.streamlift.node.peer.StreamMessage.Mend;
 import io.streamlift.node.peer.StreamMessage.Mended;
@@ -131,6 +132,7 @@ public record PeerFrame(List<PeerMessage> messages, Sender sender) {
             case 14 -> new Mended(Piece.read(in, ballot));
             case 15 -> new Verify();
             case 16 -> new Verified(in.bool());
+            case 17 -> new Freed(in.varlong());
             default -> throw new MalformedException("unknown stream message " + tag);
         };
     }
@@ -184,6 +186,10 @@ public record PeerFrame(List<PeerMessage> messages, Sender sender) {
                 begin(13, Ballot.NONE, out);
                 out.varint(position);
                 committed.write(out, Ballot.NONE);
+            }
+            case Freed(var floor) -> {
+                begin(17, Ballot.NONE, out);
+                out.varint(floor);
             }
             case Verify() -> begin(15, Ballot.NONE, out);
             case Verified(var intact) -> {

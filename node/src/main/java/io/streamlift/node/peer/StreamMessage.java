@@ -67,6 +67,9 @@ public record StreamMessage(StreamName stream, StreamRecord record, Body body) i
 
     public record Mended(Piece piece) implements Body {}
 
+    /** Answers a {@link Mend} instead: the events below the position have gone, and the sender has freed their space. */
+    public record Freed(long floor) implements Body {}
+
     /** Asks a member to read its whole history, since other copies are about to be dropped in its favour. */
     public record Verify() implements Body {}
 

@@ -190,7 +190,12 @@ public final class History {
     public void offerMend(Replica replica, int peer, long position) {
         StreamLog log = replica.log();
         Consumer<List<Run>> send = runs -> {
-            if (!runs.isEmpty()) {
+            if (position < replica.log().floor()
+                    && (runs.isEmpty() || runs.get(0).firstPosition() > position)) {
+                StreamMessage.Freed freed =
+                        new StreamMessage.Freed(replica.log().floor());
+                peers.send(peer, new StreamMessage(replica.stream(), replica.record(), freed));
+            } else if (!runs.isEmpty()) {
                 Piece piece = new Piece(new Point(Ballot.NONE, runs.get(0).firstPosition()), runs, log.committed());
                 peers.send(
                         peer, new StreamMessage(replica.stream(), replica.record(), new StreamMessage.Mended(piece)));

@@ -9,11 +9,12 @@ public final class TimeSearch {
     private static final int PROBE_BYTES = 16 << 10;
 
     /**
-     * Every event below the position is older than was asked. If history cannot be read, some above it may be too.
+     * Every event below the position is older than was asked.
      *
      * @param timeMillis no event from the position on is older than this
+     * @param blocked whether history could not be read, so that some from the position on may be older too
      */
-    public record Found(long position, long timeMillis) {}
+    public record Found(long position, long timeMillis, boolean blocked) {}
 
     private final History history;
     private final Replica replica;
@@ -43,7 +44,7 @@ public final class TimeSearch {
 
     private void probe(long position) {
         if (low >= high) {
-            done.accept(new Found(high, highMillis));
+            done.accept(new Found(high, highMillis, false));
         } else {
             history.events(replica, position, high, false, PROBE_BYTES, () -> true, events -> narrow(position, events));
         }
@@ -51,7 +52,7 @@ public final class TimeSearch {
 
     private void narrow(long position, EventBlock events) {
         if (events.count() == 0 || !log.equals(replica.log())) {
-            done.accept(new Found(low, 0));
+            done.accept(new Found(low, 0, true));
             return;
         }
         long at = position;

@@ -161,6 +161,13 @@ public final class Shard {
                 context.history.offerMend(replica, from, position);
             }
             case StreamMessage.Mended(var piece) -> context.history.mend(replica, piece);
+            case StreamMessage.Freed(var floor) -> {
+                // Damage hides the events' ages too, so this replica could not find out by itself.
+                if (replica.record().epoch() == message.record().epoch()) {
+                    context.replicas.trim(
+                            replica, Math.min(floor, replica.log().committed().position()), 0);
+                }
+            }
             case StreamMessage.Verify() ->
                 context.history.verify(
                         replica, intact -> context.send(from, replica, new StreamMessage.Verified(intact)));

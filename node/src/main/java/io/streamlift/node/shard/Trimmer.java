@@ -125,9 +125,28 @@ public final class Trimmer {
                             replica,
                             Math.min(gone, recent.position()),
                             byIds ? recent.timeMillis() : unexpired.timeMillis());
+                    if (recent.blocked() && recent.position() < gone) {
+                        trimOverDamage(replica, gone, now - Limits.ID_MEMORY_MILLIS, done);
+                        return;
+                    }
                 }
                 done.run();
             });
+        });
+    }
+
+    /** Damaged events do not tell their age, but are no younger than any later one. Until they go, no copy can be made. */
+    private void trimOverDamage(Replica replica, long gone, long recentSince, Runnable done) {
+        StreamLog log = replica.log();
+        TimeSearch.run(shard.history, replica, gone, recentSince, recent -> {
+            if (log.equals(replica.log())) {
+                if (recent.position() > gone) {
+                    shard.replicas.trim(replica, gone, 0);
+                } else if (log.sealedTimeMillis() < recentSince) {
+                    shard.replicas.trim(replica, Math.min(gone, log.memoryStart()), 0);
+                }
+            }
+            done.run();
         });
     }
 }

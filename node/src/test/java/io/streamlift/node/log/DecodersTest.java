@@ -58,6 +58,7 @@ class DecodersTest {
                         new StreamMessage.Mend(1, POINT),
                         new StreamMessage.Mended(PIECE),
                         new StreamMessage.Verify(),
+                        new StreamMessage.Freed(9),
                         new StreamMessage.Verified(true))
                 .forEach(body -> messages.add(new StreamMessage(STREAM, RECORD, body)));
         PeerMessage.Compare compare = new PeerMessage.Compare(2, STREAM);
