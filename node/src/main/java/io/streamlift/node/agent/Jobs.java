@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Jobs {
     private static final int PAGE = 512;
+    /** A page is out until its slowest move has ended, which for a long stream takes seconds. */
+    private static final int PAGES_A_SHARD = 10;
+
     private static final long PAUSE_MILLIS = 300;
 
     private final class Puller {
@@ -40,7 +43,7 @@ final class Jobs {
             if (atEnd && pagesOut == 0 && !asking) {
                 atEnd = false;
                 pause();
-            } else if (listed && !asking && !atEnd && pagesOut <= 2 * shards.count()) {
+            } else if (listed && !asking && !atEnd && pagesOut < PAGES_A_SHARD * shards.count()) {
                 asking = true;
                 home.host.ask(new NodeRequest.FindWork(home.self(), job.id(), after, PAGE, avoided), this::take);
             }

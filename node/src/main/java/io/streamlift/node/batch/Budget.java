@@ -4,7 +4,7 @@ package io.streamlift.node.batch;
 final class Budget {
     private final double minBurst;
     private final double burstSeconds;
-    private double perSecond = 1;
+
     private double balance;
     private double spent;
 
@@ -13,8 +13,7 @@ final class Budget {
         this.burstSeconds = burstSeconds;
     }
 
-    void refill(double ratePerSecond, long elapsedNanos) {
-        perSecond = ratePerSecond;
+    void refill(double perSecond, long elapsedNanos) {
         balance = Math.min(Math.max(minBurst, perSecond * burstSeconds), balance + perSecond * elapsedNanos / 1e9);
     }
 
@@ -24,10 +23,6 @@ final class Budget {
 
     double owes() {
         return Math.max(0, -balance);
-    }
-
-    long millisUntilOpen() {
-        return (long) (owes() * 1e3 / perSecond);
     }
 
     void spend(double amount) {

@@ -8,13 +8,13 @@ import io.streamlift.node.peer.StrainReport;
  */
 final class Pace {
     private static final double FLOOR = 0.125;
-    static final double FIRST = 0.25;
+    private static final double FIRST = 0.25;
 
     /** A strained peer is sent no more than this many floors, however many nodes are copying to it. */
     private static final double FLOORS_A_PEER = 8;
 
-    /** The pace is steady when this many appends in a thousand are slower than they should be. */
-    private static final double TOLERATED_PERMILLE = 8;
+    /** The pace is steady when this many appends in a thousand are slower than they should be, on the worst of many nodes. */
+    private static final double TOLERATED_PERMILLE = 16;
 
     private static final double GAIN_PER_TICK = 0.05;
     private static final double DEEPEST_CUT = 0.8;

@@ -8,7 +8,8 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Admits background work at the shard's {@link Pace}, evenly: bursts are what appends notice.
+ * Admits background work at the shard's {@link Pace}, in small batches. Appends notice a large one, and they notice a
+ * trickle too, since every stream then pays for its own wake-ups, packets and flushes.
  *
  * <p>A wave spends two things. Copying costs the disk, by the byte. Starting a move, or any other round of elections,
  * costs the loops, and about the same for an empty stream as for a full one.
@@ -18,9 +19,6 @@ public final class Pacer {
     private static final double BYTES_PER_SECOND = 32 << 20;
     private static final double STARTS_PER_SECOND = 1_400;
 
-    /** Twice what a move needs, so that this budget only spreads steps out, and never holds a wave back. */
-    private static final double STEPS_PER_START = 6;
-
     private static final double UNPACED = 1 << 15;
 
     /** So that an operator's cap holds back a wave of empty streams too. */
@@ -29,7 +27,9 @@ public final class Pacer {
     // The most that may be saved up. A lone copy must not lose what falls due while it waits for the disk.
     private static final double BURST_BYTES = 256 << 10;
     private static final double BURST_STARTS = 4;
-    private static final double BURST_SECONDS = 0.003;
+    private static final double BURST_SECONDS = 0.010;
+
+    private static final long BATCH_MILLIS = 8;
 
     /** With this many copies waiting for their next piece, more moves would only wait too. */
     private static final int MAX_WAITING_COPIES = 256;
@@ -40,13 +40,13 @@ public final class Pacer {
     private final Pace pace = new Pace();
     private final Budget bytes = new Budget(BURST_BYTES, BURST_SECONDS);
     private final Budget starts = new Budget(BURST_STARTS, BURST_SECONDS);
-    private final Budget steps = new Budget(BURST_STARTS, BURST_SECONDS);
+
     private final ArrayDeque<Runnable> urgentCopies = new ArrayDeque<>();
     private final ArrayDeque<Runnable> firstPieces = new ArrayDeque<>();
     private final ArrayDeque<Runnable> laterPieces = new ArrayDeque<>();
     private final ArrayDeque<Runnable> urgentStarts = new ArrayDeque<>();
     private final ArrayDeque<Runnable> otherStarts = new ArrayDeque<>();
-    private final ArrayDeque<Runnable> nextSteps = new ArrayDeque<>();
+
     private long capBytesPerSecond;
     private boolean paced = true;
     private long refilledNanos;
@@ -72,11 +72,6 @@ public final class Pacer {
     /** Runs a step that sets off elections or rounds for one stream, when there is budget. */
     public void admitStart(Runnable step, boolean isUrgent) {
         admit(isUrgent ? urgentStarts : otherStarts, step);
-    }
-
-    /** Runs the next step of a move soon. The registry answers hundreds at once, and they must not go on in lockstep. */
-    public void spread(Runnable step) {
-        admit(nextSteps, step);
     }
 
     public int waitingStarts() {
@@ -119,24 +114,20 @@ public final class Pacer {
         long now = host.nanoTime();
         bytes.refill(bytesPerSecond(), now - refilledNanos);
         starts.refill(STARTS_PER_SECOND * pace(), now - refilledNanos);
-        steps.refill(STEPS_PER_START * STARTS_PER_SECOND * Math.max(pace(), Pace.FIRST), now - refilledNanos);
+
         refilledNanos = now;
         for (Runnable step = next(); step != null; step = next()) {
             step.run();
         }
-        boolean waiting = waitingStarts() > 0 || waitingCopies() > 0;
-        limited |= waiting;
-        scheduled = waiting || !nextSteps.isEmpty();
+        scheduled = waitingStarts() > 0 || waitingCopies() > 0;
         if (scheduled) {
-            host.schedule(Math.clamp(millisUntilDue(), 1, 10), this::drain);
+            limited = true;
+            host.schedule(BATCH_MILLIS, this::drain);
         }
     }
 
     private @Nullable Runnable next() {
-        if (steps.isOpen() && !nextSteps.isEmpty()) {
-            steps.spend(1);
-            return nextSteps.remove();
-        }
+
         if (starts.isOpen() && waitingStarts() > 0 && mayStart()) {
             starts.spend(1);
             bytes.spend(START_BYTES);
@@ -154,16 +145,6 @@ public final class Pacer {
     private boolean mayStart() {
         int ahead = urgentStarts.isEmpty() ? waitingCopies() : urgentCopies.size();
         return ahead < MAX_WAITING_COPIES && bytes.owes() < 2 * BURST_BYTES && (bytes.isOpen() || waitingCopies() > 0);
-    }
-
-    private long millisUntilDue() {
-        if (!nextSteps.isEmpty()) {
-            return 0;
-        }
-        // A start that its own budget allows is waiting for bytes.
-        long forBytes = waitingCopies() > 0 || starts.isOpen() ? bytes.millisUntilOpen() : Long.MAX_VALUE;
-        long forStarts = waitingStarts() > 0 && !starts.isOpen() ? starts.millisUntilOpen() : Long.MAX_VALUE;
-        return Math.min(forBytes, forStarts);
     }
 
     private int waitingCopies() {

@@ -279,10 +279,8 @@ final class Move {
         }
         asking = true;
         if (change == null) {
-            shard.replicas.afterDurable(
-                    replica, () -> shard.registrar.witness(done -> shard.pacer.spread(() -> witnessed(done))));
-        } else if (change instanceof RecordChange.Promote) {
-            shard.registrar.change(change, record -> shard.pacer.spread(() -> answered(change, record)));
+            shard.replicas.afterDurable(replica, () -> shard.registrar.witness(this::witnessed));
+
         } else {
             shard.registrar.change(change, record -> answered(change, record));
         }

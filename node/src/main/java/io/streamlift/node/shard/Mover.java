@@ -114,7 +114,7 @@ public final class Mover {
             shard.stats.count(Stat.MOVES_PLANNED);
             shard.registrar.change(
                     new RecordChange.Plan(item.stream(), item.record().epoch(), item.target()),
-                    record -> shard.pacer.spread(() -> drive(task, record)));
+                    record -> drive(task, record));
         }
     }
 

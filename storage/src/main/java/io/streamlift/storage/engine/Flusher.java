@@ -19,7 +19,7 @@ final class Flusher {
     private static final long AWAITED_REST_MILLIS = 3;
 
     /** How long those who want their seals durable are left to gather, since every spill makes a run. */
-    private static final long GATHER_MILLIS = 400;
+    private static final long GATHER_MILLIS = 1_200;
 
     /** A spill should end before the next buffer is this full. */
     private static final double FINISH_BY_FULLNESS = 0.6;
