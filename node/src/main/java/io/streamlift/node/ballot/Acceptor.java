@@ -50,7 +50,7 @@ public final class Acceptor {
         }
         shard.replicas.accept(replica, piece);
         if (!replica.record().quorum().contains(shard.self())) {
-            shard.strain.observeCopyFrom(from);
+            shard.strain.observeMove();
         } else if (piece.end().position() > piece.after().position()) {
             shard.strain.observeAppend();
         }

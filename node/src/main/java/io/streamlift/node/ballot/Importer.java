@@ -118,7 +118,7 @@ final class Importer {
         List<Chunk> chunks = Runs.toChunks(message.piece().runs());
         open.latest = message;
         open.latestTimeMillis = chunks.getLast().events().lastTimeMillis();
-        shard.strain.observeCopyFrom(open.leader);
+        shard.strain.observeMove();
         shard.stats.add(Stat.IMPORTED_BYTES, message.piece().sizeBytes());
         open.storing++;
         open.probe = null;

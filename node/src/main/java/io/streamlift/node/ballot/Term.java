@@ -167,7 +167,7 @@ public final class Term {
         member.journalPosition = Math.max(member.journalPosition, sender.journalPosition());
         noteNeeds(member, needs);
         if (!shipper.isSynced() || member.node == replica.record().quorum().get(0)) {
-            shard.pacer.observePeer(sender.strain());
+            shard.pacer.observePeer(sender.strainPermille());
         }
         return shipper;
     }

@@ -1,7 +1,5 @@
 package io.streamlift.node.batch;
 
-import io.streamlift.node.peer.StrainReport;
-
 /**
  * How fast background work may go, set by feedback: it rises while this shard and the peers it works on are at ease, and
  * is cut when they are strained. The floor ends every wave, however busy the node.
@@ -10,26 +8,21 @@ final class Pace {
     private static final double FLOOR = 0.125;
     private static final double FIRST = 0.25;
 
-    /** A strained peer is sent no more than this many floors, however many nodes are copying to it. */
-    private static final double FLOORS_A_PEER = 8;
-
     /** The pace is steady when this many appends in a thousand are slower than they should be, on the worst of many nodes. */
-    private static final double TOLERATED_PERMILLE = 16;
+    static final double TOLERATED_PERMILLE = 16;
 
     private static final double GAIN_PER_TICK = 0.05;
     private static final double DEEPEST_CUT = 0.8;
 
     private double value = FIRST;
-    private StrainReport worstPeer = StrainReport.NONE;
+    private int worstPeerPermille;
 
     double value() {
         return value;
     }
 
-    void observePeer(StrainReport peer) {
-        if (peer.permille() > worstPeer.permille()) {
-            worstPeer = peer;
-        }
+    void observePeer(int permille) {
+        worstPeerPermille = Math.max(worstPeerPermille, permille);
     }
 
     /**
@@ -39,14 +32,11 @@ final class Pace {
      * @param limited whether any had to wait
      */
     boolean steer(int ownPermille, double used, boolean limited) {
-        int permille = Math.max(ownPermille, worstPeer.permille());
+        int permille = Math.max(ownPermille, worstPeerPermille);
         double factor = Math.max(DEEPEST_CUT, 1 + GAIN_PER_TICK * (1 - permille / TOLERATED_PERMILLE));
-        double floor = worstPeer.permille() > TOLERATED_PERMILLE && worstPeer.sources() > FLOORS_A_PEER
-                ? FLOOR * FLOORS_A_PEER / worstPeer.sources()
-                : FLOOR;
-        worstPeer = StrainReport.NONE;
+        worstPeerPermille = 0;
         if (factor < 1 && used > 0) {
-            value = Math.max(Math.min(floor, value / DEEPEST_CUT), value * factor);
+            value = Math.max(FLOOR, value * factor);
             return true;
         }
         if (value > 2 * used && value > FIRST) {

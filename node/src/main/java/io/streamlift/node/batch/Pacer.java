@@ -1,7 +1,6 @@
 package io.streamlift.node.batch;
 
 import io.streamlift.node.host.Host;
-import io.streamlift.node.peer.StrainReport;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
 import java.util.ArrayDeque;
@@ -88,9 +87,9 @@ public final class Pacer {
         paced = byFeedback;
     }
 
-    /** Notes the strain of a peer that is being given such work. */
-    public void observePeer(StrainReport peer) {
-        pace.observePeer(peer);
+    /** Notes the {@link Strain} of a peer that is being given such work. */
+    public void observePeer(int permille) {
+        pace.observePeer(permille);
     }
 
     public void tick(long elapsedMillis, int ownPermille) {

@@ -1,9 +1,5 @@
 package io.streamlift.node.batch;
 
-import io.streamlift.node.peer.StrainReport;
-import java.util.HashSet;
-import java.util.Set;
-
 /**
  * How much worse a shard is doing than it usually does, as appends would notice it. It watches how long journal batches
  * wait, which takes in the disk, the loop and the processor alike, and exists on followers as well as on leaders.
@@ -26,12 +22,14 @@ public final class Strain {
 
     private static final double MAX_TICK_PERMILLE = 200;
 
-    /** Copying is cut to its floor in less than this, so strain that lasts longer has another cause, and is learnt. */
-    private static final int LASTING_TICKS = 20;
+    /**
+     * This much strain cuts a pace to its floor within that many ticks. So if it lasts longer it has another cause, and is
+     * learnt. Milder strain is what a wave at a steady pace causes, and learning that would raise the pace for ever.
+     */
+    private static final double SEVERE_PERMILLE = 2 * Pace.TOLERATED_PERMILLE;
 
-    private final Set<Integer> sources = new HashSet<>();
-    private int earlierSources;
-    private int ticks;
+    private static final int LASTING_TICKS = 40;
+
     private double usualNanos = 2_000_000;
     private long worstNanos;
     private int ticksSinceMove = MEMORY_TICKS;
@@ -48,19 +46,14 @@ public final class Strain {
         ticksSinceMove = 0;
     }
 
-    /** Notes that a stream is being copied here from that node. */
-    public void observeCopyFrom(int node) {
-        sources.add(node);
-        observeMove();
-    }
-
     /** Notes that a client's append is passing through. */
     public void observeAppend() {
         ticksSinceAppend = 0;
     }
 
-    public StrainReport report() {
-        return new StrainReport((int) Math.round(permille), Math.max(sources.size(), earlierSources));
+    /** Roughly how many in a thousand of the latest appends waited longer than they should have. */
+    public int permille() {
+        return (int) Math.round(permille);
     }
 
     public void tick(long elapsedMillis) {
@@ -72,15 +65,12 @@ public final class Strain {
         // A stall delays beyond the limit those who arrive during its excess.
         double latest = Math.clamp(1000 * (worstNanos - allowed) / tickNanos, 0, MAX_TICK_PERMILLE);
         permille += SMOOTHING * (latest - permille);
-        strainedTicks = latest > 0 ? strainedTicks + 2 : Math.max(0, Math.min(strainedTicks, 2 * LASTING_TICKS) - 1);
+        strainedTicks = Math.clamp(strainedTicks + (permille > SEVERE_PERMILLE ? 1 : -1), 0, 2 * LASTING_TICKS);
         if (worstNanos > 0 && (ticksSinceMove >= MEMORY_TICKS || strainedTicks > LASTING_TICKS)) {
             usualNanos *= 1 + 2 * (Math.clamp((worstNanos - usualNanos) / tickNanos, 0, 0.1) - 0.01);
         }
         worstNanos = 0;
-        if (++ticks % MEMORY_TICKS == 0) {
-            earlierSources = sources.size();
-            sources.clear();
-        }
+
         ticksSinceMove = Math.min(MEMORY_TICKS, ticksSinceMove + 1);
         ticksSinceAppend = Math.min(MEMORY_TICKS, ticksSinceAppend + 1);
     }

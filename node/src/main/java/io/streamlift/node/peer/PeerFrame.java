@@ -59,9 +59,7 @@ public record PeerFrame(List<PeerMessage> messages, Sender sender) {
                         default -> throw new MalformedException("unknown peer message " + tag);
                     });
         }
-        return new PeerFrame(
-                messages,
-                new Sender(in.varint(), in.varint(), in.varlong(), new StrainReport(in.varint(), in.varint())));
+        return new PeerFrame(messages, new Sender(in.varint(), in.varint(), in.varlong(), in.varint()));
     }
 
     /** Adds a message to a frame in the making. */
@@ -104,8 +102,7 @@ public record PeerFrame(List<PeerMessage> messages, Sender sender) {
         out.varint(sender.node());
         out.varint(sender.boot());
         out.varint(sender.journalPosition());
-        out.varint(sender.strain().permille());
-        out.varint(sender.strain().sources());
+        out.varint(sender.strainPermille());
         return out.toByteArray();
     }
 

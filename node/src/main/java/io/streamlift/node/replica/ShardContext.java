@@ -65,7 +65,7 @@ public final class ShardContext {
                 turn,
                 stats,
                 index,
-                () -> new Sender(membership.self(), membership.boot(), journal.durablePosition(), strain.report()));
+                () -> new Sender(membership.self(), membership.boot(), journal.durablePosition(), strain.permille()));
         registrar = new Registrar(
                 host, turn, () -> new Witness(membership.self(), membership.boot(), journal.durablePosition()));
         replies = new Replies(turn);

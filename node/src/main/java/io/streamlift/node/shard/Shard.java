@@ -197,7 +197,7 @@ public final class Shard {
         context.host.schedule(TICK_MILLIS, this::tick);
         context.peers.tick(TICK_MILLIS);
         context.strain.tick(TICK_MILLIS);
-        context.pacer.tick(TICK_MILLIS, context.strain.report().permille());
+        context.pacer.tick(TICK_MILLIS, context.strain.permille());
         context.stats.set(Stat.REQUEST_BYTES, intake.heldBytes());
         intake.tick();
         router.tick();

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.node.peer.PeerFrame;
 import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.peer.Sender;
-import io.streamlift.node.peer.StrainReport;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -87,7 +86,7 @@ class DecodersTest {
     @Test
     void peerFrames() {
         for (PeerMessage message : messages()) {
-            byte[] bytes = encode(new PeerFrame(List.of(message), new Sender(1, 2, 3, new StrainReport(4, 5))));
+            byte[] bytes = encode(new PeerFrame(List.of(message), new Sender(1, 2, 3, 4)));
             assertThat(PeerFrame.decode(bytes).messages())
                     .usingRecursiveComparison()
                     .isEqualTo(List.of(message));
