@@ -11,7 +11,7 @@ import java.util.function.DoubleSupplier;
  * shrinks to nothing when neither is. See journal/filling-a-batch.md.
  */
 final class Linger {
-    private static final double WANTED_BUSY_SHARE = 0.6;
+    private static final double WANTED_BUSY_SHARE = 0.45;
     static final double IDLE_SHARE = 0.05;
     private static final long MAX_SPACING_NANOS = 2_000_000;
     private static final long WINDOW_NANOS = 20_000_000;
