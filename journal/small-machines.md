@@ -29,3 +29,16 @@ instead of every 2 saved about 3% of a core, and was taken.
 
 **A subscription's window** of 128 KiB is 60 ms of a hot stream, and credit is returned at half of it. Those tails fell seconds behind whenever a round trip took 30 ms. The runner now asks
 for 1 MiB, and in the next run they kept up; that run also had other machines and a later commit. The default is unchanged, since it is also the bound on what a slow subscriber holds.
+
+## At full size
+
+The same load a node, on 160 two-core machines, at 5a50ba5. It was expected to look like the half-size run, with a cheaper wave. It was worse in every figure but correctness. More wrong guesses:
+
+- **That runners could be fewer if they were bigger.** Twelve of eight cores were chosen to keep the count of machines down. A runner's limit was its network tunnel, which is one thread, and the first attempt was lost to that.
+  With 32, each still handled 150,000 packets a second, where 12 at half size had handled 175,000: the more connections, the fewer requests to a packet.
+- **That sharing a strained target's floor among its senders would only protect that target.** With 140 senders and 20 targets nearly every sender had a strained one, and has one pace for all. They copied at 0.6 MB/s against a floor of 4.
+  The new nodes' mean append fell from 27 ms to 10, but 99% of the wave took 355 s, where all but four streams of the half-size one had taken 175. It was taken out again in 88aa753, which has not been run at this size.
+- **That a node which can carry its load can be restarted under it.** [One could not](bugs/restarted-into-a-crowd.md).
+- **That a small wave is a cheap one.** One for a single node's streams goes through every record to count them, and a later wave waits for it.
+
+Among 195 machines a few were always slow, and a p99 over all of them is those few. Two runners of 32 moved the merged p99 before the wave from 125 ms to 1,442. So the results give the nodes' own histograms too.

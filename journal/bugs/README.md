@@ -26,6 +26,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A node could lose the registry when its members were replaced](registry-link-missed-new-members.md)
 - [A restarted registry member never got back in](registry-member-deaf-after-cold-start.md)
 - [A linearizable read could stop a registry member for ever](registry-read-barrier-deadlock.md)
+- [A node that was restarted under load stayed down](restarted-into-a-crowd.md) (not fixed)
 - [Two replicas disagreed about an event's time](restamped-in-place.md)
 - [A change of retention that the replicas never heard of](retention-nobody-hears-of.md)
 - [A leader retired before it had proven itself](retired-before-it-was-proven.md)
