@@ -8,6 +8,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Remembering event ids](recent-ids.md)
 - [How a replica converges when nobody asks for it](unsettled-replicas.md)
 - [Pacing a wave](waves-under-load.md)
+- [Fewer steps for the move of a short stream](cheaper-moves.md)
 - [How copied history reaches the disk](catch-up-path.md)
 - [Targets that are up but of no use](bad-targets.md)
 - [Deleting and retention](deleting.md)

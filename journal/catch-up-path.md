@@ -13,7 +13,7 @@
 3. **Staged** (`Importer`). Chunks go into the store beyond the end of the log. Once they are durable, one small journalled change moves the log past
    them. The leader has nothing new to do, and the registry still witnesses one position.
 
-**Chosen:** 3 for pieces of 16 KiB or more to a node that does not vote, and 1 for the rest, since waiting for the store to flush takes 400 ms.
+**Chosen:** 3 for pieces of 16 KiB or more to a node that does not vote, and 1 for the rest, since waiting for the store to flush takes 400 ms (now 1.2 s, for fewer runs).
 In 20 s of a wave the journals then took 0.6 GB, appends included, while the store took 1.4 GB. The two paths have **not** been timed against each
 other on a quiet machine: the store was replaced in the same hour.
 

@@ -39,4 +39,17 @@ its threads at low priority, the loop stays 40% dearer for minutes.
 `TrimNativeHeapInterval` gave back about 100 MiB more. It is left off, since the target does not need it and its effect on a busy loop was not measured. Of the idle processor time, about 0.5% of a core is ZGC's
 director, which wakes a hundred times a second, and 1% the node's own ticks and heartbeats.
 
-**Not measured:** the collectors on many cores, and whether giving memory back slows the start of a wave, which must then touch fresh pages.
+## Fresh pages on many cores
+
+A node of any size had the stalls that [one core](one-core.md#fresh-pages) did. On the 32-core machine a fresh page of the heap costs its first user a millisecond for each megabyte, and on 8-core ones 120 to 400 ms now and then.
+These are three nodes on 8 cores at a fixed pace, one run each; the machine was nearly full, so only the longest turn means much.
+
+| | longest turn in mid-wave, ms |
+|---|---|
+| ZGC, a collection every 10 s | 301, 302, 428 |
+| 1.5 of 2.1 GiB touched at the start | 347: the collector still fills all that it may |
+| All touched at the start | 33, 51, 60 |
+| Generational Shenandoah in huge pages; the same, all touched | 89; 113 |
+
+Touching everything would break the target for an idle node. So `Plateau` now serves every node: its soft limit is what is live plus 768 MiB a loop, at most two thirds of the heap, and ordinary load fills that before a wave
+comes. With it, on 32 cores, the longest turn in mid-wave was 6 to 49 ms in 17 runs. A node that has just been added has had no load, and still grows its heap during its first wave.

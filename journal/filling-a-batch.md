@@ -20,3 +20,5 @@ at factor 1; one run each.
 its limit: 13,400 appends a CPU-second at 200,000/s, and 21,000 at 300,000/s. And on two cores a node at factor 1 still flushed 850 times a second under rule 3.
 
 **Wrong guess.** That a fixed spacing would do: [waves-under-load](waves-under-load.md) tried 0.3 ms.
+
+**In a wave**, never waiting halved the median and made the p99 worse: a third of a hot stream's loop went on system calls. Letting a loop be 60% busy instead of 45% showed no gain, in two runs against one, and was taken back.

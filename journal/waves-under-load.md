@@ -33,6 +33,35 @@ With no wave, the p99 at factor 3 was 4.9, so the limit of B + 2 ms is 6.9. Desi
 what it is for, and **no setting met both targets**: a rate that moves the streams in about 20 s triples the p99. Rates between the two were not tried. Design 6 also paces what a node's
 return sets off, which had been free to swamp it: the sweep, proofs, and handing the lead back.
 
+## Batches, floors and the steadiness of the pace
+
+These ran with [cheaper moves](cheaper-moves.md) and a level heap, on a 32-core machine that ran nothing else, with a quarter of the streams and the same wave. Each is one run, with tracing compiled in. The p99 is the range over
+windows of 5 s while streams were moving at the full rate, and is 3 to 4 ms before the wave. A pace of 1 is 32 MiB and 1,400 starts a second for each node.
+
+| | design | append p99, ms | streams/s | commit |
+|---|---|---|---|---|
+| 7 | A fixed pace of 1, admitted every millisecond, with the registry's answers spread out too | 11 to 18 | 9,000 | `5b22d0a` |
+| 8 | A fixed pace of 1, admitted every 8 ms, nothing spread | 8 to 17 | 9,000 | `2644a27` |
+| | The same with two loops a node | 8 to 15 | 9,500 | |
+| | The same, with copied history spilled every 1.2 s instead of 0.4 | 10 to 58 | 9,500 | |
+| | That, admitted every 20 ms | 9 to 14 | 10,000 | |
+| | That at 8 ms, with history written by direct I/O | 8 to 14 | 10,000 | not kept |
+| | That at 8 ms, with no file ever deleted | 10 to 53 | 9,000 | |
+| | A fixed pace of a half | 5.3 to 7.2 after the first 5 s | 5,000 | |
+| 9 | Feedback, steady when 8 appends in 1,000 are slow | 5.1 to 7.7 | 3,300 | |
+| | At 16, with any lasting strain learnt as usual | 7 rising to 21 | 5,000 and rising | `2644a27` |
+| | At 32, the same | 11 rising to 103 | up to 21,000 | |
+| 10 | At 16, and only severe strain is learnt; three runs | 4.8 to 9.6, and one window each of 100 and 28 | 3,000 to 4,000 | `88aa753` |
+
+**Design 10 is kept**, since the p99 comes first. No design met both targets. At a pace of 1 the ordinary streams are done within 30 s and the p99 is mostly under 20, but at three times B; and the two hot giants
+then take 15 s or more besides, since their owners have 60% more bytes to send than the other nodes. What is left at half that pace is mostly flushes of 3 to 4 ms on the one disk. The windows of 100 and 28 ms are not explained.
+
+- **Spreading was the wrong idea.** I expected bursts to be what appends notice. But a stream that moves alone pays for its own wake-ups, packets and flushes, and a batch of eleven takes well under a millisecond.
+- **Learning made the pace run away.** Strain that lasted a second was taken as the machine's usual, but a wave at a steady pace causes just such strain.
+- **Sharing a strained target's floor among its senders lost** (`5b22d0a`, removed in `88aa753`). On 160 machines some new node was always strained, and each sender has one pace, so the three quarters of the work that
+  went elsewhere slowed as well: 8,700 streams/s with nothing saturated, where half as many machines had done 14,000. It needs a budget for each target.
+- **Direct I/O** saved processor in the flusher, and sent reads of recent history to the disk. Its p99 was within the spread of the others, so it was left out.
+
 ## Wrong guesses
 
 - **That starts and copies could take turns.** A move needs one start and two or three copies, so moves were opened faster than they could finish.
@@ -55,11 +84,8 @@ return sets off, which had been free to swamp it: the sweep, proofs, and handing
 
 ## What to try next
 
-1. **A pace for each target.** On 80 machines, ten new nodes were each copied to by 70 senders, and the senders' floors alone overloaded them, while
-   the cuts that they asked for slowed work that went elsewhere.
-2. **Fewer messages for a move.** It takes 20, and about 180 µs of loops in all. A small stream could skip the sync phase, and go joint with its whole log.
-3. **Tables written past the page cache, or into recycled files**, which left the journal's flushes nearly untouched in
-   [a microbenchmark](flushes-beside-a-wave.md).
-4. Hot and long streams first, since they decide when a wave ends.
+1. **A budget for each target**, so that a strained new node slows only what goes to it.
+2. **Hot streams first, and a budget that is not cut by their own owner's strain.** They decide when a wave ends, here and on 160 machines, where they ended only after the load did.
+3. Counting the moves that wait instead of pages (`Jobs`). One move in a hundred takes seconds and holds its page, which caps a node at about 3,000 streams/s.
 
 The stalls of up to 12 s that design 5 showed half a minute into a fast wave were never explained. They have not been seen since RocksDB left the node.

@@ -63,3 +63,6 @@ covers only the streams written in the first second. The first version ignored a
 The report first gave each process's bytes written, from `/proc/PID/io`, and showed nodes writing 1 GB/s that held 400 MB in all. The kernel charges a whole
 page-cache folio for each small write to it. A 1,000-byte write and flush was counted as 5 KB in a file first filled 4 KiB at a time, and as 200 KB to 1 MB in one
 filled by the megabyte, with the same latency. The figure said nothing about the disk, so it went.
+
+**The size of a preloading append** was cut from 512 KiB to 64 when logs ceased to be cut inside an append. An append is now stored, read and copied whole, so the larger size would have given the giants chunks that no chat has.
+Streams that really are written in appends of megabytes will have dearer page reads and burstier copies, which has not been measured.
