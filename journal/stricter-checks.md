@@ -38,3 +38,6 @@ Each failed a seed in which the system had done right.
 
 **A scenario that relied on a bug.** `PriorArtTest.cancellingDoesNotWaitForTheCopyThatItCancels` gave 90 s to a copy that needs 160 s at its cap, and passed only because [cancelling lifted the cap](bugs/pause-lifts-the-cap.md).
 It now lifts the cap itself, as the random runs' operator does. Its assertions and limits are the same.
+
+**A second forced recovery** (seed 1021551 at `1dc18a0`). The checker took every chosen copy for a prefix of the present history. A disk that was set aside can hold one that an earlier
+recovery gave up, and the node then keeps exactly that, as documented. For a stream that has been recovered before, and only then, the loss now begins where the two differ.

@@ -135,7 +135,7 @@ final class Appends {
         long since = shard.host.wallMillis() - Limits.ID_MEMORY_MILLIS;
         EventBlock inMemory = log.events(sealedEnd, log.last().position(), false, Integer.MAX_VALUE);
         if (sealedEnd <= log.floor() || sealedTime < since) {
-            return takeIds(new RecentIds(sealedTime), sealedEnd, inMemory);
+            return takeIds(new RecentIds(sealedTime, shard.turn.nowNanos()), sealedEnd, inMemory);
         }
         Object attempt = new Object();
         idsLoading = attempt;
@@ -150,7 +150,7 @@ final class Appends {
                 refuseWaiting();
                 return;
             }
-            RecentIds known = new RecentIds(sealedTime);
+            RecentIds known = new RecentIds(sealedTime, shard.turn.nowNanos());
             long[] halves = stored.halves();
             for (int i = 0; 2 * i < halves.length && stored.firstPosition() + i < sealedEnd; i++) {
                 known.add(stored.firstPosition() + i, sealedTime, halves[2 * i], halves[2 * i + 1]);

@@ -32,6 +32,8 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
 
     private static final int OVERHEAD_BYTES = 900;
 
+    private static final long JOINT_CONFIRM_MILLIS = 500;
+
     private final ShardContext shard;
     private final Leaders leaders;
     private final Replica replica;
@@ -261,6 +263,9 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         if (move != null) {
             move.tick(term, term == null || term.ballot().joint() ? waitMillis : 0);
         }
+        if (mayHaveLeftTailsBehind() && now - confirmedMillis >= JOINT_CONFIRM_MILLIS) {
+            confirm();
+        }
         if (canvass != null) {
             canvass.tick();
         } else if (election != null) {
@@ -281,7 +286,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         boolean cutOff = !record.quorum().majority(shard.peers::isAlive);
         boolean stuck = headway.isStuck(term, election, inDemand, now) || shard.journal.isStalled();
         // A sole owner has nowhere to send anyone. Its requests time out one by one.
-        if (!cutOff && !(stuck && (record.factor() > 1 || term == null))) {
+        if (!cutOff && !(stuck && (record.factor() > 1 || term == null || mayHaveLeftTailsBehind()))) {
             return false;
         }
         shard.stats.count(term == null ? Stat.ELECTIONS_FAILED : Stat.LEADERS_ISOLATED);
@@ -292,6 +297,11 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         shard.refresh(replica.stream());
         resign(NodeList.NOBODY);
         return true;
+    }
+
+    /** P7: under a joint ballot the stream may have been promoted, and be growing on nodes that owe this one no word. */
+    private boolean mayHaveLeftTailsBehind() {
+        return move != null && term != null && term.ballot().joint() && hasTails();
     }
 
     /** Says whether to be asked again. */

@@ -4,7 +4,6 @@ import static io.streamlift.protocol.Invariants.check;
 
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.stream.EventBlock;
-import java.security.SecureRandom;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -26,12 +25,10 @@ final class RecentIds {
     private static final int BULKY_BYTES = 1 << 10;
     private static final int[] NO_INDEX = new int[0];
 
-    /** Writers choose their ids, and must not be able to make them collide. No answer depends on it, so seeds still replay. */
-    private static final long SALT = new SecureRandom().nextLong();
-
     private static final class Generation {
         final long firstPosition;
         final long firstMillis;
+        final long salt;
         long lastMillis;
         long[] halves;
 
@@ -46,7 +43,8 @@ final class RecentIds {
         @Nullable
         Generation older;
 
-        Generation(long firstPosition, long firstMillis, @Nullable Generation older) {
+        Generation(long firstPosition, long firstMillis, long salt, @Nullable Generation older) {
+            this.salt = salt;
             this.firstPosition = firstPosition;
             this.firstMillis = firstMillis;
             this.older = older;
@@ -96,7 +94,7 @@ final class RecentIds {
 
         private void enter(int ordinal) {
             if (index.length > 0) {
-                long hash = hash(halves[2 * ordinal], halves[2 * ordinal + 1]);
+                long hash = hash(halves[2 * ordinal], halves[2 * ordinal + 1], salt);
                 int slot = slotOf(hash);
                 while (index[slot] != 0) {
                     slot = (slot + 1) & (index.length - 1);
@@ -114,12 +112,19 @@ final class RecentIds {
         }
     }
 
+    private final long salt;
     private @Nullable Generation newest;
     private long olderBytes;
     private long lastMillis;
 
-    /** {@code lastMillis} is no earlier than the time of any event before those that will be added. */
-    RecentIds(long lastMillis) {
+    /**
+     * Starts with none.
+     *
+     * @param lastMillis no earlier than the time of any event before those that will be added
+     * @param salt anything that a writer cannot guess, so that it cannot choose ids that collide
+     */
+    RecentIds(long lastMillis, long salt) {
+        this.salt = salt;
         this.lastMillis = lastMillis;
     }
 
@@ -135,7 +140,7 @@ final class RecentIds {
                 || generation.count == MAX_GENERATION_IDS
                 || timeMillis - generation.firstMillis > GENERATION_MILLIS) {
             olderBytes += generation == null ? 0 : generation.sizeBytes();
-            generation = new Generation(position, timeMillis, generation);
+            generation = new Generation(position, timeMillis, salt, generation);
             newest = generation;
         }
         check(position == generation.firstPosition + generation.count, "ids are added in order");
@@ -152,7 +157,7 @@ final class RecentIds {
     }
 
     long find(long high, long low) {
-        long hash = hash(high, low);
+        long hash = hash(high, low, salt);
         for (Generation generation = newest; generation != null; generation = generation.older) {
             long position = generation.find(high, low, hash);
             if (position != ABSENT) {
@@ -185,8 +190,8 @@ final class RecentIds {
         return sizeBytes() > BULKY_BYTES;
     }
 
-    private static long hash(long high, long low) {
-        long mixed = (high ^ SALT) * 0x9E3779B97F4A7C15L;
+    private static long hash(long high, long low, long salt) {
+        long mixed = (high ^ salt) * 0x9E3779B97F4A7C15L;
         mixed = ((mixed ^ (mixed >>> 32)) + low) * 0xBF58476D1CE4E5B9L;
         return (mixed ^ (mixed >>> 31)) * 0x94D049BB133111EBL;
     }

@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RecentIdsTest {
-    private final RecentIds ids = new RecentIds(0);
+    private final RecentIds ids = new RecentIds(0, 7);
 
     @Test
     void findsEveryIdAcrossGenerations() {

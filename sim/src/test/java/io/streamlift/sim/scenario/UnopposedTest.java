@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimTail;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Wire;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The ballots that a lone owner wins with no votes, and why nobody else may. */
 class UnopposedTest {
@@ -41,6 +44,28 @@ class UnopposedTest {
 
         cluster.healAndVerify();
         assertThat(stream.readAll()).startsWith("first", "without the owner");
+    }
+
+    @ParameterizedTest(name = "cut off from its successors too: {0}")
+    @ValueSource(booleans = {false, true})
+    void anOwnerThatNeverLearnsOfItsPromotionLetsGoOfItsTails(boolean fromSuccessors) {
+        stream.appendAndAwaitAck("first");
+        SimTail tail = stream.subscribe(0);
+        cluster.runUntil(() -> tail.nextPosition() == 1);
+        var move = new Move(cluster, stream, "b", "c");
+        move.runTo(Move.Step.PROMOTE);
+        cluster.registry().endpoint().to(a.endpoint()).cut(Wire.Cut.HOLDS);
+        if (fromSuccessors) {
+            cluster.cut(a.endpoint(), cluster.node("b").endpoint());
+            cluster.cut(a.endpoint(), cluster.node("c").endpoint());
+        }
+        move.runToTheEnd();
+
+        cluster.node("b").door().append(stream, stream.prepare(1, "second"), true);
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(tail.nextPosition()).isEqualTo(2);
+        cluster.healAndVerify();
     }
 
     @Test
