@@ -1,6 +1,7 @@
 package io.streamlift.server.loop;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
@@ -20,6 +21,9 @@ public final class Sockets {
     /** After a long partition TCP retries so seldom that a new connection is quicker than the old one. */
     private static final int UNACKNOWLEDGED_LIMIT_MILLIS = 10_000;
 
+    /** Linux's number for the state of a connection that neither side has closed. */
+    private static final int TCP_ESTABLISHED = 1;
+
     private Sockets() {}
 
     public static Class<? extends Channel> connection() {
@@ -35,6 +39,16 @@ public final class Sockets {
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         if (EPOLL) {
             channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_LIMIT_MILLIS);
+        }
+    }
+
+    /** Whether the other side is known to have closed, even if input is still unread. Only epoll can tell. */
+    public static boolean isAbandoned(Channel channel) {
+        try {
+            return channel instanceof EpollSocketChannel socket
+                    && socket.tcpInfo().state() != TCP_ESTABLISHED;
+        } catch (ChannelException closedHere) {
+            return !channel.isActive();
         }
     }
 

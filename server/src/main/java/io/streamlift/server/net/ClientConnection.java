@@ -15,6 +15,7 @@ import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.server.access.Caller;
 import io.streamlift.server.access.Gate;
 import io.streamlift.server.loop.Loop;
+import io.streamlift.server.loop.Sockets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -45,7 +46,8 @@ final class ClientConnection extends Connection implements ClientLink {
     /** Serving a request takes about as long as this many bytes of events do, however short it is. */
     private static final int REQUEST_WEIGHT_BYTES = 256;
 
-    private static final int READ_BYTES = 64 << 10;
+    static final int READ_BYTES = 64 << 10;
+
     private static final int SCRATCH_KEPT_BYTES = 4 << 20;
     private static final FastThreadLocal<WireWriter> SCRATCH = new FastThreadLocal<>() {
         @Override
@@ -97,6 +99,19 @@ final class ClientConnection extends Connection implements ClientLink {
             watch.cancel(false);
             unwatch.run();
         });
+    }
+
+    /**
+     * Once the other side has closed, Netty reads a socket to its end, even if told not to read. Nobody waits for the
+     * answers, so a node that is behind does not serve those requests. Asking costs a system call; others do not ask.
+     */
+    @Override
+    boolean beforeRead() {
+        if (intake.isFull() && Sockets.isAbandoned(channel)) {
+            end();
+            var _ = channel.close();
+        }
+        return session != null;
     }
 
     @Override

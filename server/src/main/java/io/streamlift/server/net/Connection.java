@@ -22,6 +22,11 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     /** Takes the next frame; throws {@link MalformedException} to end the connection. */
     abstract void onFrame(byte[] payload);
 
+    /** Precedes each piece of input, which is thrown away if this is false. */
+    boolean beforeRead() {
+        return true;
+    }
+
     /** Follows each piece of input, once its whole frames have been taken. */
     void afterRead() {}
 
@@ -38,6 +43,9 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     public final void channelRead(ChannelHandlerContext context, Object input) {
         ByteBuf in = (ByteBuf) input;
         try {
+            if (!beforeRead()) {
+                return;
+            }
             for (byte[] payload = frames.next(in); payload != null; payload = frames.next(in)) {
                 onFrame(payload);
             }

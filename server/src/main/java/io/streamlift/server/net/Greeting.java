@@ -20,13 +20,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The start of an accepted connection, on the acceptor's thread: a {@link Hello}, and from a peer one more frame with
  * the number of the loop that is calling. Peers with equal numbers of loops shard streams alike, so reading that
- * connection on the same loop here saves a hop between threads for every frame.
+ * connection on the same loop here saves a hop between threads for every frame. A client is accepted only by the loop that
+ * will read it.
  */
 final class Greeting extends ChannelInboundHandlerAdapter {
     private static final long LIMIT_MILLIS = 10_000;
@@ -83,7 +83,7 @@ final class Greeting extends ChannelInboundHandlerAdapter {
         } else if (peerHello != null) {
             int peer = peerHello.from();
             NativePort.Lane lane = port.laneForPeer(new WireReader(payload).varint());
-            moveTo(lane.loop(), () -> new PeerConnection(channel, node, peer, lane.fromPeers()));
+            moveTo(lane.loop(), () -> handOver(new PeerConnection(channel, node, peer, lane.fromPeers())));
         } else {
             greet(Hello.decode(payload), node);
         }
@@ -98,18 +98,31 @@ final class Greeting extends ChannelInboundHandlerAdapter {
             Farewell.say(channel, reply.encode());
         } else if (hello.role() == Hello.Role.CLIENT) {
             identify(hello, caller -> {
-                accept(reply);
                 NativePort.Lane lane = port.laneForClient();
-                moveTo(
-                        lane.loop(),
-                        () -> new ClientConnection(
-                                channel, node, port.gate(), caller, lane.loop(), lane.fromClients(), port.memory()));
+                moveTo(lane.loop(), () -> admitWhenThereIsRoom(reply, node, caller, lane));
             });
         } else if (port.gate().isSecured() && !provenRole().equals(Optional.of(Role.NODE))) {
             deny("only a node's certificate can open a peer's connection");
         } else {
             accept(reply);
             peerHello = hello;
+        }
+    }
+
+    /**
+     * On the client's loop. A client that is accepted sends everything that has waited, and if it then hears nothing it
+     * connects again and sends it all once more. One that waits here costs nothing, and takes its calls elsewhere.
+     */
+    private void admitWhenThereIsRoom(Hello.Reply reply, Endpoint node, Caller caller, NativePort.Lane lane) {
+        Intake intake = lane.fromClients();
+        if (!channel.isActive() || !intake.hasRoom(() -> admitWhenThereIsRoom(reply, node, caller, lane))) {
+            return;
+        }
+        // Its first read is counted in advance, so that a crowd is let in a few at a time.
+        intake.handedOut(ClientConnection.READ_BYTES);
+        accept(reply);
+        if (channel.isActive()) {
+            handOver(new ClientConnection(channel, node, port.gate(), caller, lane.loop(), intake, port.memory()));
         }
     }
 
@@ -148,14 +161,14 @@ final class Greeting extends ChannelInboundHandlerAdapter {
         var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(Frames.wrap(reply.encode())));
     }
 
-    private void moveTo(Loop loop, Supplier<Connection> connection) {
+    private void moveTo(Loop loop, Runnable onArrival) {
         over = true;
         channel.config().setAutoRead(false);
         var _ = channel.deregister()
                 .addListener(_ -> loop.execute(() -> {
                     var _ = loop.eventLoop().register(channel).addListener(registered -> {
                         if (registered.isSuccess() && channel.isActive()) {
-                            handOver(connection.get());
+                            onArrival.run();
                         }
                     });
                 }));

@@ -45,9 +45,13 @@ final class Intake {
         all.forEach(loop -> loop.execute(marker));
     }
 
+    boolean isFull() {
+        return markedBytes >= limitBytes;
+    }
+
     /** If there is no room, remembers to run {@code resume} once there is. */
     boolean hasRoom(Runnable resume) {
-        if (markedBytes < limitBytes) {
+        if (!isFull()) {
             return true;
         }
         waiting.add(resume);
@@ -56,7 +60,7 @@ final class Intake {
 
     private void passed(long bytes) {
         markedBytes -= bytes;
-        if (markedBytes < limitBytes && !waiting.isEmpty()) {
+        if (!isFull() && !waiting.isEmpty()) {
             List<Runnable> resumed = List.copyOf(waiting);
             waiting.clear();
             resumed.forEach(Runnable::run);

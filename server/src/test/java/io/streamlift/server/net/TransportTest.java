@@ -1,7 +1,10 @@
 package io.streamlift.server.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.netty.channel.epoll.Epoll;
 import io.streamlift.authority.Authority;
 import io.streamlift.authority.Holder;
 import io.streamlift.node.host.ClientLink;
@@ -22,6 +25,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -156,14 +160,70 @@ class TransportTest {
         }
     }
 
+    @Test
+    void aClientIsNotAcceptedUntilItsLoopHasRoom() throws Exception {
+        port.serve(receiver);
+        CountDownLatch release = new CountDownLatch(1);
+        try (Socket busy = greet();
+                Socket _ = greet()) {
+            fillIntake(busy, release);
+            // Clients take the loops in turn, so the third shares the first's.
+            try (Socket late = sayHello()) {
+                late.setSoTimeout(500);
+                assertThatThrownBy(() -> readFrame(late)).isInstanceOf(SocketTimeoutException.class);
+                release.countDown();
+                late.setSoTimeout(0);
+                assertThat(Hello.Reply.decode(readFrame(late)).accepted()).isTrue();
+            }
+        } finally {
+            release.countDown();
+        }
+    }
+
+    @Test
+    void aNodeThatIsBehindDoesNotServeAClientThatHasLeft() throws Exception {
+        assumeTrue(Epoll.isAvailable());
+        port.serve(receiver);
+        CountDownLatch release = new CountDownLatch(1);
+        try {
+            try (Socket client = greet()) {
+                fillIntake(client, release);
+                client.getOutputStream().write(pings(1));
+            }
+            receiver.sessionClosed.await();
+            assertThat(receiver.batches).isEmpty();
+        } finally {
+            release.countDown();
+        }
+    }
+
+    /** The first client is read by loop 1, whose intake cannot empty while loop 0 stands still. */
+    private void fillIntake(Socket firstClient, CountDownLatch release) throws Exception {
+        loops.get(0).execute(() -> awaitQuietly(release));
+        firstClient.getOutputStream().write(pings(5_000));
+        assertThat(receiver.batches.take()).hasSize(5_000);
+        CompletableFuture.runAsync(() -> {}, loops.get(1)).join();
+    }
+
+    private static byte[] pings(int count) {
+        return Frames.wrap(ClientCodec.encodeRequests(IntStream.rangeClosed(1, count)
+                .<Request>mapToObj(Request.Ping::new)
+                .toList()));
+    }
+
     private Socket greet() throws IOException {
+        Socket client = sayHello();
+        assertThat(Hello.Reply.decode(readFrame(client)).accepted()).isTrue();
+        return client;
+    }
+
+    private Socket sayHello() throws IOException {
         SocketFactory sockets = tls == null
                 ? SocketFactory.getDefault()
                 : tls.context(Role.NODE).getSocketFactory();
         Socket client =
                 sockets.createSocket(port.address().getAddress(), port.address().getPort());
         client.getOutputStream().write(Frames.wrap(Hello.client(CLUSTER, 2).encode()));
-        assertThat(Hello.Reply.decode(readFrame(client)).accepted()).isTrue();
         return client;
     }
 
@@ -194,6 +254,7 @@ class TransportTest {
         final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
         final BlockingQueue<Integer> broken = new LinkedBlockingQueue<>();
         final BlockingQueue<ClientLink> clients = new LinkedBlockingQueue<>();
+        final BlockingQueue<List<Request>> batches = new LinkedBlockingQueue<>();
         final CountDownLatch sessionClosed = new CountDownLatch(1);
         volatile String lastThread = "";
         private final int id;
@@ -226,7 +287,7 @@ class TransportTest {
         @Override
         public Session connect(ClientLink link) {
             clients.add(link);
-            return new Session(_ -> {}, sessionClosed::countDown);
+            return new Session(batches::add, sessionClosed::countDown);
         }
     }
 }
