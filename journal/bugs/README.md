@@ -2,7 +2,6 @@
 
 One entry for each bug in the system: what it was, how it was found, and what it taught.
 
-- [A node restarted under load drowned in connections that its clients had left](a-storm-of-connections.md)
 - [A candidate could adopt a log other than the one that was voted](adopting-from-a-changed-log.md)
 - [A backward read could loop for ever on a damaged key](backward-read-loops-on-damaged-key.md)
 - [A target that had just been given up was chosen again](bad-target-chosen-again.md)
