@@ -47,7 +47,7 @@ such outcomes, which is how both were noticed.
   after the registry was out of reach seems never to have got there, and the client's retry at the next leader settled it anyway. Losing the leader in the midst of a volley,
   with callers that give up after 300 ms, caught it twice in 150 s.
 
-**Two checks were replaced when the documents changed**, by their author, after seeds 107 and 108 had failed on them. Nobody else has reviewed this yet.
+**Two checks were replaced when the documents changed**, by their author, after seeds 107 and 108 had failed on them. They were [reviewed later](#review-at-1dc18a0).
 
 1. *"Appends never wait for the registry."* Now they may, if a change that closes the stream was out within a second of the registry's failing. Reads may not.
 2. *"Nothing is answered after a deletion for good."* Now a retry may be acknowledged, if an attempt that could have stored it began before that.
@@ -94,3 +94,25 @@ By someone who wrote neither the change nor those scenarios, and who compared th
 
 Added as well: `UnopposedTest`, in which others are elected before the owner learns of its promotion, and a member that is behind takes over a joint ballot; three planted bugs, each caught as P1;
 and `SeedsTest` requires the seeds to reach both new branches. No scenario guards the rule that a restarted member of `next` must reach the commit point: only [the model](model.md) does.
+
+## Review at 1dc18a0
+
+By someone who wrote none of these, nor the system. The four seeds behind [the simulator's three changes](stricter-checks.md#three-checks-that-were-wrong) were replayed on the code that had failed them, and traced. The rest was judged by reading.
+
+| what changed | was the old one wrong? | is the new one as strict? |
+|---|---|---|
+| Extended run: appends may wait for the registry behind a closing change | No. It held the promise as first written, and the promise was weakened. | **No, and it is wider than the limit.** Any conditional change near the onset excuses the stream's appends for the whole outage, even one that was answered. So does a count that is looser than *any* earlier one. |
+| Extended run: a retry may get its first answer after a deletion for good | Yes. P6 demands that answer. | Nearly. Its position is still checked. But an attempt that ended unknown counts as stored, so a retry that was first stored after an *unconditional* deletion would pass. |
+| Extended run: what a count took may not come back | It was too loose. | Stricter. |
+| Simulator: creation shuts out no change | Yes. In 301155 the change named epoch 1, ended unknown at 1.41 s, and took effect just after that epoch was made at 1.73 s. | Yes. Later epochs shut out as before, and a new record must now keep everything. |
+| Simulator: a tail that was told "lost" subscribes again | Yes. In 7922 and 473752 the lagging tails had been ended with that error, as P7 allows. | Yes. It must catch up, and a second "lost" fails the seed. |
+| Simulator: the highest possible end after a rollback | Yes. In 7505 the stream had 181 acknowledged events and a count of 9, so a tail rightly began at 172. | Nearly. The bound also counts the end from before the loss, but only until the read that follows at once. |
+| Simulator, in 0a9f98b: a second forced recovery loses from where its copy differs | Yes. In 1021551 the node kept exactly the chosen copy, and every append was whole. | **Wider than it need be.** Once a stream has been recovered, any difference in a later chosen copy is excused, even a live one's, and not only events that were given up. All that the copy holds must still be kept. It has no test of its own. |
+| `PriorArtTest` lifts the cap of its cancelled wave | Yes. Two copies of 4 MB at 50 kB/s need 160 s, so it passed only by a bug. | Yes. Its assertions come first, and `StoppedWaveTest` is new. No scenario lets such a move end *at* its cap. |
+| `FailureTest` waits for a committed heartbeat before it puts the old disk back | Yes. It demanded the retirement of a disk that the registry cannot yet know to be old. Such a disk starts unproven, since every boot clears the record of a clean stop. | For the old disk, yes, and the wait cannot be met by a stale status. **But nothing replaces the case that it met by accident**: a cleanly stopped copy, put back after one boot with no heartbeat. |
+| `HttpFuzzTest` takes only a whole status line for a bug | Its first form is not in the history. An error may quote the request, so a bare search for the words would be wrong. | Yes: every 500 has that line, and a test shows that it is seen. **But an exception outside a route only closes the connection**, which `anyBytesOnAConnection` passes. |
+
+To see what the first excuse hides, saved records were checked again by two copies of the checker: one that excuses only a change that was still open or had ended unknown, and one with no such excuse.
+The five short extended runs at 1dc18a0 passed both, so none of them needed it. The check itself was left as it is.
+
+[claims.md](../docs/claims.md) was held against the README and `docs/guarantees.md`. Six claims had no row, and six rows were out of date. `guarantees.md` named only a conditional deletion as waiting for the registry, and now says what `retention.md` does.
