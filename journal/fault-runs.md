@@ -113,6 +113,6 @@ By someone who wrote none of these, nor the system. The four seeds behind [the s
 | `HttpFuzzTest` takes only a whole status line for a bug | Its first form is not in the history. An error may quote the request, so a bare search for the words would be wrong. | Yes: every 500 has that line, and a test shows that it is seen. **But an exception outside a route only closes the connection**, which `anyBytesOnAConnection` passes. |
 
 To see what the first excuse hides, saved records were checked again by two copies of the checker: one that excuses only a change that was still open or had ended unknown, and one with no such excuse.
-The five short extended runs at 1dc18a0 passed both, so none of them needed it. The check itself was left as it is.
+Of the eight local extended runs at 1dc18a0, the first copy changed no verdict, and the second found two more waits in seed 61. So the excuse is needed, and its extra width hid nothing. The check itself was left as it is.
 
-[claims.md](../docs/claims.md) was held against the README and `docs/guarantees.md`. Six claims had no row, and six rows were out of date. `guarantees.md` named only a conditional deletion as waiting for the registry, and now says what `retention.md` does.
+[claims.md](../docs/claims.md) was held against the README and `docs/guarantees.md`. Six claims had no row, and seven rows were out of date. `guarantees.md` named only a conditional deletion as waiting for the registry, and now says what `retention.md` does.

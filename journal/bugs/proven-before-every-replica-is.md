@@ -1,0 +1,11 @@
+# A node was reported proven, and some of its streams then could not lose a peer
+
+**What.** **Not fixed.** A node was killed and started again, and the cluster reported every node proven. 6.5 s after that start another node was cut off, for 7.8 s. Of 427 settled streams at factor 3 that
+were asked for meanwhile, 34 served nothing until the cut ended. The others took 0.7 s at most. No answer was wrong.
+
+**How found.** `faults run --seed 63 --extended --rate 2000` at 1dc18a0, in one of its 122 episodes.
+
+**Likely cause**, from reading, and not reproduced. A node says that it is proven once its bulk comparison has ended. Replicas that differed still need a round that all members accept, and
+cannot have it with one away. The one error that names a quorum lists both nodes. Such a wait is a [stated limit](../../docs/guarantees.md#limits), but nothing shows that it may come, and `node safe-to-restart` goes by the same report.
+
+**What it taught.** One flag for a node cannot speak for a proof that is made stream by stream.
