@@ -53,7 +53,7 @@ windows of 5 s while streams were moving at the full rate, and is 3 to 4 ms befo
 | | At 32, the same | 11 rising to 103 | up to 21,000 | |
 | 10 | At 16, and only severe strain is learnt; three runs | 4.8 to 9.6, and one window each of 100 and 28 | 3,000 to 4,000 | `88aa753` |
 
-**Design 10 is kept**, since the p99 comes first. No design met both targets. At a pace of 1 the ordinary streams are done within 30 s and the p99 is mostly under 20, but at three times B; and the two hot giants
+**Design 10 is kept**, since the p99 comes first, but with spills after 0.4 s again: [1.2 s kept hot streams from converging](catch-up-path.md). No design met both targets. At a pace of 1 the ordinary streams are done within 30 s and the p99 is mostly under 20, but at three times B; and the two hot giants
 then take 15 s or more besides, since their owners have 60% more bytes to send than the other nodes. What is left at half that pace is mostly flushes of 3 to 4 ms on the one disk. The windows of 100 and 28 ms are not explained.
 
 - **Spreading was the wrong idea.** I expected bursts to be what appends notice. But a stream that moves alone pays for its own wake-ups, packets and flushes, and a batch of eleven takes well under a millisecond.

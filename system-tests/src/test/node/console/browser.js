@@ -45,8 +45,11 @@ export const sees = (page, selector, text) => page.locator(selector, { hasText: 
 
 export const press = (page, name) => page.getByRole("button", { name, exact: true }).click();
 
+/** A window that has just been resized takes a moment to be laid out again. */
 export async function fitsItsWindow(page) {
-  assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), "nothing sticks out");
+  const fits = () => page.evaluate(() => document.documentElement.scrollWidth <= innerWidth);
+  for (let tries = 0; tries < 100 && !(await fits()); tries++) await page.waitForTimeout(100);
+  assert.ok(await fits(), "nothing sticks out");
 }
 
 /** For people to look at; nothing compares them. */

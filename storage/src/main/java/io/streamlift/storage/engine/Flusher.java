@@ -18,8 +18,11 @@ final class Flusher {
     private static final long REST_MILLIS = 8;
     private static final long AWAITED_REST_MILLIS = 3;
 
-    /** How long those who want their seals durable are left to gather, since every spill makes a run. */
-    private static final long GATHER_MILLIS = 1_200;
+    /**
+     * How long those who want their seals durable are left to gather, since every spill makes a run. With much longer, the
+     * copy of a hot stream does not converge: see journal/catch-up-path.md.
+     */
+    private static final long GATHER_MILLIS = 400;
 
     /** A spill should end before the next buffer is this full. */
     private static final double FINISH_BY_FULLNESS = 0.6;
