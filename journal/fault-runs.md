@@ -115,4 +115,7 @@ By someone who wrote none of these, nor the system. The four seeds behind [the s
 To see what the first excuse hides, saved records were checked again by two copies of the checker: one that excuses only a change that was still open or had ended unknown, and one with no such excuse.
 Of the eight local extended runs at 1dc18a0, the first copy changed no verdict, and the second found two more waits in seed 61. So the excuse is needed, and its extra width hid nothing. The check itself was left as it is.
 
-[claims.md](../docs/claims.md) was held against the README and `docs/guarantees.md`. Six claims had no row, and seven rows were out of date. `guarantees.md` named only a conditional deletion as waiting for the registry, and now says what `retention.md` does.
+**Two more checks seem wrong**, and have not been replaced. `Trim.mayHaveActed` takes a change that was answered "deleted" to have done nothing, though an earlier attempt may have (seeds 61, 64 and 65).
+And a conditional change's prompt "unknown" counts as an outage, where an append's does not (seed 63, once).
+
+[claims.md](../docs/claims.md) was held against the README and `docs/guarantees.md`. Six claims had no row, and eight rows were out of date. `guarantees.md` named only a conditional deletion as waiting for the registry, and now says what `retention.md` does.

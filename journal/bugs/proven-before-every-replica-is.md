@@ -1,6 +1,6 @@
 # A node was reported proven, and some of its streams then could not lose a peer
 
-**What.** **Not fixed.** A node was killed and started again, and the cluster reported every node proven. 6.5 s after that start another node was cut off, for 7.8 s. Of 427 settled streams at factor 3 that
+**What.** **Not fixed.** A node was killed and started again, and the cluster reported every node proven. 1.4 s later, and 6.5 s after that start, another node was cut off, for 7.8 s. Of 427 settled streams at factor 3 that
 were asked for meanwhile, 34 served nothing until the cut ended. The others took 0.7 s at most. No answer was wrong.
 
 **How found.** `faults run --seed 63 --extended --rate 2000` at 1dc18a0, in one of its 122 episodes.
