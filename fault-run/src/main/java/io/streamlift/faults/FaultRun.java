@@ -2,6 +2,9 @@ package io.streamlift.faults;
 
 import static io.streamlift.protocol.Invariants.check;
 
+import io.streamlift.faults.load.Gateway;
+import io.streamlift.faults.load.Survey;
+import io.streamlift.faults.load.Load;
 import io.streamlift.faults.check.Checker;
 import io.streamlift.faults.check.Verdict;
 import io.streamlift.faults.history.Entry;
@@ -129,15 +132,19 @@ public final class FaultRun {
                         new Clients.Reach(seeds, urls, access, cluster == null), options.extended(), recorder);
                 Extensions more = options.extended()
                         ? new Extensions(recorder, operator, clients, population, options.seed())
-                        : null) {
+                        : null;
+                Gateway gateway = new Gateway(recorder, clients, population);
+                Survey survey = new Survey(recorder, operator, clients, population, options.seed())) {
             Traffic traffic = new Traffic(recorder, clients, population);
             Waves waves = new Waves(recorder, operator, population);
             traffic.createStreams(population.all(), random.split());
             if (more != null) {
                 traffic.createStreams(more.streams(), more.seeds());
             }
-            Nemesis nemesis = cluster == null ? null : new Nemesis(cluster, operator, population, recorder);
+            Load load = new Load(population, waves, gateway, survey);
+            Nemesis nemesis = cluster == null ? null : new Nemesis(cluster, operator, load, recorder);
             try {
+                gateway.subscribe();
                 waves.start(random.split());
                 traffic.start(options.requestsPerSecond(), random.split());
                 if (more != null) {
@@ -153,6 +160,7 @@ public final class FaultRun {
             } finally {
                 recorder.announce("phase", "ending the load and the waves");
                 traffic.stop();
+                gateway.stop();
                 if (more != null) {
                     more.stop();
                 }
@@ -161,7 +169,7 @@ public final class FaultRun {
             recorder.announce("phase", "reading everything back");
             List<Stream> streams = new ArrayList<>(population.all());
             streams.addAll(more == null ? List.of() : more.streams());
-            new ReadBack(recorder, operator, clients).run(streams, traffic);
+            new ReadBack(recorder, operator, clients).run(streams, traffic, gateway);
             if (nemesis != null) {
                 nemesis.checkSurvivors();
             }

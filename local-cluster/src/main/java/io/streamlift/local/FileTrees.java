@@ -25,7 +25,7 @@ public final class FileTrees {
         }
     }
 
-    static void copy(Path from, Path to) {
+    public static void copy(Path from, Path to) {
         try (Stream<Path> paths = Files.walk(from)) {
             Files.createDirectories(to);
             for (Path path : paths.skip(1).toList()) {

@@ -13,6 +13,9 @@ import java.util.stream.Collectors;
 /** Builds the command that runs a process, sized so that all of a cluster fits this machine beside its clients. */
 final class Launcher {
     private static final Path SETSID = Path.of("/usr/bin/setsid");
+    private static final String JAVA =
+            Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    private static final String MAIN = "io.streamlift.cli.Main";
     private static final int MAX_LOOPS = 8;
     private static final int MIN_HEAP_MIB = 384;
     private static final int MAX_NODE_HEAP_MIB = 10_240;
@@ -36,6 +39,17 @@ final class Launcher {
         return "-Djava.io.tmpdir=" + home.resolve("tmp");
     }
 
+    /** Starts an operator's command. Its standard error is added to {@code commands.log} in the cluster's directory. */
+    static Process command(List<String> arguments, Path dir) throws IOException {
+        List<String> command = new ArrayList<>(List.of(JAVA, "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", MAIN));
+        command.addAll(arguments);
+        command.addAll(List.of("--json", "--dir", dir.toString()));
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .redirectError(ProcessBuilder.Redirect.appendTo(dir.resolve("commands.log").toFile()));
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        return builder.start();
+    }
+
     Process launch(Layout.Entry entry, Path home, boolean createRegistry) throws IOException {
         // Native libraries are unpacked here, and a killed process leaves them behind.
         FileTrees.delete(home.resolve("tmp"));
@@ -47,10 +61,10 @@ final class Launcher {
         if (isSmall(entry)) {
             command.addAll(List.of("taskset", "-c", Integer.toString(coreOf(entry))));
         }
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add(JAVA);
         command.add(marker(home));
         command.addAll(javaFlags(entry, home));
-        command.add("io.streamlift.cli.Main");
+        command.add(MAIN);
         command.addAll(entry.registry() ? registryArguments(createRegistry) : nodeArguments(entry, home));
         command.addAll(List.of("--name", entry.name(), "--listen", entry.address(), "--http", entry.httpAddress()));
         command.addAll(List.of("--data-dir", home.resolve("data").toString(), "--registry", registryAddresses()));

@@ -46,7 +46,11 @@ record Layout(ClusterOptions options, List<Entry> entries) {
 
     Layout adding(int count, boolean registry) {
         List<Entry> all = new ArrayList<>(entries);
-        long before = all.stream().filter(entry -> entry.registry == registry).count();
+        long before = all.stream()
+                .filter(entry -> entry.registry == registry)
+                .mapToLong(entry -> Long.parseLong(entry.name.replaceAll("\\D", "")))
+                .max()
+                .orElse(0);
         for (long index = before; index < before + count; index++) {
             String name = (registry ? "registry-" : "node-") + (index + 1);
             all.add(new Entry(name, registry, "zone-" + (index % options.zones() + 1), nextPort(all)));
@@ -54,9 +58,15 @@ record Layout(ClusterOptions options, List<Entry> entries) {
         return new Layout(options, List.copyOf(all));
     }
 
+    Layout without(String name) {
+        return new Layout(
+                options,
+                entries.stream().filter(entry -> !entry.name.equals(name)).toList());
+    }
+
     private int nextPort(List<Entry> taken) {
         if (options.basePort() != 0) {
-            int port = options.basePort() + 2 * taken.size();
+            int port = taken.isEmpty() ? options.basePort() : taken.getLast().port + 2;
             if (!Ports.isPairFree(port)) {
                 throw new IllegalStateException("port " + port + " or the next is in use; choose another base port");
             }

@@ -1,5 +1,6 @@
 package io.streamlift.local;
 
+import java.io.BufferedReader;
 import io.streamlift.client.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -148,12 +149,35 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts that many empty nodes, and returns them once they serve. */
     public List<LocalProcess> addNodes(int count) {
-        List<LocalProcess> added = extend(count);
+        List<LocalProcess> added = extend(count, false);
         if (layout.options().faults()) {
             faults.publish();
         }
         start(added);
         return added;
+    }
+
+    /** Gives a registry member of a new name an address. It is not started, since the registry must admit it first. */
+    public LocalProcess addRegistryMember() {
+        return extend(1, true).getFirst();
+    }
+
+    /** Deletes the data of a process that has been stopped, and leaves it out of the cluster from now on. */
+    public synchronized void remove(LocalProcess process) {
+        process.wipe();
+        layout = layout.without(process.name());
+        layout.save(dir);
+        processes.remove(process);
+    }
+
+    /** Runs a command such as {@code node list} against this cluster, and returns the lines of JSON that it printed. */
+    public List<String> command(List<String> arguments) throws IOException, InterruptedException {
+        Process process = Launcher.command(arguments, dir);
+        try (BufferedReader output = process.inputReader()) {
+            List<String> lines = output.lines().toList();
+            process.waitFor();
+            return lines;
+        }
     }
 
     /** Starts those of the processes that are not running, all at once, and returns when all serve. While
@@ -222,11 +246,11 @@ public final class LocalCluster implements AutoCloseable {
                 || members.stream().filter(LocalProcess::isServing).count() > members.size() / 2;
     }
 
-    private synchronized List<LocalProcess> extend(int count) {
+    private synchronized List<LocalProcess> extend(int count, boolean registry) {
         if (count < 1) {
             throw new IllegalArgumentException("the number of nodes to add must be at least 1");
         }
-        Layout extended = layout.adding(count, false);
+        Layout extended = layout.adding(count, registry);
         extended.save(dir);
         layout = extended;
         List<LocalProcess> added = extended.entries().stream()

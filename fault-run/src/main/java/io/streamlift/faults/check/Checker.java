@@ -25,6 +25,11 @@ import java.util.TreeMap;
 public final class Checker {
     private static final String CLUSTER = "the cluster";
 
+    /** In a shorter run, one unlucky disk can decide the share of streams that are lost. */
+    private static final long LONG_RUN_MICROS = 600_000_000;
+
+    private static final int MOST_PERCENT_UNREAD = 10;
+
     private Checker() {}
 
     public static Verdict check(Path record) {
@@ -40,6 +45,12 @@ public final class Checker {
             }
             streams.forEach((stream, entries) -> checkStream(stream, new History(entries), facts, verdict));
         }
+        for (Finished finished : run.all(Finished.class)) {
+            if (finished.end() >= LONG_RUN_MICROS && verdict.percentUnread() >= MOST_PERCENT_UNREAD) {
+                String what = "too many streams were not read back whole, so too little was checked";
+                verdict.add(new Violation(Promise.RECORD, CLUSTER, finished.end(), what, List.of()));
+            }
+        }
         return verdict;
     }
 
@@ -51,6 +62,15 @@ public final class Checker {
                 verdict.add(new Violation(expectation.promise(), CLUSTER, expectation.end(), what, List.of()));
             }
         }
+        for (Entry.WaitingCount count : run.all(Entry.WaitingCount.class)) {
+            if (count.counted() < count.found()) {
+                String what = "more streams waited than were counted";
+                verdict.add(new Violation(Promise.WAITING, CLUSTER, count.end(), what, List.of(count)));
+            }
+        }
+        verdict.count(
+                "disks of nodes harmed",
+                run.all(Entry.Harm.class).stream().map(Entry.Harm::node).distinct().count());
         run.all(Entry.Probe.class).forEach(probe -> checkProbe(probe, verdict));
         if (run.all(Finished.class).isEmpty()) {
             verdict.add(new Violation(Promise.RECORD, CLUSTER, 0, "the run broke off", List.of()));
@@ -74,7 +94,10 @@ public final class Checker {
     private static void checkStream(String stream, History history, RunFacts facts, Verdict verdict) {
         StreamCheck check = new StreamCheck(stream, history, facts);
         check.violations().forEach(verdict::add);
-        verdict.count(check.isExcusablyLost() ? "streams lost with a disk at factor 1 or 2" : "streams", 1);
+        verdict.count(Verdict.STREAMS, 1);
+        verdict.count(Verdict.UNREAD, check.wasReadBackWhole() ? 0 : 1);
+        verdict.count("streams that ended as lost with a disk at factor 1 or 2", check.isExcusablyLost() ? 1 : 0);
+        verdict.count("streams that a recovery shortened", check.wasShortened() ? 1 : 0);
         Set<Long> sent = new HashSet<>();
         for (Entry entry : history.entries()) {
             if (entry instanceof Entry.Call call && call.via().startsWith(Entry.GRPC)) {
@@ -103,6 +126,11 @@ public final class Checker {
                 case TailEnded ended ->
                     verdict.count(ended.error().isEmpty() ? "tails closed" : "tails ended by an error", 1);
                 case Rollback _ -> verdict.count("streams exposed to a moment's rollback at factor 1", 1);
+                case Entry.Surveyed surveyed ->
+                    verdict.count(Verdict.SURVEYED + surveyed.status() + ": " + surveyed.claim(), 1);
+                case Entry.Recovery recovery
+                when recovery.succeeded() ->
+                    verdict.count(recovery.whole() ? "recoveries from a sound copy" : "recoveries that may lose events", 1);
                 default -> {}
             }
         }

@@ -1,5 +1,7 @@
 package io.streamlift.faults.check;
 
+import io.streamlift.faults.history.Entry.Recovery;
+import java.util.function.Predicate;
 import io.streamlift.faults.history.Entry;
 import io.streamlift.faults.history.Entry.Append;
 import io.streamlift.faults.history.Entry.Delivery;
@@ -13,19 +15,28 @@ import java.util.List;
 /**
  * The entries of one stream, in the order they were recorded.
  *
- * <p>A rollback at factor 1 may fork a history. Neither branch is excused from making sense: {@link #until} gives the
- * one that was cut off, and {@link #without} the one that went on.
+ * <p>A rollback at factor 1 may fork a history, and so may a recovery from a copy that lacks events. Neither branch is
+ * excused from making sense: {@link #until} gives the one that was cut off, and {@link #after} the one that went on.
  */
 record History(List<Entry> entries) {
     <T extends Entry> List<T> all(Class<T> kind) {
         return entries.stream().filter(kind::isInstance).map(kind::cast).toList();
     }
 
-    /** What had been answered when the node came back. Appends and changes that were answered later were then in doubt. */
-    History until(Rollback rollback) {
+    /** The rollbacks and recoveries that may have forked it. */
+    List<Entry> forks() {
+        return entries.stream()
+                .filter(entry -> entry instanceof Rollback
+                        || (entry instanceof Recovery recovery && recovery.succeeded() && !recovery.whole()))
+                .toList();
+    }
+
+    /** What had been answered when the stream came back. Appends and changes that were answered later were in doubt. */
+    History until(Entry fork) {
+        long time = fork instanceof Recovery recovery ? recovery.start() : fork.end();
         List<Entry> kept = new ArrayList<>();
         for (Entry entry : entries) {
-            if (entry.end() <= rollback.end()) {
+            if (entry.end() <= time) {
                 kept.add(entry);
             } else if (entry instanceof Append call) {
                 kept.add(call.inDoubt());
@@ -36,11 +47,27 @@ record History(List<Entry> entries) {
         return new History(kept);
     }
 
-    /** Takes back what the owner answered between the copy of its disk and its death, and nothing else. */
-    History without(Rollback rollback) {
+    /**
+     * A rollback takes back what the owner answered between the copy of its disk and its death. A recovery takes back
+     * what was answered before it, but for the appends that lie within the length that it reported.
+     */
+    History after(Entry fork) {
+        return switch (fork) {
+            case Rollback rollback ->
+                without(entry -> entry.end() >= rollback.start() && entry.end() <= rollback.end());
+            case Recovery recovery ->
+                without(entry -> entry.end() <= recovery.start()
+                        && !(entry instanceof Append call
+                                && call.outcome() == Outcome.OK
+                                && call.next() <= recovery.length()));
+            default -> throw new IllegalArgumentException("not a fork: " + fork);
+        };
+    }
+
+    private History without(Predicate<Entry> takenBack) {
         List<Entry> kept = new ArrayList<>();
         for (Entry entry : entries) {
-            if (entry.end() < rollback.start() || entry.end() > rollback.end()) {
+            if (!takenBack.test(entry)) {
                 kept.add(entry);
             } else if (entry instanceof Append call) {
                 kept.add(call.outcome() == Outcome.OK || call.outcome() == Outcome.CONFLICT ? call.inDoubt() : call);

@@ -1,5 +1,8 @@
 package io.streamlift.faults.check;
 
+import io.streamlift.faults.history.Entry.Recovery;
+import io.streamlift.faults.history.Entry.Surveyed;
+import io.streamlift.faults.history.Entry.Claim;
 import io.streamlift.faults.history.Change;
 import io.streamlift.faults.history.Entry;
 import io.streamlift.faults.history.Entry.Append;
@@ -23,7 +26,7 @@ final class StreamCheck {
     private static final long PROMOTION_MICROS = 2_000_000;
 
     /** The documents say "about a second at worst" for the takeover; the client must also notice, and find it. */
-    private static final long FAILOVER_MICROS = 5_000_000;
+    static final long FAILOVER_MICROS = 5_000_000;
 
     /** A span starts just before its fault is dealt, which takes a moment on a busy machine. */
     private static final long ONSET_MICROS = 1_000_000;
@@ -53,6 +56,8 @@ final class StreamCheck {
             boolean inDoubt = call instanceof Append append && isConflictInDoubt(append, sequence);
             checkDelay(call, isRetryable(call.outcome()) && !inDoubt);
         }
+        history.all(Surveyed.class).forEach(this::checkClaim);
+        history.all(Recovery.class).forEach(recovery -> checkRecovery(recovery, sequence));
         checkEnding();
         return findings.violations();
     }
@@ -63,24 +68,71 @@ final class StreamCheck {
                 .anyMatch(read -> read.outcome() == Outcome.LOST && run.excusesLoss(quorum, read.end()));
     }
 
+    /** Whether a recovery gave up events that had been acknowledged. */
+    boolean wasShortened() {
+        return history.all(Recovery.class).stream()
+                .filter(Recovery::succeeded)
+                .anyMatch(recovery -> history.all(Append.class).stream()
+                        .anyMatch(call -> call.outcome() == Outcome.OK
+                                && call.end() <= recovery.start()
+                                && call.next() > recovery.length()));
+    }
+
+    /** Whether the read-back could check every event that was acknowledged and not deleted. */
+    boolean wasReadBackWhole() {
+        return (wasReadBack() || isDeleted()) && !wasShortened();
+    }
+
+    private boolean isDeleted() {
+        return readBack().stream().anyMatch(read -> read.outcome() == Outcome.DELETED);
+    }
+
+    /** The quorum that a "lost" spoke of: the one that the next recovery found, or else the last. */
+    private List<Integer> quorumAt(long time) {
+        return history.all(Recovery.class).stream()
+                .filter(recovery -> recovery.end() >= time)
+                .findFirst()
+                .map(Recovery::quorum)
+                .orElse(quorum);
+    }
+
+    private void checkClaim(Surveyed surveyed) {
+        Outcome outcome = surveyed.outcome();
+        Claim found = isRetryable(outcome) ? Claim.WAITS : outcome == Outcome.LOST ? Claim.LOST : Claim.SERVES;
+        if (found != surveyed.claim()) {
+            String what = "the status said " + surveyed.claim() + " of a stream that answered " + outcome;
+            findings.add(surveyed.status(), what, surveyed);
+        }
+    }
+
+    /** That a whole copy comes back whole needs no check here, since nothing that follows is excused. */
+    private void checkRecovery(Recovery recovery, Sequence sequence) {
+        if (!run.excusesLoss(recovery.quorum(), recovery.start())) {
+            findings.add(Promise.LOSS, "a stream whose quorum is " + recovery.quorum() + " was lost", recovery);
+        }
+        if (recovery.whole() && !recovery.succeeded() && sequence.lengthBefore(recovery.start()) > 0) {
+            findings.add(Promise.LOSS, "a stream could not be recovered from a sound copy", recovery);
+        }
+    }
+
     private boolean isTrimmed() {
         return findings.stream().contains(Entry.TRIMMED);
     }
 
     private Sequence checkKept() {
         History surviving = history;
-        for (Rollback rollback : history.all(Rollback.class)) {
-            checkAnswers(surviving.until(rollback), false);
-            surviving = surviving.without(rollback);
+        for (Entry fork : history.forks()) {
+            checkAnswers(surviving.until(fork), false);
+            surviving = surviving.after(fork);
         }
         Sequence sequence = checkAnswers(surviving, wasReadBack());
-        new TailChecks(sequence, findings, run.timed(), _ -> 0).run(history);
+        new TailChecks(sequence, findings, run, _ -> 0).run(history);
         return sequence;
     }
 
     /** The documents leave open what is kept of a history that has forked, so it is checked only up to the fork. */
     private Sequence checkTrimmed() {
-        List<Rollback> forks = history.all(Rollback.class);
+        List<Entry> forks = history.forks();
         History branch =
                 RetentionChecks.withoutEmptyConflicts(forks.isEmpty() ? history : history.until(forks.getFirst()));
         Sequence sequence = new Sequence(branch, false, findings);
@@ -88,7 +140,7 @@ final class StreamCheck {
         RetentionChecks retention = new RetentionChecks(branch, sequence, findings);
         retention.run();
         if (forks.isEmpty()) {
-            new TailChecks(sequence, findings, run.timed(), retention.floor()::mayBeGoneAt).run(history);
+            new TailChecks(sequence, findings, run, retention.floor()::mayBeGoneAt).run(history);
         }
         return sequence;
     }
@@ -105,8 +157,9 @@ final class StreamCheck {
 
     private void checkOutcome(Call answer) {
         Outcome outcome = answer.outcome();
-        if (outcome == Outcome.LOST && !run.excusesLoss(quorum, answer.end())) {
-            findings.add(Promise.LOSS, "a stream whose quorum is " + quorum + " was said to be lost", answer);
+        if (outcome == Outcome.LOST && !run.excusesLoss(quorumAt(answer.start()), answer.end())) {
+            String what = "a stream whose quorum is " + quorumAt(answer.start()) + " was said to be lost";
+            findings.add(Promise.LOSS, what, answer);
         } else if (outcome == Outcome.DENIED) {
             findings.add(Promise.ACCESS, "a request was denied that its token allows", answer);
         } else if (outcome == Outcome.DELETED && !isTrimmed()) {
@@ -196,7 +249,7 @@ final class StreamCheck {
             return;
         }
         Ending ending = endings.getFirst();
-        if (isExcusablyLost() || readBack().stream().anyMatch(read -> read.outcome() == Outcome.DELETED)) {
+        if (isExcusablyLost() || isDeleted()) {
             return;
         }
         if (!wasReadBack()) {

@@ -18,18 +18,18 @@ final class TailChecks {
 
     private final Sequence sequence;
     private final Findings findings;
-    private final boolean timed;
+    private final RunFacts run;
     private final LongUnaryOperator mayBeGone;
     private final Map<Long, Progress> open = new LinkedHashMap<>();
 
-    private record Progress(long next, Entry last) {}
+    private record Progress(long next, Entry last, TailOpened opened) {}
 
     /** A tail may skip only the events below what {@code mayBeGone} gives for the time. */
-    TailChecks(Sequence sequence, Findings findings, boolean timed, LongUnaryOperator mayBeGone) {
+    TailChecks(Sequence sequence, Findings findings, RunFacts run, LongUnaryOperator mayBeGone) {
         this.mayBeGone = mayBeGone;
         this.sequence = sequence;
         this.findings = findings;
-        this.timed = timed;
+        this.run = run;
     }
 
     void run(History history) {
@@ -49,7 +49,8 @@ final class TailChecks {
         if (opened.asked() != Entry.NOWHERE && !mayFollow(opened.asked(), opened.from(), opened)) {
             findings.add(Promise.P7, "a tail did not start where it asked to", opened);
         }
-        if (open.put(opened.tail(), new Progress(opened.from(), opened)) != null) {
+        checkFailover(opened, opened.start(), opened);
+        if (open.put(opened.tail(), new Progress(opened.from(), opened, opened)) != null) {
             findings.add(Promise.P7, "a tail opened twice", opened);
         }
     }
@@ -68,7 +69,7 @@ final class TailChecks {
             }
             next = seen.at() + 1;
         }
-        open.put(delivery.tail(), new Progress(next, delivery));
+        open.put(delivery.tail(), new Progress(next, delivery, tail.opened()));
     }
 
     private void ended(TailEnded ended) {
@@ -77,12 +78,30 @@ final class TailChecks {
             checkSilence(tail, ended);
         }
         if (!ended.error().isEmpty()) {
+            if (tail != null) {
+                // An idle tail owes nothing, and shows that it was not served only by giving up.
+                run.spanAt(ended.end()).ifPresent(span -> checkFailover(tail.opened(), span.start(), ended));
+            }
             return;
         }
         if (tail == null) {
             findings.add(Promise.P7, "a tail neither opened nor failed", ended);
         } else if (owed(tail, ended) < ended.target()) {
             findings.add(Promise.P7, "a tail went silent at position " + tail.next(), ended, tail.last());
+        }
+    }
+
+    /** Java tails of steady streams are timed as appends are. Other tails depend on the one node that they chose. */
+    private void checkFailover(TailOpened tail, long since, Entry entry) {
+        if (run.timed() && tail.stream().contains(Entry.STEADY) && tail.via().startsWith("java")) {
+            run.spanAt(since)
+                    .filter(span -> Math.min(entry.end(), span.end()) - since > StreamCheck.FAILOVER_MICROS)
+                    .ifPresent(span -> findings.add(
+                            Promise.AVAILABILITY,
+                            "a tail of a settled stream at factor 3 was not served in 5 s",
+                            entry,
+                            tail,
+                            span));
         }
     }
 
@@ -95,9 +114,10 @@ final class TailChecks {
     }
 
     private void checkSilence(Progress tail, Entry entry) {
-        if (timed && entry.end() - tail.last().end() > SILENCE_MICROS) {
+        if (run.timed() && entry.end() - tail.last().end() > StreamCheck.FAILOVER_MICROS) {
             long owedSince =
                     sequence.firstKnown(owed(tail, entry), tail.last().end()).orElse(entry.end());
+            checkFailover(tail.opened(), owedSince, entry);
             if (entry.end() - owedSince > SILENCE_MICROS) {
                 String what =
                         "a tail owed position " + tail.next() + " for " + Recorder.seconds(entry.end() - owedSince);

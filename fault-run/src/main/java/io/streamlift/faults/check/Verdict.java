@@ -18,6 +18,9 @@ import java.util.TreeMap;
 public final class Verdict {
     static final String RETENTION = "retention, ";
     static final String INTRUDERS = "requests by intruders: ";
+    static final String SURVEYED = "claims tested, ";
+    static final String STREAMS = "streams";
+    static final String UNREAD = "streams not read back whole";
 
     private static final int EXAMPLES = 8;
     private static final int FAULTS_SHOWN = 6;
@@ -45,11 +48,16 @@ public final class Verdict {
         return counts.getOrDefault(name, 0L);
     }
 
+    /** The share of the streams that ended as lost, were shortened by a recovery, or could not be read. */
+    public double percentUnread() {
+        return 100.0 * countOf(UNREAD) / Math.max(1, countOf(STREAMS));
+    }
+
     public String report() {
         List<String> lines = new ArrayList<>();
         run.all(Began.class).forEach(began -> lines.add(began.description() + "\nbegan " + began.clock() + "\n"));
         counts.forEach((name, count) -> lines.add(String.format(Locale.ROOT, "%,13d  %s", count, name)));
-        lines.add("");
+        lines.add(String.format(Locale.ROOT, "%12.1f%%  of the streams were lost or not read back whole%n", percentUnread()));
         for (Promise promise : Promise.values()) {
             String result = broken.containsKey(promise) ? "BROKEN x" + broken.get(promise) : unbroken(promise);
             lines.add(String.format("%-13s %-13s %s", promise, result, promise.summary()));
@@ -84,6 +92,7 @@ public final class Verdict {
             case P4, AVAILABILITY -> RunFacts.of(run).timed() ? "held" : "not timed";
             case P8 -> heldIfTried(RETENTION);
             case ACCESS -> heldIfTried(INTRUDERS);
+            case SAFE, PROVEN, HEALTHY, WAITING, LOST -> heldIfTried(SURVEYED + promise);
             default -> "held";
         };
     }

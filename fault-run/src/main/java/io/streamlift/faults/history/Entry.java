@@ -18,7 +18,7 @@ public sealed interface Entry {
     /** The {@code via} of the reads that fetch each whole stream at the end. */
     String READ_BACK = "read-back";
 
-    /** Streams with this in their names are brought to factor 3 before the first fault, and no wave moves them again. */
+    /** Streams with this in their names are at factor 3, and no wave moves them, whenever requests are timed. */
     String STEADY = "/steady/";
 
     /** Streams with this in their names are truncated, limited and deleted. No other is. */
@@ -124,6 +124,34 @@ public sealed interface Entry {
 
     /** The stream was at factor 1 when its owner's disk was put back to {@code start}, a moment before it was killed. */
     record Rollback(String stream, long start, long end) implements OfStream {}
+
+    /**
+     * {@code stream recover} was run on a lost stream.
+     *
+     * @param quorum the ids of its quorum while it was lost
+     * @param whole whether the copies on offer were sure to include one with every acknowledged event
+     * @param length how many events the stream came back with, or {@link #NOWHERE} if it stayed lost
+     */
+    record Recovery(String stream, long start, long end, List<Integer> quorum, boolean whole, long length, String detail)
+            implements OfStream {
+        public boolean succeeded() {
+            return length != NOWHERE;
+        }
+    }
+
+    /** What a status says of a stream. */
+    enum Claim {
+        SERVES,
+        WAITS,
+        LOST
+    }
+
+    /** A status made a claim about the stream, and a read that was made to test the claim ended with this outcome. */
+    record Surveyed(String stream, long end, Promise status, Claim claim, Outcome outcome, String detail)
+            implements OfStream {}
+
+    /** The cluster's status counted so many streams as waiting, while so many others were listed or seen to wait. */
+    record WaitingCount(long end, long counted, long found) implements Entry {}
 
     /** The first entry. Limits on time are checked only if the run is {@code timed}. */
     record Began(long end, String clock, String description, boolean timed) implements Entry {}

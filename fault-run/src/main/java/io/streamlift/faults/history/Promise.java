@@ -15,9 +15,14 @@ public enum Promise {
     LOSS("a stream is lost only with a disk, and only at factor 1 or 2"),
     AVAILABILITY("settled streams go on without a minority, and without the registry"),
     RECOVERY("once faults end, everything works again by itself"),
-    WAVES("a wave that is done has brought its streams to its goal"),
+    WAVES("a wave or a drain that is done has brought its streams to its goal"),
+    SAFE("once a node is called safe to restart, no replicated stream needs it"),
+    PROVEN("once a node is called proven, its streams can do without any other member"),
+    HEALTHY("once the cluster is called healthy, it can do without any one process"),
+    WAITING("the streams that are listed and counted as waiting are those that wait"),
+    LOST("the streams that are listed as lost are those that answer so"),
     PROCESSES("a process with a sound disk keeps running, and keeps its identity"),
-    RECORD("the run reached its end, and read every stream back");
+    RECORD("the run reached its end, and read over 90% of its streams back whole");
 
     private final String summary;
 

@@ -75,7 +75,7 @@ public final class Clients implements AutoCloseable {
         }
         this.web = web(reach.access().token());
         this.grpc = grpc(reach.access().token());
-        this.reader = new JavaApi(Entry.READ_BACK, StreamliftClient.connect(options), payloads);
+        this.reader = connect(Entry.READ_BACK);
     }
 
     @Override
@@ -103,6 +103,11 @@ public final class Clients implements AutoCloseable {
     Api anyThatOffers(Change.Kind kind, RandomGenerator random) {
         Api api = any(random);
         return api.offers(kind) ? api : anyHttp(random);
+    }
+
+    /** A new Java client, which the caller must close. */
+    JavaApi connect(String name) {
+        return new JavaApi(name, StreamliftClient.connect(options), payloads);
     }
 
     /** A client whose deadline is shorter than a takeover. */

@@ -24,7 +24,7 @@ public final class Extensions implements AutoCloseable {
         recorder.add(new Entry.Extended(recorder.now()));
         this.random = new SplittableRandom(~seed);
         this.trimming =
-                new Trimming(recorder, clients, population, population.all().size() / STREAMS_SHARE);
+                new Trimming(recorder, clients, population, population.seats() / STREAMS_SHARE);
         this.intruders = clients.isSecured() ? new Intruders(recorder, operator, clients, population) : null;
     }
 

@@ -1,5 +1,7 @@
 package io.streamlift.faults.load;
 
+import java.util.function.Predicate;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.client.BlockingClient;
 import io.streamlift.client.ClientOptions;
 import io.streamlift.client.StreamliftClient;
@@ -53,12 +55,21 @@ public final class Operator implements AutoCloseable {
 
     /** Tests the condition at least once. */
     public static boolean within(Duration limit, Condition condition) throws InterruptedException {
+        return poll(limit, 200, condition);
+    }
+
+    /** As {@link #within}, for an operator who acts at the first instant that the condition holds. */
+    public static boolean asSoonAs(Duration limit, Condition condition) throws InterruptedException {
+        return poll(limit, 5, condition);
+    }
+
+    private static boolean poll(Duration limit, long millis, Condition condition) throws InterruptedException {
         long deadline = System.nanoTime() + limit.toNanos();
         while (!condition.holds()) {
             if (System.nanoTime() - deadline > 0) {
                 return false;
             }
-            Thread.sleep(200);
+            Thread.sleep(millis);
         }
         return true;
     }
@@ -92,13 +103,34 @@ public final class Operator implements AutoCloseable {
         return list(after -> new AdminRequest.ListStreamsOn(node, after, PAGE));
     }
 
+    public StreamRecord recordOf(String stream) throws InterruptedException {
+        return insist(() -> client.describe(stream)).record();
+    }
+
+    /** What {@code node safe-to-restart --allow-unreplicated} says. No answer is a no. */
+    public boolean isSafeToRestart(String node) {
+        return once(client.admin().send(new AdminRequest.CheckRestart(node), RegistryReply.RestartSafety.class))
+                .filter(safety -> safety.safe() || safety.reason().contains(", and 0 have"))
+                .isPresent();
+    }
+
+    /** Whether the cluster's status passes the test. No answer is a no. */
+    public boolean shows(Predicate<ClusterStatus> test) {
+        return once(client.admin().status()).filter(test).isPresent();
+    }
+
+    /** Whether the registry carries out the request at the first try. */
+    public boolean accepts(AdminRequest request) {
+        return once(client.admin().send(request, RegistryReply.Done.class)).isPresent();
+    }
+
     public <R extends RegistryReply> R ask(AdminRequest request, Class<R> reply) throws InterruptedException {
         return insist(() -> client.admin().send(request, reply));
     }
 
     /** Waits until every process is up, every node is proven and every repair is done. Waves may go on. */
     public boolean awaitHealth() throws InterruptedException {
-        boolean healthy = eventually(() -> glance().filter(Operator::isHealthy).isPresent());
+        boolean healthy = asSoonAs(PATIENCE, () -> glance().filter(Operator::isHealthy).isPresent());
         recorder.expect(Promise.RECOVERY, healthy, "the cluster is healthy again; it shows " + summary());
         return healthy;
     }
@@ -162,7 +194,7 @@ public final class Operator implements AutoCloseable {
         }
     }
 
-    private List<StreamEntry> streamsThatAre(StreamCondition condition) throws InterruptedException {
+    public List<StreamEntry> streamsThatAre(StreamCondition condition) throws InterruptedException {
         return list(after -> new AdminRequest.ListStreams(condition, after, PAGE));
     }
 

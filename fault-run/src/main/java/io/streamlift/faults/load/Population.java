@@ -1,5 +1,10 @@
 package io.streamlift.faults.load;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.Map;
+import java.util.ArrayList;
+import java.util.concurrent.ConcurrentHashMap;
 import io.streamlift.faults.history.Entry;
 import java.util.List;
 import java.util.Queue;
@@ -12,6 +17,9 @@ import java.util.stream.IntStream;
 /**
  * The run's streams. Each of a fixed number of seats holds one stream that gets traffic. When that is lost, very long
  * or replaced by chance, a new one takes the seat; the old one lies idle, but is still moved by waves and read back.
+ *
+ * <p>Half as many streams again have no seat, and stand for a service in the middle of its upgrade. The {@link Gateway}
+ * tails them all. One in six is a steady stream, and the rest stay at factor 1.
  */
 public final class Population {
     /** Waves move these groups. One more holds the steady streams. */
@@ -26,12 +34,17 @@ public final class Population {
     private final String prefix;
     private final AtomicReferenceArray<Stream> seats;
     private final Queue<Stream> all = new ConcurrentLinkedQueue<>();
+    private final Map<String, Stream> byName = new ConcurrentHashMap<>();
+    private final List<Stream> upgraded;
+    private final List<Stream> notUpgraded;
     private final AtomicLong created = new AtomicLong();
 
     public Population(String prefix, int size) {
         this.prefix = prefix;
         this.seats = new AtomicReferenceArray<>(Math.max(size, WARM_SEATS));
         IntStream.range(0, seats.length()).forEach(this::replace);
+        this.upgraded = add(upgradedPrefix(), seats.length() / 4);
+        this.notUpgraded = add(prefix + "/factor-1/tailed-", upgraded.size() * 5);
     }
 
     /** The name of a steady stream that is in constant use. */
@@ -40,7 +53,32 @@ public final class Population {
     }
 
     public boolean owns(String stream) {
-        return stream.startsWith(prefix + "/");
+        return byName.containsKey(stream);
+    }
+
+    /** Tells the load that a lost stream is back, with so many events. */
+    public void recovered(String name, long length) {
+        requireNonNull(byName.get(name)).recovered(length);
+    }
+
+    /** The prefix of the gateway's steady streams. */
+    public String upgradedPrefix() {
+        return prefixOf(MOVING_GROUPS) + "tailed-";
+    }
+
+    int seats() {
+        return seats.length();
+    }
+
+    List<Stream> tailed() {
+        List<Stream> tailed = new ArrayList<>(upgraded);
+        tailed.addAll(notUpgraded);
+        return tailed;
+    }
+
+    /** Makes a stream that this knows by name, but neither picks nor lists. */
+    Stream create(String name) {
+        return byName.computeIfAbsent(name, Stream::new);
     }
 
     String prefixOf(int group) {
@@ -60,9 +98,13 @@ public final class Population {
         return List.copyOf(all);
     }
 
-    /** A fifth of all picks are of the hot streams, and a third of the warm ones. */
+    /** A fifth of all picks are of the hot streams, a third of the warm ones, and one in 25 of the gateway's. */
     Stream pick(RandomGenerator random) {
         int dice = random.nextInt(100);
+        if (dice >= 96) {
+            List<Stream> tailed = dice == 99 ? notUpgraded : upgraded;
+            return tailed.get(random.nextInt(tailed.size()));
+        }
         int seat = random.nextInt(dice < 20 ? HOT_SEATS : dice < 53 ? WARM_SEATS : seats.length());
         Stream stream = seats.get(seat);
         return (stream.isLost() || stream.length() > LONGEST) && !isSteady(seat) ? replace(seat) : stream;
@@ -74,8 +116,15 @@ public final class Population {
         return isSteady(seat) ? fresh(random) : replace(seat);
     }
 
+    private List<Stream> add(String stem, int count) {
+        List<Stream> streams =
+                IntStream.range(0, count).mapToObj(index -> create(stem + index)).toList();
+        all.addAll(streams);
+        return streams;
+    }
+
     private Stream replace(int seat) {
-        Stream stream = new Stream(prefixOf(seat % (MOVING_GROUPS + 1)) + seat + "." + created.incrementAndGet());
+        Stream stream = create(prefixOf(seat % (MOVING_GROUPS + 1)) + seat + "." + created.incrementAndGet());
         all.add(stream);
         seats.set(seat, stream);
         return stream;

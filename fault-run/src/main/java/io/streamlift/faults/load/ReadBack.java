@@ -38,10 +38,11 @@ public final class ReadBack {
         this.clients = clients;
     }
 
-    public void run(List<Stream> streams, Traffic traffic) throws InterruptedException {
+    public void run(List<Stream> streams, Traffic traffic, Gateway gateway) throws InterruptedException {
         boolean still = Operator.eventually(operator::noStreamIsMoving);
         recorder.expect(Promise.RECOVERY, still, "every move ends; the cluster shows " + operator.summary());
-        List<Tail> tails = traffic.openTails();
+        List<Tail> tails = new ArrayList<>(traffic.openTails());
+        tails.addAll(gateway.tails());
         forEach(streams, this::measure);
         awaitTails(tails);
         tails.stream().filter(tail -> !hasCaughtUp(tail)).forEach(tail -> tail.close(target(tail)));

@@ -41,6 +41,12 @@ public final class Stream {
         first.accumulateAndGet(atLeast, Math::max);
     }
 
+    /** It was lost, and has been recovered with so many events. */
+    void recovered(long events) {
+        length.set(events);
+        lost = false;
+    }
+
     void learn(Outcome outcome, long atLeast) {
         length.accumulateAndGet(atLeast, Math::max);
         if (outcome == Outcome.LOST) {

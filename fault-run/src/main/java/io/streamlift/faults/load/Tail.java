@@ -76,6 +76,10 @@ final class Tail {
         }
     }
 
+    synchronized boolean isOpening() {
+        return !hasEnded() && next == Entry.NOWHERE;
+    }
+
     synchronized boolean hasEnded() {
         return closed || failed;
     }

@@ -188,7 +188,7 @@ final class Trimming {
 
     private Stream create(int seat) {
         Stream stream =
-                new Stream(population.prefixOf(seat % GROUPS) + Entry.TRIMMED + seat + "." + created.incrementAndGet());
+                population.create(population.prefixOf(seat % GROUPS) + Entry.TRIMMED + seat + "." + created.incrementAndGet());
         all.add(stream);
         return stream;
     }

@@ -1,5 +1,8 @@
 package io.streamlift.faults.load;
 
+import java.io.IOException;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import io.streamlift.client.StreamInfo;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.faults.history.Promise;
@@ -33,6 +36,14 @@ public final class Waves {
     private final Population population;
     private final Tasks drivers;
 
+    /** Each driver holds it shared while its wave runs, and the operator exclusively while no wave may. */
+    private final ReadWriteLock running = new ReentrantReadWriteLock(true);
+
+    /** Something that the operator does. */
+    public interface Procedure {
+        void run() throws InterruptedException, IOException;
+    }
+
     public Waves(Recorder recorder, Operator operator, Population population) {
         this.recorder = recorder;
         this.operator = operator;
@@ -52,7 +63,12 @@ public final class Waves {
             SplittableRandom random = seeds.split();
             drivers.offer(() -> {
                 do {
-                    run(draw(selection, leastFactor, nodes, random), random.nextInt(10) == 0, random);
+                    running.readLock().lockInterruptibly();
+                    try {
+                        run(draw(selection, leastFactor, nodes, random), random.nextInt(10) == 0, random);
+                    } finally {
+                        running.readLock().unlock();
+                    }
                 } while (drivers.rest(random.nextInt(random.nextInt(8) == 0 ? 20_000 : 1_500)));
             });
         }
@@ -69,6 +85,39 @@ public final class Waves {
         recorder.expect(Promise.RECOVERY, drivers.awaitIdle(Operator.PATIENCE), "every wave ends");
     }
 
+    /** Lets the groups' waves end, and starts no others until the procedure has returned. */
+    public void holdDuring(Procedure procedure) throws InterruptedException, IOException {
+        running.writeLock().lockInterruptibly();
+        try {
+            procedure.run();
+        } finally {
+            running.writeLock().unlock();
+        }
+    }
+
+    public WaveStatus command(AdminRequest request) throws InterruptedException {
+        return operator.ask(request, RegistryReply.Wave.class).status();
+    }
+
+    /** Starts a wave, a drain or a rebalance, and returns at the first instant that it is reported done. */
+    public void complete(AdminRequest request) throws InterruptedException {
+        AdminRequest.GetWave look = new AdminRequest.GetWave(command(request).id());
+        if (!Operator.asSoonAs(Operator.PATIENCE, () -> command(look).state() == WaveStatus.State.DONE)) {
+            throw new IllegalStateException("a wave did not end: " + command(look));
+        }
+    }
+
+    /** Checks every stream of a wave that has just been reported done. */
+    public void checkAll(WaveSpec spec) throws InterruptedException {
+        checkGoal("the operator's wave to factor " + spec.factor(), spec, selectedBy(spec), recorder.now(), living());
+    }
+
+    private List<Stream> selectedBy(WaveSpec spec) {
+        return population.all().stream()
+                .filter(stream -> stream.name().startsWith(spec.selection().prefix()) && stream.length() > 0)
+                .toList();
+    }
+
     private static WaveSpec draw(Selection selection, int leastFactor, List<String> nodes, SplittableRandom random) {
         int factor = Math.min(nodes.size(), random.nextInt(3) == 0 ? 3 : random.nextInt(leastFactor, 6));
         WaveSpec spec = WaveSpec.of(selection, factor);
@@ -81,9 +130,7 @@ public final class Waves {
     }
 
     private void run(WaveSpec spec, boolean interfere, SplittableRandom random) throws InterruptedException {
-        List<Stream> selected = population.all().stream()
-                .filter(stream -> stream.name().startsWith(spec.selection().prefix()) && stream.length() > 0)
-                .toList();
+        List<Stream> selected = selectedBy(spec);
         // A repair that is under way shows in the looks taken twice a second, so one second back is enough.
         long began = recorder.now() - 1_000_000;
         Set<Integer> living = living();
@@ -110,17 +157,22 @@ public final class Waves {
         }
     }
 
-    /** Pauses and resumes the wave, or cancels it. The registry rightly turns either down if the wave is over. */
+    /** Pauses and resumes the wave, or cancels it. */
     private void interfere(long id, SplittableRandom random) throws InterruptedException {
         Thread.sleep(random.nextInt(500));
+        if (random.nextBoolean()) {
+            steer(id, new AdminRequest.CancelWave(id));
+        } else {
+            steer(id, new AdminRequest.PauseWave(id));
+            Thread.sleep(random.nextInt(2_000));
+            steer(id, new AdminRequest.ResumeWave(id));
+        }
+    }
+
+    /** The registry rightly turns the request down if the wave is over. */
+    public void steer(long id, AdminRequest request) throws InterruptedException {
         try {
-            if (random.nextBoolean()) {
-                command(new AdminRequest.CancelWave(id));
-            } else {
-                command(new AdminRequest.PauseWave(id));
-                Thread.sleep(random.nextInt(2_000));
-                command(new AdminRequest.ResumeWave(id));
-            }
+            command(request);
         } catch (StreamliftException e) {
             recorder.note("wave", "wave " + id + " could not be steered: " + e.getMessage());
         }
@@ -144,9 +196,5 @@ public final class Waves {
 
     private Set<Integer> living() throws InterruptedException {
         return operator.nodes().stream().map(NodeInfo::id).collect(Collectors.toSet());
-    }
-
-    private WaveStatus command(AdminRequest request) throws InterruptedException {
-        return operator.ask(request, RegistryReply.Wave.class).status();
     }
 }

@@ -1,5 +1,6 @@
 package io.streamlift.faults.nemesis;
 
+import io.streamlift.faults.load.Waves;
 import io.streamlift.faults.history.Entry;
 import io.streamlift.faults.history.Recorder;
 import io.streamlift.faults.load.Operator;
@@ -24,16 +25,16 @@ final class DiskFaults {
     private static final long PLAINLY_OLD_MICROS = 10_000_000;
 
     private final Stage stage;
-    private final Population population;
+    private final Salvage salvage;
     private final Recorder recorder;
     private final Path copies;
     private final Map<LocalProcess, Long> backedUpAt = new HashMap<>();
     private final Set<Integer> destroyed = new HashSet<>();
-    private int suspect = NodeList.NOBODY;
+    private final Set<Integer> suspect = new HashSet<>();
 
-    DiskFaults(Stage stage, Population population) throws IOException {
+    DiskFaults(Stage stage, Salvage salvage) throws IOException {
         this.stage = stage;
-        this.population = population;
+        this.salvage = salvage;
         this.recorder = stage.recorder;
         this.copies = Files.createDirectories(stage.cluster.dir().resolve("copies"));
         for (LocalProcess process : stage.cluster.processes()) {
@@ -46,24 +47,70 @@ final class DiskFaults {
     }
 
     boolean mayBeRetired(int id) {
-        return id == suspect;
+        return suspect.contains(id);
     }
 
-    List<LocalProcess> busyQuorum() throws InterruptedException {
-        return stage.operator.quorumOf(population.busySteadyStream()).stream()
-                .map(stage.cluster::process)
-                .toList();
+    /** The old disk is gone for good if the run can spare its streams. Otherwise the operator gets it back. */
+    void empty(LocalProcess node) throws InterruptedException, IOException {
+        if (salvage.canSpare(node)) {
+            destroyed.add(harm(node));
+            recorder.note("episode", "EMPTY_DISK with nothing left to salvage");
+            wipe(node);
+        } else {
+            remove(node);
+        }
     }
 
-    void empty(LocalProcess node) throws InterruptedException {
-        destroyed.add(harm(node));
-        wipe(node);
+    /** Kills the node, unless it has been stopped, and swaps its disk for an empty one. The operator keeps the old. */
+    void remove(LocalProcess node) throws InterruptedException, IOException {
+        int id = harm(node);
+        destroyed.add(id);
+        stage.kill(List.of(node));
+        stage.say("take out the disk of " + node);
+        salvage.keep(node.dataDir(), id);
+    }
+
+    /**
+     * Starts one or two members of a quorum on empty directories, as if their volumes had not been mounted, and then
+     * on their true disks. No disk is damaged, so the operator can salvage all that the mistake costs.
+     */
+    void unmounted(SplittableRandom random) throws InterruptedException, IOException {
+        List<LocalProcess> nodes = Stage.some(stage.busyQuorum(), 1 + random.nextInt(2), random);
+        for (LocalProcess node : nodes) {
+            int id = harm(node);
+            suspect.add(id);
+            salvage.expectSetAside(id);
+        }
+        nodes.forEach(stage::stop);
+        for (LocalProcess node : nodes) {
+            stage.say("unmount the volume of " + node);
+            Files.move(node.dataDir(), copies.resolve("volume-" + node));
+        }
+        Thread.sleep(random.nextInt(3_000));
+        nodes.forEach(stage::launchAiling);
+        Operator.within(
+                Duration.ofSeconds(12), () -> nodes.stream().allMatch(node -> !node.isRunning() || node.isServing()));
+        for (LocalProcess node : nodes) {
+            stage.stop(node);
+        }
+        for (LocalProcess node : nodes) {
+            // A node that joined on the empty directory may have been given streams there.
+            int id = stage.operator.idOf(node.name());
+            if (!suspect.contains(id)) {
+                salvage.keep(node.dataDir(), harm(node));
+            }
+            stage.say("mount the volume of " + node);
+            node.wipe();
+            Files.move(copies.resolve("volume-" + node), node.dataDir());
+        }
     }
 
     void old(LocalProcess node) throws InterruptedException, IOException {
         awaitOldBackup(node);
-        destroyed.add(harm(node));
+        int id = harm(node);
+        destroyed.add(id);
         restoreBackup(node);
+        salvage.keepCopyOf(copies.resolve(node.name()), id);
     }
 
     /**
@@ -71,14 +118,21 @@ final class DiskFaults {
      * moment and the other is paused, so that a majority made of the victim and the laggard would lose it.
      */
     void slightlyOld(SplittableRandom random) throws InterruptedException, IOException {
-        List<LocalProcess> quorum = Stage.some(busyQuorum(), 3, random);
-        LocalProcess victim = quorum.get(0);
-        int id = stage.operator.idOf(victim.name());
+        List<LocalProcess> quorum = Stage.some(stage.busyQuorum(), 3, random);
         stage.say("cut " + quorum.get(1) + " from the nodes");
         stage.cluster.faults().cutFromNodes(quorum.get(1));
         Thread.sleep(2_500);
         // A heartbeat follows a pause at once and gives the rollback away, unless the registry cannot hear it.
         boolean unheard = random.nextInt(4) > 0;
+        int millis = random.nextInt(20, unheard ? 1_500 : 400);
+        rollBack(quorum.get(0), unheard, () -> Thread.sleep(millis), () -> stage.pause(quorum.get(2)));
+        Thread.sleep(4_000);
+    }
+
+    /** Makes the victim's disk forget a moment. Returns once the network is mended and the victim serves again. */
+    void rollBack(LocalProcess victim, boolean unheard, Waves.Procedure moment, Runnable whileDead)
+            throws InterruptedException, IOException {
+        int id = stage.operator.idOf(victim.name());
         if (unheard) {
             stage.say("cut " + victim + " from the registry");
             stage.cluster.faults().cutFromRegistry(victim);
@@ -87,9 +141,9 @@ final class DiskFaults {
         Path copy = copies.resolve("moment");
         stage.say("copy the disk of " + victim);
         long copied = copyWhilePaused(victim, copy);
-        Thread.sleep(random.nextInt(20, unheard ? 1_500 : 400));
+        moment.run();
         stage.kill(List.of(victim));
-        stage.pause(quorum.get(2));
+        whileDead.run();
         List<StreamEntry> held = stage.operator.streamsOn(id);
         stage.say("put back the disk of " + victim + " as it was a moment before");
         victim.restoreDataFrom(copy);
@@ -98,19 +152,18 @@ final class DiskFaults {
         long restarted = recorder.now();
         stage.cluster.faults().healAll();
         stage.launch(victim);
-        Operator.eventually(() -> !victim.isRunning() || victim.isServing());
+        Operator.asSoonAs(Operator.PATIENCE, () -> !victim.isRunning() || victim.isServing());
         if (stage.operator.idOf(victim.name()) == id) {
             recorder.note("episode", "SLIGHTLY_OLD_DISK that passed for a good one");
             held.stream()
                     .filter(entry -> entry.record().factor() == 1
-                            && population.owns(entry.stream().toString()))
+                            && stage.load.population().owns(entry.stream().toString()))
                     .forEach(entry ->
                             recorder.add(new Entry.Rollback(entry.stream().toString(), copied, restarted)));
         } else {
-            suspect = id;
+            suspect.add(id);
             recorder.add(new Entry.Harm(restarted, id));
         }
-        Thread.sleep(4_000);
     }
 
     /** The node may stop, but must come back with its id and its data once there is room. */
@@ -152,7 +205,8 @@ final class DiskFaults {
 
     /**
      * The process may refuse the disk, or serve from it, but must give no wrong answer. Damage can lie hidden, and
-     * would make the next fault a second one, so the disk is then replaced.
+     * would make the next fault a second one, so the disk is then replaced. The operator salvages from the damaged
+     * disk, and from a backup that was taken just before the damage.
      */
     void flipBits(LocalProcess process, SplittableRandom random) throws InterruptedException, IOException {
         if (!process.isRegistryMember()) {
@@ -160,6 +214,9 @@ final class DiskFaults {
         }
         int id = stage.operator.idOf(process.name());
         stage.stop(process);
+        if (!process.isRegistryMember()) {
+            salvage.keepCopyOf(process.dataDir(), NodeList.NOBODY);
+        }
         stage.say("flip bits of " + process + " in " + DiskTools.flipBits(process.dataDir(), random));
         stage.launchAiling(process);
         Operator.within(Duration.ofSeconds(30), () -> !process.isRunning() || process.isServing());
@@ -175,6 +232,8 @@ final class DiskFaults {
         if (!process.isRegistryMember()) {
             // It may have taken a new id just before it stopped.
             destroyed.add(harm(process));
+            stage.kill(List.of(process));
+            salvage.keep(process.dataDir(), NodeList.NOBODY);
         }
         wipe(process);
     }
@@ -233,7 +292,7 @@ final class DiskFaults {
         process.restoreDataFrom(older);
     }
 
-    private void backUp(LocalProcess process) throws IOException {
+    void backUp(LocalProcess process) throws IOException {
         backedUpAt.put(process, copyWhilePaused(process, copies.resolve(process.name())));
     }
 

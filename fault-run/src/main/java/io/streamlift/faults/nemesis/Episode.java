@@ -28,5 +28,30 @@ public enum Episode {
     FLIPPED_BITS,
     EMPTY_REGISTRY_DISK,
     OLD_REGISTRY_DISK,
-    FLIPPED_REGISTRY_BITS
+    FLIPPED_REGISTRY_BITS,
+    /** In this and the following, an operator acts at the first instant that a tool says yes. */
+    ROLLING_RESTART,
+    /** A node is restarted as soon as it is called safe, just after one of its peers was killed. */
+    RESTART_AFTER_CRASH,
+    /** The same, after a peer was paused or cut off. */
+    RESTART_AFTER_OUTAGE,
+    /** A disk is replaced as soon as it is called safe, while one peer lags and another has a slightly old disk. */
+    REPLACE_DISK,
+    FAULT_WHEN_PROVEN,
+    FAULT_WHEN_HEALTHY,
+    /** Two members of a quorum fail, and the operator asks which streams wait. */
+    WAITING_STREAMS,
+    /** Streams that are being tailed go from factor 1 to 3, and a disk fails as soon as the wave is done. */
+    UPGRADE,
+    /** The same, after a first wave that is paused, resumed, cancelled and undone. */
+    CANCELLED_UPGRADE,
+    /** A node is added and rebalanced onto, and then drained, stopped and retired. */
+    ADD_AND_DRAIN,
+    RETIRE_DEAD_NODE,
+    /** One or two nodes start once before their volumes are mounted. */
+    UNMOUNTED_VOLUME,
+    /** Each member in turn, some on an empty disk. */
+    ROLLING_REGISTRY_RESTART,
+    /** One or two members of new names join, and as many old ones are removed. */
+    SWAP_REGISTRY_MEMBERS
 }

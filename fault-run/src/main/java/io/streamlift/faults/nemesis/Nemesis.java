@@ -1,5 +1,6 @@
 package io.streamlift.faults.nemesis;
 
+import io.streamlift.faults.load.Load;
 import io.streamlift.faults.history.Entry;
 import io.streamlift.faults.history.Promise;
 import io.streamlift.faults.history.Recorder;
@@ -26,21 +27,27 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Nemesis {
     /** Short, so that an outage can outlast it and start repairs. */
-    private static final long GRACE_MILLIS = 15_000;
+    static final long GRACE_MILLIS = 15_000;
 
     private final Stage stage;
     private final LocalCluster cluster;
     private final Recorder recorder;
+    private final Salvage salvage;
     private final DiskFaults disks;
+    private final Restarts restarts;
+    private final Maintenance maintenance;
     private final Map<String, Integer> ids = new TreeMap<>();
 
     /** It takes the copies that will come back as old disks, pausing each process to do so. */
-    public Nemesis(LocalCluster cluster, Operator operator, Population population, Recorder recorder)
+    public Nemesis(LocalCluster cluster, Operator operator, Load load, Recorder recorder)
             throws InterruptedException, IOException {
-        this.stage = new Stage(cluster, operator, recorder);
+        this.stage = new Stage(cluster, operator, load, recorder);
         this.cluster = cluster;
         this.recorder = recorder;
-        this.disks = new DiskFaults(stage, population);
+        this.salvage = new Salvage(stage);
+        this.disks = new DiskFaults(stage, salvage);
+        this.restarts = new Restarts(stage, disks);
+        this.maintenance = new Maintenance(stage, disks, salvage);
         operator.ask(new AdminRequest.SetGracePeriod(GRACE_MILLIS), RegistryReply.Done.class);
         checkIdentities();
     }
@@ -73,6 +80,7 @@ public final class Nemesis {
                 return;
             }
         }
+        stage.load.survey().lostStreams();
     }
 
     /** No process may have exited since the last episode. */
@@ -80,11 +88,12 @@ public final class Nemesis {
         cluster.processes().forEach(stage::expectDown);
     }
 
-    private boolean recovers() throws InterruptedException {
+    private boolean recovers() throws InterruptedException, IOException {
         if (!stage.heal() || !stage.operator.awaitHealth()) {
             return false;
         }
         checkIdentities();
+        salvage.recoverLostStreams();
         return true;
     }
 
@@ -93,20 +102,20 @@ public final class Nemesis {
         LocalProcess member = Stage.one(cluster.registry(), random);
         int millis = random.nextInt(3) == 0 ? random.nextInt(100, 2_500) : random.nextInt(5_500, 9_000);
         switch (episode) {
-            case CALM -> span(true, 10_000, () -> {});
-            case KILL_NODE -> span(false, millis, () -> stage.kill(List.of(node)));
-            case STOP_NODE -> span(false, millis, () -> stage.stop(node));
-            case PAUSE_NODE -> span(false, millis, () -> stage.pause(node));
-            case PARTITION_NODE -> span(false, millis, () -> stage.partition(node));
-            case ONE_WAY_LINKS -> span(false, millis, () -> cutOneWay(node, random));
+            case CALM -> stage.span(true, 10_000, () -> {});
+            case KILL_NODE -> stage.span(false, millis, () -> stage.kill(List.of(node)));
+            case STOP_NODE -> stage.span(false, millis, () -> stage.stop(node));
+            case PAUSE_NODE -> stage.span(false, millis, () -> stage.pause(node));
+            case PARTITION_NODE -> stage.span(false, millis, () -> stage.partition(node));
+            case ONE_WAY_LINKS -> stage.span(false, millis, () -> cutOneWay(node, random));
             case SPLIT -> hold(millis, () -> split(random));
-            case CUT_FROM_REGISTRY -> span(false, millis, () -> cutFromRegistry(node, random));
+            case CUT_FROM_REGISTRY -> stage.span(false, millis, () -> cutFromRegistry(node, random));
             case SLOW_DISK -> hold(millis, () -> slowDisk(node, random));
-            case KILL_REGISTRY_LEADER -> span(false, millis, () -> stage.kill(List.of(stage.registryLeader())));
-            case PAUSE_REGISTRY_LEADER -> span(false, millis, () -> stage.pause(stage.registryLeader()));
-            case KILL_REGISTRY -> span(false, millis, () -> stage.kill(cluster.registry()));
+            case KILL_REGISTRY_LEADER -> stage.span(false, millis, () -> stage.kill(List.of(stage.registryLeader())));
+            case PAUSE_REGISTRY_LEADER -> stage.span(false, millis, () -> stage.pause(stage.registryLeader()));
+            case KILL_REGISTRY -> stage.span(false, millis, () -> stage.kill(cluster.registry()));
             case KILL_QUORUM -> {
-                List<LocalProcess> quorum = disks.busyQuorum();
+                List<LocalProcess> quorum = stage.busyQuorum();
                 hold(millis / 3, () -> stage.kill(quorum));
             }
             case KILL_EVERYTHING -> hold(millis / 3, () -> stage.kill(cluster.processes()));
@@ -120,6 +129,20 @@ public final class Nemesis {
             case EMPTY_REGISTRY_DISK -> disks.harmMember(member, false, random);
             case OLD_REGISTRY_DISK -> disks.harmMember(member, true, random);
             case FLIPPED_REGISTRY_BITS -> disks.flipBits(member, random);
+            case ROLLING_RESTART -> restarts.rolling(millis, random);
+            case RESTART_AFTER_CRASH -> restarts.afterFault(true, random);
+            case RESTART_AFTER_OUTAGE -> restarts.afterFault(false, random);
+            case REPLACE_DISK -> restarts.replaceDisk(random);
+            case FAULT_WHEN_PROVEN -> restarts.faultWhenProven(random);
+            case FAULT_WHEN_HEALTHY -> restarts.faultWhenHealthy(random);
+            case ROLLING_REGISTRY_RESTART -> restarts.rollingRegistry(random);
+            case WAITING_STREAMS -> maintenance.listWaiting(random);
+            case UPGRADE -> maintenance.upgrade(false, node);
+            case CANCELLED_UPGRADE -> maintenance.upgrade(true, node);
+            case ADD_AND_DRAIN -> maintenance.addAndDrain();
+            case RETIRE_DEAD_NODE -> maintenance.retireDead(node);
+            case SWAP_REGISTRY_MEMBERS -> maintenance.swapMembers(random);
+            case UNMOUNTED_VOLUME -> disks.unmounted(random);
         }
     }
 
@@ -128,15 +151,9 @@ public final class Nemesis {
         Thread.sleep(millis);
     }
 
-    private void span(boolean calm, int millis, Runnable fault) throws InterruptedException {
-        long start = recorder.now();
-        hold(millis, fault);
-        recorder.add(new Entry.Span(start, recorder.now(), calm));
-    }
-
-    private void longOutage(SplittableRandom random) throws InterruptedException {
+    private void longOutage(SplittableRandom random) throws InterruptedException, IOException {
         List<LocalProcess> two = Stage.some(cluster.nodes(), 2, random);
-        span(false, random.nextInt(11_000, 18_000), () -> stage.kill(List.of(two.getFirst())));
+        stage.span(false, random.nextInt(11_000, 18_000), () -> stage.kill(List.of(two.getFirst())));
         stage.kill(List.of(two.getLast()));
         hold(8_000, () -> stage.launch(two.getLast()));
     }

@@ -1,5 +1,11 @@
 package io.streamlift.faults.nemesis;
 
+import java.time.Duration;
+import io.streamlift.protocol.registry.AdminRequest;
+import java.io.IOException;
+import io.streamlift.faults.history.Entry;
+import io.streamlift.faults.load.Load;
+import io.streamlift.faults.load.Waves;
 import io.streamlift.faults.history.Promise;
 import io.streamlift.faults.history.Recorder;
 import io.streamlift.faults.load.Operator;
@@ -17,9 +23,11 @@ final class Stage {
     final LocalCluster cluster;
     final Operator operator;
     final Recorder recorder;
+    final Load load;
     private final Set<LocalProcess> mayBeDown = new HashSet<>();
 
-    Stage(LocalCluster cluster, Operator operator, Recorder recorder) {
+    Stage(LocalCluster cluster, Operator operator, Load load, Recorder recorder) {
+        this.load = load;
         this.cluster = cluster;
         this.operator = operator;
         this.recorder = recorder;
@@ -41,6 +49,45 @@ final class Stage {
 
     LocalProcess registryLeader() {
         return cluster.registryLeader().orElse(cluster.registry().getFirst());
+    }
+
+    /** The members of the quorum of a steady stream that is in constant use. */
+    List<LocalProcess> busyQuorum() throws InterruptedException {
+        return operator.quorumOf(load.population().busySteadyStream()).stream()
+                .map(cluster::process)
+                .toList();
+    }
+
+    /** Deals a fault, or none if the time is to be calm, and holds it so long. Requests are timed meanwhile. */
+    void span(boolean calm, int millis, Waves.Procedure fault) throws InterruptedException, IOException {
+        long start = recorder.now();
+        fault.run();
+        Thread.sleep(millis);
+        recorder.add(new Entry.Span(start, recorder.now(), calm));
+    }
+
+    /** Returns at the first instant that a tool says what the operator is waiting for. The run ends if it never does. */
+    void await(String what, Operator.Condition tool) throws InterruptedException {
+        if (!Operator.asSoonAs(Operator.PATIENCE, tool)) {
+            recorder.expect(Promise.RECOVERY, false, what);
+            throw new IllegalStateException("gave up waiting until " + what);
+        }
+        say("the operator sees that " + what);
+    }
+
+    /** Starts it, and returns as soon as it answers {@code /healthz}. */
+    void start(LocalProcess process) throws InterruptedException {
+        launch(process);
+        await(process + " serves", process::isServing);
+    }
+
+    /** Kills, pauses or cuts off a node. */
+    void fail(LocalProcess node, SplittableRandom random) {
+        switch (random.nextInt(3)) {
+            case 0 -> kill(List.of(node));
+            case 1 -> pause(node);
+            default -> partition(node);
+        }
     }
 
     void kill(List<LocalProcess> processes) {
@@ -73,6 +120,19 @@ final class Stage {
             process.launch();
         }
         mayBeDown.remove(process);
+    }
+
+    /** Starts a process that has never run. */
+    void launchNew(LocalProcess process) {
+        mayBeDown.add(process);
+        launch(process);
+    }
+
+    /** Every member was listed as up before this one was stopped, so the others must be able to commit a change. */
+    void expectRegistryToServeWithout(LocalProcess member) throws InterruptedException {
+        AdminRequest change = new AdminRequest.SetGracePeriod(Nemesis.GRACE_MILLIS);
+        boolean serves = Operator.within(Duration.ofMinutes(1), () -> operator.accepts(change));
+        recorder.expect(Promise.HEALTHY, serves, "the registry commits a change without " + member);
     }
 
     /** Starts it on a disk that gives it good reason to exit. */

@@ -1,0 +1,156 @@
+package io.streamlift.faults.nemesis;
+
+import io.streamlift.faults.history.Entry;
+import io.streamlift.faults.history.Promise;
+import io.streamlift.faults.load.Population;
+import io.streamlift.local.FileTrees;
+import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.StreamCondition;
+import io.streamlift.protocol.registry.StreamEntry;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The operator's recovery of lost streams. It keeps the disks that episodes take out of nodes, and runs {@code stream
+ * recover --all} on them and on every directory that a node has set aside.
+ */
+final class Salvage {
+    /** The share of its streams that a run gives up for good, to see that a lost stream stays lost. */
+    private static final double SPARE = 0.06;
+
+    private static final JsonMapper JSON = new JsonMapper();
+
+    private final Stage stage;
+    private final Path shelf;
+    private final List<Path> disks = new ArrayList<>();
+
+    /** The nodes whose disks are on offer as they were when they last ran. */
+    private final Set<Integer> sound = new HashSet<>();
+
+    private long retired;
+
+    Salvage(Stage stage) throws IOException {
+        this.stage = stage;
+        this.shelf = Files.createDirectories(stage.cluster.dir().resolve("removed-disks"));
+    }
+
+    /** Moves a data directory to the shelf. The id is that of its node, or {@link NodeList#NOBODY} if it is not sound. */
+    void keep(Path dataDir, int id) throws IOException {
+        Files.move(dataDir, nextPlace(id));
+    }
+
+    void keepCopyOf(Path dataDir, int id) {
+        FileTrees.copy(dataDir, nextPlace(id));
+    }
+
+    /** If this id is retired, its sound disk will be found among the directories that were set aside. */
+    void expectSetAside(int id) {
+        sound.add(id);
+    }
+
+    /** Whether the streams that only this node holds, with those that are lost already, are few enough to give up. */
+    boolean canSpare(LocalProcess node) throws InterruptedException {
+        long alone = stage.operator.streamsOn(stage.operator.idOf(node.name())).stream()
+                .filter(entry -> entry.record().factor() == 1)
+                .count();
+        ClusterStatus status = stage.operator.status();
+        return alone + status.lost() < SPARE * status.streams();
+    }
+
+    /** If a node has been retired since the last time, checks the list of lost streams and recovers what it can. */
+    void recoverLostStreams() throws InterruptedException, IOException {
+        long nowRetired = stage.operator.status().nodes().stream()
+                .filter(node -> node.info().state() == NodeInfo.State.RETIRED)
+                .count();
+        List<Path> copies = copies();
+        if (nowRetired > retired) {
+            retired = nowRetired;
+            // A wave leaves lost streams out, so one that was recovered as a wave ended would seem to have been missed.
+            stage.load.waves().holdDuring(() -> {
+                stage.load.survey().lostStreams();
+                recover(copies);
+                stage.load.survey().lostStreams();
+            });
+        }
+        copies.forEach(FileTrees::delete);
+        disks.forEach(FileTrees::delete);
+        disks.clear();
+        sound.clear();
+    }
+
+    private void recover(List<Path> copies) throws InterruptedException, IOException {
+        Population population = stage.load.population();
+        Map<String, NodeList> lost = new HashMap<>();
+        for (StreamEntry entry : stage.operator.streamsThatAre(StreamCondition.LOST)) {
+            lost.put(entry.stream().toString(), entry.record().quorum());
+        }
+        lost.keySet().removeIf(stream -> !population.owns(stream));
+        if (lost.isEmpty()) {
+            return;
+        }
+        Set<Integer> living = stage.operator.nodes().stream().map(NodeInfo::id).collect(Collectors.toSet());
+        List<String> command = new ArrayList<>(List.of("stream", "recover", "--all", "--accept-data-loss"));
+        copies.forEach(copy -> command.addAll(List.of("--from-dir", copy.toString())));
+        stage.say("recover " + lost.size() + " lost streams, with " + copies.size() + " directories to look in");
+        long start = stage.recorder.now();
+        for (String line : stage.cluster.command(command)) {
+            JsonNode result = JSON.readTree(line);
+            String stream = result.get("stream").asString();
+            NodeList quorum = lost.remove(stream);
+            if (quorum != null) {
+                // Each acknowledged event is on a majority, and so on at least one of any half of the quorum.
+                boolean whole = 2 * quorum.count(id -> living.contains(id) || sound.contains(id)) >= quorum.size();
+                long length = result.get("recovered").asBoolean() ? result.get("end").asLong() : Entry.NOWHERE;
+                List<Integer> ids = quorum.stream().boxed().toList();
+                String note = result.get("note").asString();
+                stage.recorder.add(new Entry.Recovery(stream, start, stage.recorder.now(), ids, whole, length, note));
+                if (length != Entry.NOWHERE) {
+                    population.recovered(stream, length);
+                }
+            }
+        }
+        stage.recorder.expect(
+                Promise.RECOVERY,
+                lost.isEmpty(),
+                "'stream recover --all' reports on every lost stream, but for " + lost.size() + "; see commands.log");
+    }
+
+    private List<Path> copies() throws IOException {
+        List<Path> copies = new ArrayList<>();
+        for (LocalProcess node : stage.cluster.nodes()) {
+            addMatches(node.dataDir(), "set-aside-*", copies);
+        }
+        for (Path disk : disks) {
+            addMatches(disk, "{node,set-aside-*}", copies);
+        }
+        return copies;
+    }
+
+    private static void addMatches(Path dir, String glob, List<Path> to) throws IOException {
+        if (Files.isDirectory(dir)) {
+            try (DirectoryStream<Path> matches = Files.newDirectoryStream(dir, glob)) {
+                matches.forEach(to::add);
+            }
+        }
+    }
+
+    private Path nextPlace(int id) {
+        sound.add(id);
+        disks.add(shelf.resolve("disk-" + disks.size()));
+        return disks.getLast();
+    }
+}
