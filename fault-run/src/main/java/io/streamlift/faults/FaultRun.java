@@ -2,9 +2,6 @@ package io.streamlift.faults;
 
 import static io.streamlift.protocol.Invariants.check;
 
-import io.streamlift.faults.load.Gateway;
-import io.streamlift.faults.load.Survey;
-import io.streamlift.faults.load.Load;
 import io.streamlift.faults.check.Checker;
 import io.streamlift.faults.check.Verdict;
 import io.streamlift.faults.history.Entry;
@@ -13,10 +10,13 @@ import io.streamlift.faults.history.Recorder;
 import io.streamlift.faults.load.Access;
 import io.streamlift.faults.load.Clients;
 import io.streamlift.faults.load.Extensions;
+import io.streamlift.faults.load.Gateway;
+import io.streamlift.faults.load.Load;
 import io.streamlift.faults.load.Operator;
 import io.streamlift.faults.load.Population;
 import io.streamlift.faults.load.ReadBack;
 import io.streamlift.faults.load.Stream;
+import io.streamlift.faults.load.Survey;
 import io.streamlift.faults.load.Traffic;
 import io.streamlift.faults.load.Waves;
 import io.streamlift.faults.nemesis.Nemesis;

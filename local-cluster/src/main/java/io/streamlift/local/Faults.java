@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
- * Network and disk faults, for a cluster made {@link ClusterOptions#withFaults with faults}. Each node watches a file
+ * Network, disk and clock faults, for a cluster made {@link ClusterOptions#withFaults with faults}. Each node watches a file
  * that says what it must lose, so a fault takes hold within about 20 ms and lasts through restarts. Frames vanish
  * silently, as on a dead link, and clients still reach every node.
  */
@@ -25,6 +25,7 @@ public final class Faults {
     private final Set<String> unheardByRegistry = new HashSet<>();
     private final Set<String> deafToRegistry = new HashSet<>();
     private final Map<String, Double> diskMibPerSecond = new HashMap<>();
+    private final Map<String, Long> clockOffsetMillis = new HashMap<>();
 
     private record Cut(String from, String to) {}
 
@@ -69,12 +70,19 @@ public final class Faults {
         publish();
     }
 
+    /** Steps the node's time of day to so far from the true time. Its monotonic clock is not affected. */
+    public synchronized void setClockOffset(LocalProcess node, long millis) {
+        clockOffsetMillis.put(node.name(), millis);
+        publish();
+    }
+
     /** Ends every fault that was aimed at this node. */
     public synchronized void heal(LocalProcess node) {
         cuts.removeIf(cut -> cut.from.equals(node.name()) || cut.to.equals(node.name()));
         unheardByRegistry.remove(node.name());
         deafToRegistry.remove(node.name());
         diskMibPerSecond.remove(node.name());
+        clockOffsetMillis.remove(node.name());
         publish();
     }
 
@@ -94,7 +102,8 @@ public final class Faults {
                     "drop-frames-to=" + unreachable
                             + "\ndrop-registry-requests=" + unheardByRegistry.contains(name)
                             + "\ndrop-registry-replies=" + deafToRegistry.contains(name)
-                            + "\ndisk-mib-per-second=" + diskMibPerSecond.getOrDefault(name, 0.0) + "\n");
+                            + "\ndisk-mib-per-second=" + diskMibPerSecond.getOrDefault(name, 0.0)
+                            + "\nclock-offset-millis=" + clockOffsetMillis.getOrDefault(name, 0L) + "\n");
         }
     }
 }

@@ -45,7 +45,8 @@ final class Launcher {
         command.addAll(arguments);
         command.addAll(List.of("--json", "--dir", dir.toString()));
         ProcessBuilder builder = new ProcessBuilder(command)
-                .redirectError(ProcessBuilder.Redirect.appendTo(dir.resolve("commands.log").toFile()));
+                .redirectError(ProcessBuilder.Redirect.appendTo(
+                        dir.resolve("commands.log").toFile()));
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         return builder.start();
     }

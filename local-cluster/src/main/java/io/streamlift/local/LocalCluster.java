@@ -1,7 +1,7 @@
 package io.streamlift.local;
 
-import java.io.BufferedReader;
 import io.streamlift.client.Credentials;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -62,7 +62,7 @@ public final class RunNodeCommand implements Callable<Integer> {
     @Option(
             names = "--fault-file",
             paramLabel = "FILE",
-            description = "For tests: lose messages and slow the disk as it says.")
+            description = "For tests: lose messages, slow the disk and step the clock as it says.")
     @Nullable
     Path faultFile;
 

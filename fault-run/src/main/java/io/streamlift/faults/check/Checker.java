@@ -70,7 +70,10 @@ public final class Checker {
         }
         verdict.count(
                 "disks of nodes harmed",
-                run.all(Entry.Harm.class).stream().map(Entry.Harm::node).distinct().count());
+                run.all(Entry.Harm.class).stream()
+                        .map(Entry.Harm::node)
+                        .distinct()
+                        .count());
         run.all(Entry.Probe.class).forEach(probe -> checkProbe(probe, verdict));
         if (run.all(Finished.class).isEmpty()) {
             verdict.add(new Violation(Promise.RECORD, CLUSTER, 0, "the run broke off", List.of()));
@@ -130,7 +133,8 @@ public final class Checker {
                     verdict.count(Verdict.SURVEYED + surveyed.status() + ": " + surveyed.claim(), 1);
                 case Entry.Recovery recovery
                 when recovery.succeeded() ->
-                    verdict.count(recovery.whole() ? "recoveries from a sound copy" : "recoveries that may lose events", 1);
+                    verdict.count(
+                            recovery.whole() ? "recoveries from a sound copy" : "recoveries that may lose events", 1);
                 default -> {}
             }
         }

@@ -7,6 +7,7 @@ import io.streamlift.faults.history.Entry.Trim;
 import io.streamlift.faults.history.Outcome;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -33,7 +34,11 @@ final class Floor {
     private final NavigableMap<Long, Long> longest = new TreeMap<>();
     private final List<Trim> limits;
     private final List<Unsettled> unsettled;
+    private final WrongClocks clocks;
     private final Ratchet gone = new Ratchet();
+
+    /** What may have gone by its age, which binds only until a clock is next wrong. The keys are those eras. */
+    private final Map<Integer, Ratchet> expired = new HashMap<>();
 
     /** A change that may have been made. A limit was surely in force until one time, and surely not after another. */
     private record Effect(Trim trim, long heldUntil, long overAt) {}
@@ -41,7 +46,8 @@ final class Floor {
     /** A limit, and the time by which it had been set if it ever was. */
     private record Unsettled(Trim limit, long until) {}
 
-    Floor(List<Trim> trims, Sequence sequence) {
+    Floor(List<Trim> trims, Sequence sequence, WrongClocks clocks) {
+        this.clocks = clocks;
         this.sequence = sequence;
         List<Trim> possible = trims.stream().filter(Trim::mayHaveActed).toList();
         this.limits =
@@ -62,14 +68,20 @@ final class Floor {
         boolean aged = limits.stream()
                 .anyMatch(
                         limit -> limit.start() < answer.end() && limit.change().seconds() != Change.UNLIMITED);
-        if (!aged || rivals(start, answer).noneMatch(limit -> limit.start() < answer.end())) {
+        if (!aged) {
             gone.raise(position, answer);
+        } else if (rivals(start, answer).noneMatch(limit -> limit.start() < answer.end())
+                && clocks.wereRight(start, answer.end())) {
+            expired.computeIfAbsent(clocks.eraAt(start), _ -> new Ratchet()).raise(position, answer);
         }
     }
 
     /** What no request made at this time may be shown, and the answer that proves it. */
     Optional<Ratchet.Mark> goneBefore(long time) {
-        Ratchet.Mark highest = gone.before(time).orElse(null);
+        Ratchet.Mark highest = Stream.of(gone, expired.getOrDefault(clocks.eraAt(time), gone))
+                .flatMap(ratchet -> ratchet.before(time).stream())
+                .max(Comparator.comparingLong(Ratchet.Mark::value))
+                .orElse(null);
         for (Effect effect : effects) {
             Trim trim = effect.trim();
             long until = Math.min(time, effect.heldUntil());
@@ -77,7 +89,7 @@ final class Floor {
                 long position = cut(
                         trim.change(),
                         sequence.lengthBefore(until),
-                        age -> sequence.lengthBefore(until - age - SKEW_MICROS));
+                        age -> clocks.wereRight(until, time) ? surelyOlderThan(until - age - SKEW_MICROS) : 0);
                 if (highest == null || position > highest.value()) {
                     highest = new Ratchet.Mark(position, trim);
                 }
@@ -95,6 +107,18 @@ final class Floor {
                 .orElse(0);
     }
 
+    /** An event that a fast clock stamped is as old as the next one that a right clock did. */
+    private long surelyOlderThan(long time) {
+        long length = sequence.lengthBefore(time);
+        for (Entry.WrongClock wrong : clocks.all().reversed()) {
+            boolean overtaken = time > wrong.end() + WrongClocks.TOLERATED_MICROS && length > longestAt(wrong.end());
+            if (wrong.start() < time && !overtaken) {
+                length = sequence.lengthBefore(wrong.start());
+            }
+        }
+        return length;
+    }
+
     private long reach(Trim trim, long until) {
         Change change = trim.change();
         return switch (change.kind()) {
@@ -104,7 +128,11 @@ final class Floor {
                 change.hasCondition()
                         ? change.expected()
                         : trim.next() != Entry.NOWHERE ? trim.next() : longestAt(until);
-            case LIMIT -> cut(change, longestAt(until), age -> longestAt(until - age + SKEW_MICROS));
+            case LIMIT ->
+                cut(
+                        change,
+                        longestAt(until),
+                        age -> longestAt(clocks.latestThatMaySeemBefore(until - age + SKEW_MICROS, until)));
         };
     }
 

@@ -1,16 +1,16 @@
 package io.streamlift.faults.check;
 
-import io.streamlift.faults.history.Entry.Recovery;
-import java.util.function.Predicate;
 import io.streamlift.faults.history.Entry;
 import io.streamlift.faults.history.Entry.Append;
 import io.streamlift.faults.history.Entry.Delivery;
 import io.streamlift.faults.history.Entry.Read;
+import io.streamlift.faults.history.Entry.Recovery;
 import io.streamlift.faults.history.Entry.Rollback;
 import io.streamlift.faults.history.Entry.TailOpened;
 import io.streamlift.faults.history.Outcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The entries of one stream, in the order they were recorded.

@@ -29,11 +29,11 @@ final class RetentionChecks {
     private final Findings findings;
     private final Floor floor;
 
-    RetentionChecks(History history, Sequence sequence, Findings findings) {
+    RetentionChecks(History history, Sequence sequence, WrongClocks clocks, Findings findings) {
         this.history = history;
         this.sequence = sequence;
         this.findings = findings;
-        this.floor = new Floor(history.all(Trim.class), sequence);
+        this.floor = new Floor(history.all(Trim.class), sequence, clocks);
     }
 
     /**

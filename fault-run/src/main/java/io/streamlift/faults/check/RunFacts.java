@@ -15,6 +15,7 @@ record RunFacts(
         boolean timed,
         boolean extended,
         List<Harm> harms,
+        WrongClocks clocks,
         NavigableMap<Long, Span> spans,
         NavigableMap<Long, String> episodes) {
     static RunFacts of(History run) {
@@ -28,6 +29,7 @@ record RunFacts(
                 run.all(Began.class).stream().anyMatch(Began::timed),
                 !run.all(Entry.Extended.class).isEmpty(),
                 run.all(Harm.class),
+                new WrongClocks(run.all(Entry.WrongClock.class)),
                 spans,
                 episodes);
     }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class Sequence {
     private final Findings findings;
     private final boolean complete;
+    private final WrongClocks clocks;
     private final NavigableMap<Long, Write> byEvent = new TreeMap<>();
     private final NavigableMap<Long, Write> byPosition = new TreeMap<>();
 
@@ -30,7 +31,8 @@ final class Sequence {
     private final Ratchet growth = new Ratchet();
 
     /** The history is complete if the stream was read back whole, so that an event that nobody saw does not exist. */
-    Sequence(History history, boolean complete, Findings findings) {
+    Sequence(History history, boolean complete, WrongClocks clocks, Findings findings) {
+        this.clocks = clocks;
         this.findings = findings;
         this.complete = complete;
         List<Append> appends = history.all(Append.class);
@@ -107,6 +109,11 @@ final class Sequence {
         long position = seen.at() - (seen.event() - floor.getKey());
         if (!write.isPlaced()) {
             place(write, position, witness);
+        } else if (write.position() != position && clocks.excuseStoringTwice(write)) {
+            Write there = byPosition.get(position);
+            if (there == null || !there.first().equals(write.first())) {
+                place(write.duplicate(), position, witness);
+            }
         } else if (write.position() != position) {
             String what = "an append is at position " + write.position() + " and at " + position;
             findings.add(Promise.P6, what, witness, write.witness());

@@ -1,16 +1,15 @@
 package io.streamlift.faults.check;
 
-import io.streamlift.faults.history.Entry.Recovery;
-import io.streamlift.faults.history.Entry.Surveyed;
-import io.streamlift.faults.history.Entry.Claim;
 import io.streamlift.faults.history.Change;
 import io.streamlift.faults.history.Entry;
 import io.streamlift.faults.history.Entry.Append;
 import io.streamlift.faults.history.Entry.Call;
+import io.streamlift.faults.history.Entry.Claim;
 import io.streamlift.faults.history.Entry.Ending;
 import io.streamlift.faults.history.Entry.Read;
-import io.streamlift.faults.history.Entry.Rollback;
+import io.streamlift.faults.history.Entry.Recovery;
 import io.streamlift.faults.history.Entry.Span;
+import io.streamlift.faults.history.Entry.Surveyed;
 import io.streamlift.faults.history.Entry.TailOpened;
 import io.streamlift.faults.history.Entry.Trim;
 import io.streamlift.faults.history.Outcome;
@@ -135,9 +134,9 @@ final class StreamCheck {
         List<Entry> forks = history.forks();
         History branch =
                 RetentionChecks.withoutEmptyConflicts(forks.isEmpty() ? history : history.until(forks.getFirst()));
-        Sequence sequence = new Sequence(branch, false, findings);
+        Sequence sequence = new Sequence(branch, false, run.clocks(), findings);
         new AppendChecks(sequence, findings).run();
-        RetentionChecks retention = new RetentionChecks(branch, sequence, findings);
+        RetentionChecks retention = new RetentionChecks(branch, sequence, run.clocks(), findings);
         retention.run();
         if (forks.isEmpty()) {
             new TailChecks(sequence, findings, run, retention.floor()::mayBeGoneAt).run(history);
@@ -146,7 +145,7 @@ final class StreamCheck {
     }
 
     private Sequence checkAnswers(History branch, boolean complete) {
-        Sequence sequence = new Sequence(branch, complete, findings);
+        Sequence sequence = new Sequence(branch, complete, run.clocks(), findings);
         new AppendChecks(sequence, findings).run();
         branch.all(Read.class).forEach(new ReadChecks(sequence, findings)::check);
         branch.all(TailOpened.class).stream()

@@ -57,7 +57,8 @@ public final class Verdict {
         List<String> lines = new ArrayList<>();
         run.all(Began.class).forEach(began -> lines.add(began.description() + "\nbegan " + began.clock() + "\n"));
         counts.forEach((name, count) -> lines.add(String.format(Locale.ROOT, "%,13d  %s", count, name)));
-        lines.add(String.format(Locale.ROOT, "%12.1f%%  of the streams were lost or not read back whole%n", percentUnread()));
+        lines.add(String.format(
+                Locale.ROOT, "%12.1f%%  of the streams were lost or not read back whole%n", percentUnread()));
         for (Promise promise : Promise.values()) {
             String result = broken.containsKey(promise) ? "BROKEN x" + broken.get(promise) : unbroken(promise);
             lines.add(String.format("%-13s %-13s %s", promise, result, promise.summary()));

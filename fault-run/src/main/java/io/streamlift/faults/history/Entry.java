@@ -132,7 +132,8 @@ public sealed interface Entry {
      * @param whole whether the copies on offer were sure to include one with every acknowledged event
      * @param length how many events the stream came back with, or {@link #NOWHERE} if it stayed lost
      */
-    record Recovery(String stream, long start, long end, List<Integer> quorum, boolean whole, long length, String detail)
+    record Recovery(
+            String stream, long start, long end, List<Integer> quorum, boolean whole, long length, String detail)
             implements OfStream {
         public boolean succeeded() {
             return length != NOWHERE;
@@ -167,6 +168,9 @@ public sealed interface Entry {
 
     /** A time with no fault, if it is calm, or else with a single one that steady streams must ride out. */
     record Span(long start, long end, boolean calm) implements Entry {}
+
+    /** During this time a node's clock was wrong. No two of its readings and the true time were further apart than this. */
+    record WrongClock(long start, long end, long spreadMicros) implements Entry {}
 
     /** Something that only the run itself could see, such as a process that exited, or a wait that ran out. */
     record Expectation(long end, Promise promise, boolean met, String text) implements Entry {}

@@ -1,7 +1,5 @@
 package io.streamlift.faults.load;
 
-import java.util.function.Predicate;
-import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.client.BlockingClient;
 import io.streamlift.client.ClientOptions;
 import io.streamlift.client.StreamliftClient;
@@ -11,6 +9,7 @@ import io.streamlift.faults.history.Recorder;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -130,7 +130,8 @@ public final class Operator implements AutoCloseable {
 
     /** Waits until every process is up, every node is proven and every repair is done. Waves may go on. */
     public boolean awaitHealth() throws InterruptedException {
-        boolean healthy = asSoonAs(PATIENCE, () -> glance().filter(Operator::isHealthy).isPresent());
+        boolean healthy =
+                asSoonAs(PATIENCE, () -> glance().filter(Operator::isHealthy).isPresent());
         recorder.expect(Promise.RECOVERY, healthy, "the cluster is healthy again; it shows " + summary());
         return healthy;
     }

@@ -2,12 +2,12 @@ package io.streamlift.faults.load;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.concurrent.ConcurrentHashMap;
 import io.streamlift.faults.history.Entry;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -117,8 +117,9 @@ public final class Population {
     }
 
     private List<Stream> add(String stem, int count) {
-        List<Stream> streams =
-                IntStream.range(0, count).mapToObj(index -> create(stem + index)).toList();
+        List<Stream> streams = IntStream.range(0, count)
+                .mapToObj(index -> create(stem + index))
+                .toList();
         all.addAll(streams);
         return streams;
     }

@@ -187,8 +187,8 @@ final class Trimming {
     }
 
     private Stream create(int seat) {
-        Stream stream =
-                population.create(population.prefixOf(seat % GROUPS) + Entry.TRIMMED + seat + "." + created.incrementAndGet());
+        Stream stream = population.create(
+                population.prefixOf(seat % GROUPS) + Entry.TRIMMED + seat + "." + created.incrementAndGet());
         all.add(stream);
         return stream;
     }

@@ -1,8 +1,5 @@
 package io.streamlift.faults.load;
 
-import java.io.IOException;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
 import io.streamlift.client.StreamInfo;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.faults.history.Promise;
@@ -13,15 +10,20 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.Collectors;
 
 /** Keeps growing, moving and shrinking the groups of streams, each with one wave at a time, and checks every result. */
@@ -182,8 +184,15 @@ public final class Waves {
     private void checkGoal(String title, WaveSpec spec, List<Stream> sample, long began, Set<Integer> livingThen)
             throws InterruptedException {
         Map<String, StreamInfo> missed = new TreeMap<>();
-        for (Stream stream : sample) {
-            missed.put(stream.name(), operator.insist(() -> operator.client().describe(stream.name())));
+        Map<String, CompletableFuture<StreamInfo>> asked = new HashMap<>();
+        sample.forEach(stream -> asked.computeIfAbsent(stream.name(), operator.client()::describe));
+        for (var each : asked.entrySet()) {
+            StreamInfo info = Operator.once(each.getValue()).orElse(null);
+            missed.put(
+                    each.getKey(),
+                    info != null
+                            ? info
+                            : operator.insist(() -> operator.client().describe(each.getKey())));
         }
         Set<Integer> living = living();
         boolean targeted = !spec.onto().isEmpty() && living.equals(livingThen) && operator.seemedHealthySince(began);

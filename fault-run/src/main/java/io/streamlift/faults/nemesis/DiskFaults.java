@@ -1,10 +1,9 @@
 package io.streamlift.faults.nemesis;
 
-import io.streamlift.faults.load.Waves;
 import io.streamlift.faults.history.Entry;
 import io.streamlift.faults.history.Recorder;
 import io.streamlift.faults.load.Operator;
-import io.streamlift.faults.load.Population;
+import io.streamlift.faults.load.Waves;
 import io.streamlift.local.LocalProcess;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.StreamEntry;

@@ -29,6 +29,10 @@ public enum Episode {
     EMPTY_REGISTRY_DISK,
     OLD_REGISTRY_DISK,
     FLIPPED_REGISTRY_BITS,
+    /** A node's clock steps both ways, by seconds or by a day, and then the node crashes. */
+    CLOCK_STEPS,
+    /** A node starts with its clock wrong by a day. That is corrected, and later the node stops. */
+    WRONG_CLOCK_AT_BOOT,
     /** In this and the following, an operator acts at the first instant that a tool says yes. */
     ROLLING_RESTART,
     /** A node is restarted as soon as it is called safe, just after one of its peers was killed. */

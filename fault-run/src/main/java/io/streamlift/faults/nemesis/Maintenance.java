@@ -162,7 +162,8 @@ final class Maintenance {
     }
 
     private void startAndCancel(WaveSpec spec) throws InterruptedException {
-        long id = waves.command(new AdminRequest.StartWave(UUID.randomUUID(), spec)).id();
+        long id = waves.command(new AdminRequest.StartWave(UUID.randomUUID(), spec))
+                .id();
         stage.await(
                 "wave " + id + " has begun",
                 () -> waves.command(new AdminRequest.GetWave(id)).upgraded() > 0);

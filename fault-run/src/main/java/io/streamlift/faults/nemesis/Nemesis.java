@@ -1,12 +1,10 @@
 package io.streamlift.faults.nemesis;
 
-import io.streamlift.faults.load.Load;
-import io.streamlift.faults.history.Entry;
 import io.streamlift.faults.history.Promise;
 import io.streamlift.faults.history.Recorder;
 import io.streamlift.faults.load.Extensions;
+import io.streamlift.faults.load.Load;
 import io.streamlift.faults.load.Operator;
-import io.streamlift.faults.load.Population;
 import io.streamlift.local.LocalCluster;
 import io.streamlift.local.LocalProcess;
 import io.streamlift.protocol.registry.AdminRequest;
@@ -129,6 +127,8 @@ public final class Nemesis {
             case EMPTY_REGISTRY_DISK -> disks.harmMember(member, false, random);
             case OLD_REGISTRY_DISK -> disks.harmMember(member, true, random);
             case FLIPPED_REGISTRY_BITS -> disks.flipBits(member, random);
+            case CLOCK_STEPS -> new ClockFaults(stage).step(node, random);
+            case WRONG_CLOCK_AT_BOOT -> new ClockFaults(stage).bootWrong(node, random);
             case ROLLING_RESTART -> restarts.rolling(millis, random);
             case RESTART_AFTER_CRASH -> restarts.afterFault(true, random);
             case RESTART_AFTER_OUTAGE -> restarts.afterFault(false, random);

@@ -5,7 +5,6 @@ import io.streamlift.faults.load.Operator;
 import io.streamlift.faults.load.Waves;
 import io.streamlift.local.LocalProcess;
 import io.streamlift.protocol.cluster.NodeInfo;
-import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import java.io.IOException;
 import java.time.Duration;

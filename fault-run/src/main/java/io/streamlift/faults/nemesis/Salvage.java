@@ -114,7 +114,8 @@ final class Salvage {
             if (quorum != null) {
                 // Each acknowledged event is on a majority, and so on at least one of any half of the quorum.
                 boolean whole = 2 * quorum.count(id -> living.contains(id) || sound.contains(id)) >= quorum.size();
-                long length = result.get("recovered").asBoolean() ? result.get("end").asLong() : Entry.NOWHERE;
+                long length =
+                        result.get("recovered").asBoolean() ? result.get("end").asLong() : Entry.NOWHERE;
                 List<Integer> ids = quorum.stream().boxed().toList();
                 String note = result.get("note").asString();
                 stage.recorder.add(new Entry.Recovery(stream, start, stage.recorder.now(), ids, whole, length, note));

@@ -1,16 +1,16 @@
 package io.streamlift.faults.nemesis;
 
-import java.time.Duration;
-import io.streamlift.protocol.registry.AdminRequest;
-import java.io.IOException;
 import io.streamlift.faults.history.Entry;
-import io.streamlift.faults.load.Load;
-import io.streamlift.faults.load.Waves;
 import io.streamlift.faults.history.Promise;
 import io.streamlift.faults.history.Recorder;
+import io.streamlift.faults.load.Load;
 import io.streamlift.faults.load.Operator;
+import io.streamlift.faults.load.Waves;
 import io.streamlift.local.LocalCluster;
 import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.registry.AdminRequest;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;

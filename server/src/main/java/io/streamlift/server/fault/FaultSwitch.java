@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
  * drop-registry-requests=true
  * drop-registry-replies=true
  * disk-mib-per-second=5
+ * clock-offset-millis=-3600000     added to the time of day
  * </pre>
  */
 public final class FaultSwitch {
@@ -30,9 +31,14 @@ public final class FaultSwitch {
 
     private final Path file;
     private String lastText = "";
-    private volatile InForce inForce = new InForce(Set.of(), false, false, 0);
+    private volatile InForce inForce = new InForce(Set.of(), false, false, 0, 0);
 
-    record InForce(Set<String> dropFramesTo, boolean dropRequests, boolean dropReplies, double diskBytesPerSecond) {}
+    record InForce(
+            Set<String> dropFramesTo,
+            boolean dropRequests,
+            boolean dropReplies,
+            double diskBytesPerSecond,
+            long clockOffsetMillis) {}
 
     public FaultSwitch(Path file) {
         this.file = file;
@@ -73,6 +79,7 @@ public final class FaultSwitch {
                 Set.copyOf(List.of(keys.getProperty("drop-frames-to", "").split(",", -1))),
                 Boolean.parseBoolean(keys.getProperty("drop-registry-requests")),
                 Boolean.parseBoolean(keys.getProperty("drop-registry-replies")),
-                Double.parseDouble(keys.getProperty("disk-mib-per-second", "0")) * (1 << 20));
+                Double.parseDouble(keys.getProperty("disk-mib-per-second", "0")) * (1 << 20),
+                Long.parseLong(keys.getProperty("clock-offset-millis", "0")));
     }
 }

@@ -51,7 +51,7 @@ record FaultyHost(Host host, FaultSwitch faults) implements Host {
 
     @Override
     public long wallMillis() {
-        return host.wallMillis();
+        return host.wallMillis() + faults.inForce().clockOffsetMillis();
     }
 
     @Override

@@ -1,0 +1,54 @@
+package io.streamlift.faults.nemesis;
+
+import io.streamlift.faults.history.Entry;
+import io.streamlift.local.LocalProcess;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** The episodes that step a node's time of day. Each ends with a failover, so that retries meet another clock. */
+record ClockFaults(Stage stage) {
+    /** Twice this is still within the 30 s that P6 tolerates. */
+    private static final long SMALL_MILLIS = 14_000;
+
+    private static final long LARGE_MILLIS = Duration.ofDays(1).toMillis();
+
+    /** A node reads its fault file every 20 ms, unless the machine is busy. */
+    private static final int NOTICED_MILLIS = 1_000;
+
+    /** The steps are timed as if there were no fault, since P4 trusts no clock. */
+    void step(LocalProcess node, SplittableRandom random) throws InterruptedException, IOException {
+        long millis = (random.nextBoolean() ? SMALL_MILLIS : LARGE_MILLIS) * (random.nextBoolean() ? 1 : -1);
+        long start = stage.recorder.now();
+        stage.span(true, 3_000, () -> {
+            set(node, millis);
+            Thread.sleep(3_000);
+            set(node, -millis);
+        });
+        stage.kill(List.of(node));
+        stage.recorder.add(new Entry.WrongClock(start, stage.recorder.now(), 2 * Math.abs(millis) * 1000));
+        Thread.sleep(2_000);
+    }
+
+    /** Nothing that is sent after the correction is excused, so a node that keeps its wrong time is found out. */
+    void bootWrong(LocalProcess node, SplittableRandom random) throws InterruptedException, IOException {
+        stage.stop(node);
+        set(node, random.nextBoolean() ? LARGE_MILLIS : -LARGE_MILLIS);
+        long start = stage.recorder.now();
+        stage.start(node);
+        Thread.sleep(random.nextInt(3_000));
+        set(node, 0);
+        Thread.sleep(NOTICED_MILLIS);
+        stage.recorder.add(new Entry.WrongClock(start, stage.recorder.now(), LARGE_MILLIS * 1000));
+        if (stage.operator.awaitHealth()) {
+            Thread.sleep(3_000);
+            stage.span(false, 3_000, () -> stage.stop(node));
+        }
+    }
+
+    private void set(LocalProcess node, long offsetMillis) {
+        stage.say("set the clock of " + node + " to the true time " + String.format("%+d s", offsetMillis / 1000));
+        stage.cluster.faults().setClockOffset(node, offsetMillis);
+    }
+}
