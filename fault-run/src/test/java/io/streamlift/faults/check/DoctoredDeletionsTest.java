@@ -19,6 +19,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.faults.history.Entry;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -164,6 +165,28 @@ class DoctoredDeletionsTest {
         breaks(SHOWN, story().change(limit(UNLIMITED, 5), OK).pass(7 * SECOND).read(0, 0, 1, 2));
         breaks(TAKEN, story().change(limit(UNLIMITED, 5), OK).pass(3 * SECOND).read(0));
         passes(ended(story().change(limit(UNLIMITED, 5), OK).pass(7 * SECOND).read(0), 3));
+    }
+
+    @Test
+    void aWrongClockExcusesOnlyTheAgesThatItJudgedOrStamped() {
+        Entry wrong = new Entry.WrongClock(20 * SECOND, 25 * SECOND, 3600 * SECOND);
+        Supplier<Story> young = () -> story().add(wrong).change(limit(UNLIMITED, 100), OK);
+        passes(ended(young.get().pass(21 * SECOND).read(0), 3));
+        breaks(TAKEN, young.get().pass(19 * SECOND).read(0));
+        breaks(TAKEN, young.get().pass(26 * SECOND).acknowledged(3, 1, ANY, 3).read(0));
+
+        Supplier<Story> expired = () -> story().add(wrong)
+                .change(limit(UNLIMITED, 5), OK)
+                .pass(7 * SECOND)
+                .read(0);
+        passes(ended(expired.get().pass(14 * SECOND).read(0, 0, 1, 2), 3));
+        breaks(SHOWN, expired.get().pass(19 * SECOND).read(0, 0, 1, 2));
+
+        Supplier<Story> stamped = () -> expired.get().pass(14 * SECOND).acknowledged(3, 1, ANY, 3);
+        passes(ended(from(stamped.get().pass(60 * SECOND), 0, 3), 4));
+        breaks(
+                SHOWN,
+                from(stamped.get().pass(9 * SECOND).acknowledged(4, 1, ANY, 4).pass(60 * SECOND), 0, 3, 4));
     }
 
     @Test

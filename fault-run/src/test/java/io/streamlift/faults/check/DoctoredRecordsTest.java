@@ -194,6 +194,14 @@ class DoctoredRecordsTest {
     }
 
     @Test
+    void aWrongClockExcusesADuplicateOnlyIfItWasFarOutMeanwhile() {
+        passes(storedTwice(ANY, new Entry.WrongClock(2 * SECOND, 3 * SECOND, 31 * SECOND)));
+        breaks("P6", storedTwice(ANY, new Entry.WrongClock(2 * SECOND, 3 * SECOND, 30 * SECOND)));
+        breaks("P6", storedTwice(ANY, new Entry.WrongClock(0, SECOND / 2, 31 * SECOND)));
+        breaks("P6", storedTwice(3, new Entry.WrongClock(2 * SECOND, 3 * SECOND, 31 * SECOND)));
+    }
+
+    @Test
     void everyStreamMustRecover() {
         breaks("RECOVERY the stream could not be read back", story().ending(REFUSED, List.of(), List.of(1)));
         breaks("RECOVERY the stream accepted no append", story().ending(OK, run(0, 1, 0, 1, 2), List.of(1)));
@@ -222,6 +230,11 @@ class DoctoredRecordsTest {
         long start = story.tick();
         story.add(new Entry.Append(STREAM, "java", start, story.pass(micros).tick(), 3, 1, ANY, OK, 3, 4, ""));
         return story.pass(spanMicros).endsWith(0, 1, 2, 3);
+    }
+
+    private Story storedTwice(long expected, Entry.WrongClock wrong) {
+        Story story = story().add(wrong).pass(SECOND).acknowledged(3, 1, expected, 3);
+        return story.pass(3 * SECOND).acknowledged(3, 1, expected, 4).endsWith(0, 1, 2, 3, 3);
     }
 
     private Story rolledBack(Consumer<Story> moment) {
