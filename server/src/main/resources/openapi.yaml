@@ -461,9 +461,10 @@ components:
 
     Cluster:
       type: object
-      required: [cluster, default_factor, grace_seconds, streams, nodes, registry]
+      required: [cluster, healthy, default_factor, grace_seconds, streams, nodes, registry]
       properties:
         cluster: { $ref: "#/components/schemas/Id" }
+        healthy: { type: boolean, description: "Every process is up and ready, and no stream is degraded, waiting or lost." }
         default_factor: { $ref: "#/components/schemas/Factor" }
         grace_seconds: { type: integer, description: How long a node may be down before repair starts. }
         streams:
@@ -481,7 +482,7 @@ components:
           description: Every node there has been. A retired one may share its name with its successor.
           items:
             type: object
-            required: [id, name, zone, address, http, state, draining, proven, replicas, leads, used_bytes, free_bytes]
+            required: [id, name, zone, address, http, state, draining, proven, readiness, replicas, leads, used_bytes, free_bytes]
             properties:
               id: { type: integer }
               name: { type: string }
@@ -490,7 +491,10 @@ components:
               http: { type: string }
               state: { enum: [up, down, retired] }
               draining: { type: boolean }
-              proven: { type: boolean, description: False from a crash until it has compared its copies with its peers. }
+              proven: { type: boolean, description: False from a restart until none of its replicas needs a particular peer in order to vote. }
+              readiness:
+                enum: [unproven, unreachable, catching_up, backlogged, ready]
+                description: Whether a node that is up could stand in for a peer that fails, and if not, why.
               replicas: { $ref: "#/components/schemas/Count" }
               leads: { $ref: "#/components/schemas/Count" }
               used_bytes: { $ref: "#/components/schemas/Count" }

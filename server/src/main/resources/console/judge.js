@@ -82,7 +82,7 @@ function* ofStreams({ streams, nodes, grace_seconds }) {
     yield {
       level: "bad",
       title: `${are(streams.waiting)} unavailable`,
-      advice: `They wait for ${down}, and serve again when that is back. Retire a node only if its disk is gone for good: streams that have no majority without it are then lost.`,
+      advice: `They wait for ${down || "nodes that cannot reach each other"}, and serve again when that is back. Retire a node only if its disk is gone for good: streams that have no majority without it are then lost.`,
       link: "#/streams/waiting",
     };
   }
@@ -107,6 +107,21 @@ function* ofNodes(cluster) {
       (node) => node.state === "up" && !node.proven,
       "recovering from a crash",
       "Such a node compares its copies with each of its peers. If that lasts, a peer is down: start it, or retire it.",
+    ],
+    [
+      (node) => node.state === "up" && node.readiness === "unreachable",
+      "out of a peer's reach",
+      "Heartbeats arrive, but a peer has lost touch. Check the network between the nodes, and restart none meanwhile.",
+    ],
+    [
+      (node) => node.state === "up" && node.readiness === "catching_up",
+      "catching up",
+      "Some replicas there lack events that their leaders have. Restart no other node until that ends.",
+    ],
+    [
+      (node) => node.state === "up" && node.readiness === "backlogged",
+      "backlogged",
+      "A node is slow for a while after it starts. If that lasts, it is overloaded or its disk is slow.",
     ],
     [
       (node) => node.state === "up" && isNearlyFull(node),

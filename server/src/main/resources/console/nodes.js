@@ -148,6 +148,7 @@ function zonesOf({ cluster, recent }) {
 function conditionOf(node) {
   if (node.state === "down") return { level: "bad", condition: "down" };
   if (!node.proven) return { level: "warn", condition: "recovering" };
+  if (node.readiness !== "ready") return { level: "warn", condition: node.readiness.replace("_", " ") };
   if (isNearlyFull(node)) return { level: "warn", condition: "nearly full" };
   return node.draining ? { level: "busy", condition: "draining" } : { level: "good", condition: "up" };
 }

@@ -20,6 +20,7 @@ function world() {
     state: "up",
     draining: false,
     proven: true,
+    readiness: "ready",
     replicas: 74_000,
     leads: 38_000,
     used_bytes: 40e9,
@@ -29,6 +30,7 @@ function world() {
   return {
     cluster: {
       cluster: crypto.randomUUID(),
+      healthy: true,
       default_factor: 1,
       grace_seconds: 60,
       nodes,
@@ -133,6 +135,7 @@ const TROUBLES = {
     cluster.nodes[0].state = "down";
   },
   "node-5 is recovering from a crash.": ({ cluster }) => (cluster.nodes[4].proven = false),
+  "node-6 is catching up.": ({ cluster }) => (cluster.nodes[5].readiness = "catching_up"),
   "400 nodes are nearly full.": ({ cluster }) => cluster.nodes.slice(600).forEach((node) => (node.free_bytes = 1e9)),
   "The registry is without r3.": ({ cluster }) => (cluster.registry[2].up = false),
   "Wave 7 has finished no stream lately. The upgrade is held up.": (state) =>

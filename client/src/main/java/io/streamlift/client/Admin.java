@@ -9,6 +9,7 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.RegistryCodec;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryReply.RestartSafety;
 import io.streamlift.protocol.registry.Timeline;
 import io.streamlift.protocol.registry.WaveEstimate;
 import io.streamlift.protocol.registry.WaveSpec;
@@ -27,6 +28,9 @@ import java.util.function.Consumer;
  */
 public final class Admin {
     private static final long POLL_MILLIS = 100;
+
+    /** A node hears of a probe with one heartbeat and reports with the next, so this leaves room for several. */
+    private static final int PROBE_POLLS = 30;
 
     private final StreamliftClient client;
 
@@ -96,6 +100,19 @@ public final class Admin {
         return sendForWave(new AdminRequest.Rebalance(UUID.randomUUID(), capBytesPerSecond));
     }
 
+    /**
+     * Says what stopping the node would do to its streams. It goes only by reports that its peers make after this call,
+     * so it takes about a second, or three if one of them is silent.
+     */
+    public CompletableFuture<RestartSafety> checkRestart(String node) {
+        CompletableFuture<RestartSafety> result = new CompletableFuture<>();
+        continueWith(
+                send(new AdminRequest.ProbePeers(node), RegistryReply.Probe.class),
+                result,
+                probe -> awaitReports(new AdminRequest.CheckRestart(node, probe.number()), PROBE_POLLS, result));
+        return result;
+    }
+
     /** Makes a token. The cluster never learns its secret, so this is the only time that it can be had. */
     public CompletableFuture<Token> createToken(String name, List<Grant> grants) {
         Secret secret = Secret.random();
@@ -144,14 +161,27 @@ public final class Admin {
         });
     }
 
+    private void awaitReports(AdminRequest.CheckRestart check, int pollsLeft, CompletableFuture<RestartSafety> result) {
+        continueWith(send(check, RestartSafety.class), result, safety -> {
+            if (safety.pending() && pollsLeft > 0) {
+                pollLater(() -> awaitReports(check, pollsLeft - 1, result));
+            } else {
+                result.complete(safety);
+            }
+        });
+    }
+
+    private static void pollLater(Runnable poll) {
+        CompletableFuture.delayedExecutor(POLL_MILLIS, TimeUnit.MILLISECONDS).execute(poll);
+    }
+
     private void watch(long id, Consumer<WaveStatus> progress, CompletableFuture<WaveStatus> result) {
         continueWith(wave(id), result, status -> {
             progress.accept(status);
             if (status.hasEnded()) {
                 result.complete(status);
             } else {
-                CompletableFuture.delayedExecutor(POLL_MILLIS, TimeUnit.MILLISECONDS)
-                        .execute(() -> watch(id, progress, result));
+                pollLater(() -> watch(id, progress, result));
             }
         });
     }

@@ -46,6 +46,7 @@ public final class Node {
     private final Listener listener;
     private final NodeStats stats;
     private volatile @Nullable Running running;
+    private volatile boolean warmingUp;
     private boolean stopping;
 
     /** {@code tokens} gives a value that has never been given before, anywhere. */
@@ -95,7 +96,7 @@ public final class Node {
             all.add(new Shard(context, memoryBytes / 5));
         }
         Shards shards = new Shards(all);
-        Agent agent = new Agent(shards, storage, stats, identity, booted, listener::failed);
+        Agent agent = new Agent(shards, storage, stats, identity, booted, () -> warmingUp, listener::failed);
         shards.tell(Shard::start);
         running = new Running(shards, agent);
         agent.start();
@@ -153,6 +154,11 @@ public final class Node {
                 now.agent().stop(done);
             }
         });
+    }
+
+    /** While its process is warming up, the node serves but does not report itself ready. */
+    public void setWarmingUp(boolean warmingUp) {
+        this.warmingUp = warmingUp;
     }
 
     public NodeStats stats() {

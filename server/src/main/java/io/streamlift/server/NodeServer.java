@@ -123,11 +123,22 @@ public final class NodeServer {
     }
 
     /**
-     * Runs a brief task once the node serves and has compared its replicas with its peers', which a dead peer may put
-     * off for good, so at most {@link #PROOF_PATIENCE_MILLIS} after it serves.
+     * Runs the task on a thread of its own, and keeps the node from reporting itself ready until it ends. It shares
+     * processors with the node, so it begins once the node has compared its replicas with its peers'. A dead peer may
+     * put that off for good, so it waits at most {@link #PROOF_PATIENCE_MILLIS} after the node serves.
      */
-    public void afterProof(Runnable task) {
-        var _ = serving.thenRun(() -> awaitProof(PROOF_PATIENCE_MILLIS, task));
+    public void warmUp(Runnable task) {
+        node.setWarmingUp(true);
+        Thread thread = Thread.ofPlatform().name("warm-up").daemon().unstarted(() -> {
+            try {
+                task.run();
+            } catch (RuntimeException | AssertionError e) {
+                LOG.warn("The warm-up failed. That is a bug, but costs this node only speed", e);
+            } finally {
+                node.setWarmingUp(false);
+            }
+        });
+        var _ = serving.thenRun(() -> awaitProof(PROOF_PATIENCE_MILLIS, thread::start));
     }
 
     private void awaitProof(long leftMillis, Runnable task) {

@@ -94,7 +94,13 @@ class CommandLineTest {
         assertThat(json("wave list").at("/waves/0/id")).isEqualTo(wave.get("id"));
         assertThat(json("stream info chat/1").get("replicas").findValuesAsString("end"))
                 .containsExactly("3", "3", "3");
-        assertThat(json("node safe-to-restart node-1").get("safe").asBoolean()).isTrue();
+        eventually(
+                "node-1 may restart",
+                () -> run("node safe-to-restart node-1").out().startsWith("Safe."));
+        assertThat(json("node safe-to-restart node-1 --allow-unreplicated")
+                        .get("unreplicated")
+                        .asInt())
+                .isZero();
         assertThat(json("registry members").get("members")).hasSize(3);
         assertThat(json("settings --grace-seconds 600").get("grace_seconds").asInt())
                 .isEqualTo(600);

@@ -2,9 +2,11 @@ package io.streamlift.cli.cluster;
 
 import io.streamlift.cli.serve.RunNodeCommand;
 import io.streamlift.cli.session.Output;
+import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
 import io.streamlift.cli.wave.Cap;
 import io.streamlift.cli.wave.Watch;
+import io.streamlift.client.BlockingClient;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
@@ -22,7 +24,15 @@ import picocli.CommandLine.Parameters;
 @Command(name = "node", header = "Run a storage node, or look after the cluster's.", subcommands = RunNodeCommand.class)
 public final class NodeCommand {
     record Listing(
-            List<Entry> nodes, List<Long> streamsByFactor, long syncing, long degraded, long waiting, long lost) {}
+            boolean healthy,
+            List<Entry> nodes,
+            List<Long> streamsByFactor,
+            long syncing,
+            long degraded,
+            long waiting,
+            long lost) {}
+
+    record Verdict(boolean safe, long unreplicated, long atRisk, String reason) {}
 
     record Entry(
             int id,
@@ -31,6 +41,7 @@ public final class NodeCommand {
             String state,
             boolean draining,
             boolean proven,
+            String readiness,
             String address,
             String http,
             long replicas,
@@ -47,6 +58,7 @@ public final class NodeCommand {
                     Output.word(info.state()),
                     node.draining(),
                     node.proven(),
+                    Output.word(node.readiness()),
                     info.address(),
                     info.http(),
                     node.replicas(),
@@ -57,7 +69,8 @@ public final class NodeCommand {
         }
 
         List<?> cells() {
-            String notes = (draining ? ", draining" : "") + (state.equals("up") && !proven ? ", unproven" : "");
+            String notes = (draining ? ", draining" : "")
+                    + (state.equals("up") && !readiness.equals("ready") ? ", " + readiness : "");
             return List.of(
                     id,
                     name,
@@ -73,8 +86,10 @@ public final class NodeCommand {
 
     @Command(
             header = "List the nodes, and count the streams.",
-            description = "A node is unproven from a crash until it has compared its replicas with its peers. Retired"
-                    + " nodes are shown while any stream still lists them.")
+            description =
+                    "A node that is up may not be ready to stand in for a peer: it is unproven (after a restart),"
+                            + " unreachable for some peer, catching up, or backlogged. The cluster is healthy if every process is up and"
+                            + " ready, and no stream is degraded, waiting or lost. Retired nodes are shown while any stream lists them.")
     void list(@Mixin Target target, @Mixin Output output) {
         ClusterStatus status = target.ask(new AdminRequest.Status(), RegistryReply.Cluster.class)
                 .status();
@@ -88,11 +103,19 @@ public final class NodeCommand {
                 .mapToObj(index -> String.format(Locale.ROOT, ", %,d at factor %d", byFactor.get(index), index + 1))
                 .collect(Collectors.joining());
         output.print(
-                new Listing(nodes, byFactor, status.syncing(), status.degraded(), status.waiting(), status.lost()),
+                new Listing(
+                        status.isHealthy(),
+                        nodes,
+                        byFactor,
+                        status.syncing(),
+                        status.degraded(),
+                        status.waiting(),
+                        status.lost()),
                 String.format(
                         Locale.ROOT,
-                        "%s%n%n%,d streams%s; %,d moving, %,d degraded, %,d waiting, %,d lost",
+                        "%s%n%nThe cluster is %s.%n%,d streams%s; %,d moving, %,d degraded, %,d waiting, %,d lost",
                         Output.table("ID,NAME,ZONE,STATE,ADDRESS,REPLICAS,LEADS,USED,FREE", nodes, Entry::cells),
+                        status.isHealthy() ? "healthy" : "not healthy",
                         status.streams(),
                         factors,
                         status.syncing(),
@@ -129,10 +152,28 @@ public final class NodeCommand {
         output.print(done, done.message());
     }
 
-    @Command(name = "safe-to-restart", header = "Say whether every stream would go on without a node. Exits 1 if not.")
-    int safeToRestart(@Parameters(paramLabel = "NODE") String node, @Mixin Target target, @Mixin Output output) {
-        var safety = target.ask(new AdminRequest.CheckRestart(node), RegistryReply.RestartSafety.class);
-        output.print(safety, (safety.safe() ? "Safe. " : "Not safe. ") + safety.reason());
-        return safety.safe() ? 0 : 1;
+    @Command(
+            name = "safe-to-restart",
+            header = "Say whether every stream would go on without a node. Exits 1 if not.",
+            description = "It is safe if the other members of each of its streams are up, proven, caught up and free of"
+                    + " a backlog, and have reached each other since this command began.")
+    int safeToRestart(
+            @Parameters(paramLabel = "NODE") String node,
+            @Option(
+                            names = "--allow-unreplicated",
+                            description = "Accept that its streams at factor 1 or 2 wait for as long as it is down.")
+                    boolean allowUnreplicated,
+            @Mixin Target target,
+            @Mixin Output output) {
+        try (Session session = target.connect()) {
+            RegistryReply.RestartSafety safety =
+                    BlockingClient.await(session.client().admin().checkRestart(node));
+            boolean safe = safety.isSafe(allowUnreplicated);
+            String hint = !safe && safety.isSafe(true) ? " To accept that, add --allow-unreplicated." : "";
+            output.print(
+                    new Verdict(safe, safety.unreplicated(), safety.atRisk(), safety.reason()),
+                    (safe ? "Safe. " : "Not safe. ") + safety.reason() + hint);
+            return safe ? 0 : 1;
+        }
     }
 }

@@ -10,7 +10,6 @@ import io.streamlift.sim.rehearsal.Rehearsal;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -100,18 +99,10 @@ public final class RunNodeCommand implements Callable<Integer> {
                 cacheMib << 20,
                 tls,
                 faultFile));
-        server.start();
         if (!noWarmUp) {
-            // It shares nothing with the node but code and processors, so it goes after the node's recovery, and the
-            // node would outlive its failure.
-            Thread warmUp = Thread.ofPlatform()
-                    .name("warm-up")
-                    .daemon()
-                    .uncaughtExceptionHandler((_, cause) -> LoggerFactory.getLogger(Rehearsal.class)
-                            .warn("The warm-up failed. That is a bug, but costs this node only speed", cause))
-                    .unstarted(Rehearsal::play);
-            server.afterProof(warmUp::start);
+            server.warmUp(Rehearsal::play);
         }
+        server.start();
         ServerOptions.untilSignalled(server::stop);
         return 0;
     }

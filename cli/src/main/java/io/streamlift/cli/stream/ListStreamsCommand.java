@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
-import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
@@ -14,8 +13,6 @@ import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.server.inspect.ReplicaReport;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -64,24 +61,7 @@ final class ListStreamsCommand implements Runnable {
             String why) {}
 
     /** A stream, with what the registry and its nodes say of it. */
-    private record Finding(StreamEntry stream, String why, List<ReplicaReport> replicas) {
-        boolean hasMajority() {
-            return replicas.stream().filter(ReplicaReport::votes).count()
-                    > stream.record().factor() / 2;
-        }
-
-        List<String> awaited() {
-            Set<String> awaited = new TreeSet<>();
-            for (ReplicaReport replica : replicas) {
-                if (replica.waitsFor() != null) {
-                    awaited.addAll(replica.waitsFor());
-                } else if (!replica.state().equals("retired") && !replica.role().equals("sync")) {
-                    awaited.add(replica.node());
-                }
-            }
-            return List.copyOf(awaited);
-        }
-    }
+    private record Finding(StreamEntry stream, String why, List<ReplicaReport> replicas) {}
 
     @Override
     public void run() {
@@ -91,21 +71,17 @@ final class ListStreamsCommand implements Runnable {
         }
         try (Session session = target.connect()) {
             ClusterStatus status = session.status();
-            Consumer<Finding> printIfWaiting = found -> {
-                if (!found.hasMajority()) {
-                    print(status, found, "waiting", found.awaited());
-                }
-            };
             if (lost) {
                 each(session, status, in(StreamCondition.LOST), found -> print(status, found, "lost", List.of()));
             }
             if (waiting) {
-                each(session, status, in(StreamCondition.WAITING), printIfWaiting);
-                // The registry sees only who is up. A majority that is up but unproven waits as well.
-                if (status.nodes().stream()
-                        .anyMatch(node -> node.info().state() == NodeInfo.State.UP && !node.proven())) {
-                    each(session, status, in(StreamCondition.DEGRADED), printIfWaiting);
-                }
+                each(session, status, in(StreamCondition.WAITING), found -> {
+                    List<String> awaited =
+                            ReplicaReport.awaited(status, found.stream().record(), found.replicas());
+                    if (!awaited.isEmpty()) {
+                        print(status, found, "waiting", awaited);
+                    }
+                });
             }
             if (degraded) {
                 each(

@@ -96,9 +96,11 @@ public final class Operator implements AutoCloseable {
         return insist(() -> client.admin().send(request, reply));
     }
 
-    /** Waits until every process is up, every node is proven and every repair is done. Waves may go on. */
+    /** Waits until every process is up, every node is ready and every repair is done. Waves may go on. */
     public boolean awaitHealth() throws InterruptedException {
-        boolean healthy = eventually(() -> glance().filter(Operator::isHealthy).isPresent());
+        boolean healthy = eventually(() -> glance().filter(
+                        status -> isHealthy(status) && unready(status).isEmpty())
+                .isPresent());
         recorder.expect(Promise.RECOVERY, healthy, "the cluster is healthy again; it shows " + summary());
         return healthy;
     }
@@ -126,7 +128,7 @@ public final class Operator implements AutoCloseable {
         return glance().map(status -> "by factor " + status.streamsByFactor() + ", moving " + status.syncing()
                         + ", degraded " + status.degraded() + ", waiting " + status.waiting() + ", lost "
                         + status.lost()
-                        + ", down or unproven " + ailing(status))
+                        + ", down or unproven " + ailing(status) + ", not ready " + unready(status))
                 .orElse("no registry");
     }
 
@@ -179,6 +181,13 @@ public final class Operator implements AutoCloseable {
 
     private static boolean isHealthy(ClusterStatus status) {
         return status.degraded() == 0 && status.waiting() == 0 && ailing(status).isEmpty();
+    }
+
+    private static List<String> unready(ClusterStatus status) {
+        return status.nodes().stream()
+                .filter(node -> !node.isHealthy())
+                .map(node -> node.info().name() + " " + node.readiness())
+                .toList();
     }
 
     private static List<String> ailing(ClusterStatus status) {

@@ -6,8 +6,11 @@ import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.shard.Shard;
 import io.streamlift.node.stats.ActivityMeter;
 import io.streamlift.node.stats.NodeStats;
+import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.Activity;
+import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Traffic;
@@ -18,11 +21,18 @@ import io.streamlift.storage.NodeStorage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Keeps a running node in touch with the registry: it sends heartbeats and acts on the answers. */
 public final class Agent {
     private static final long HEARTBEAT_MILLIS = 500;
+
+    /** A heartbeat passes through every event loop, so it is this late if requests wait unseen in front of any of them. */
+    private static final long LATE_MILLIS = HEARTBEAT_MILLIS + 400;
+
+    /** Clients release their queues in bursts, and after a start they have yet to, so one quiet heartbeat says little. */
+    private static final int QUIET_HEARTBEATS = 4;
 
     /** Saving the identity flushes on the loop, so the registry's position is saved only now and then. */
     private static final long SAVE_MILLIS = 600_000;
@@ -38,7 +48,10 @@ public final class Agent {
     private final Sweeper sweeper;
     private final Reaper reaper;
     private final ActivityMeter activity;
+    private final BooleanSupplier warmingUp;
     private final UUID token;
+    private NodeHealth health = NodeHealth.UNKNOWN;
+    private int quietHeartbeats;
     private long sequence;
     private long journalPosition;
     private long registryPosition;
@@ -51,7 +64,9 @@ public final class Agent {
             NodeStats stats,
             Identity identity,
             RegistryReply.Booted booted,
+            BooleanSupplier warmingUp,
             Consumer<String> retired) {
+        this.warmingUp = warmingUp;
         this.shards = shards;
         this.home = shards.home();
         this.storage = storage;
@@ -70,7 +85,6 @@ public final class Agent {
 
     public void start() {
         comparison.tick();
-        sweeper.start();
         reaper.start();
         home.storage.scrub(this::mend);
         beat();
@@ -115,6 +129,7 @@ public final class Agent {
         home.host.schedule(HEARTBEAT_MILLIS, this::beat);
         comparison.tick();
         shunning.tick();
+        sweeper.tick(health);
         // A node whose disk has stalled is of no use to anyone, and should be given no work.
         if (!home.journal.isStalled()) {
             report(false, reply -> {
@@ -139,11 +154,13 @@ public final class Agent {
     private void report(boolean farewell, Consumer<RegistryReply> answered) {
         long number = ++sequence;
         NodeList shunned = shunning.report(number);
-        boolean proven = comparison.isComplete();
+        boolean compared = comparison.isComplete();
         long[] positions = new long[shards.count()];
         Traffic[] traffic = new Traffic[shards.count()];
+        NodeHealth[] healths = new NodeHealth[shards.count()];
         shards.ask(
                 (shard, done) -> {
+                    healths[shard.context().index] = shard.health();
                     positions[shard.context().index] = shard.context().journal.durablePosition();
                     traffic[shard.context().index] = shard.context().meter.traffic();
                     done.run();
@@ -153,19 +170,22 @@ public final class Agent {
                             journalPosition, Arrays.stream(positions).max().orElseThrow());
                     Witness disk = new Witness(home.self(), home.membership.boot(), journalPosition);
                     long viewVersion = home.membership.view().version();
+                    Activity lately = activity.take(home.nowMillis());
+                    noteHealth(Arrays.stream(healths).reduce(NodeHealth::plus).orElseThrow(), lately);
                     home.host.ask(
                             new NodeRequest.Heartbeat(
                                     disk,
                                     number,
                                     shunned,
                                     farewell,
-                                    proven,
+                                    compared,
+                                    health,
                                     viewVersion,
                                     registryPosition,
                                     storage.usedBytes(),
                                     storage.freeBytes(),
                                     Arrays.stream(traffic).reduce(Traffic.NONE, Traffic::plus),
-                                    activity.take(home.nowMillis())),
+                                    lately),
                             reply -> {
                                 if (reply instanceof RegistryReply.Pulse) {
                                     shunning.committed(number);
@@ -175,11 +195,22 @@ public final class Agent {
                 });
     }
 
+    private void noteHealth(NodeHealth ofShards, Activity lately) {
+        boolean quiet = !ofShards.backlogged() && lately.millis() < LATE_MILLIS && !warmingUp.getAsBoolean();
+        quietHeartbeats = quiet ? Math.min(QUIET_HEARTBEATS, quietHeartbeats + 1) : 0;
+        health = ofShards.withBacklog(quietHeartbeats < QUIET_HEARTBEATS);
+        home.stats.set(Stat.UNPROVEN_REPLICAS, health.unprovenReplicas());
+    }
+
     private void take(RegistryReply.Pulse pulse) {
         registryPosition = Math.max(registryPosition, pulse.registryPosition());
         ClusterView view = pulse.view();
         if (view != null) {
             shards.tell(shard -> shard.context().membership.offer(view));
+        }
+        RegistryReply.Probe probe = pulse.probe();
+        if (probe != null) {
+            shards.tell(shard -> shard.context().peers.probe(probe));
         }
         jobs.update(pulse.jobs());
         if (home.nowMillis() - savedMillis > SAVE_MILLIS) {

@@ -56,7 +56,11 @@ final class Comparison {
         for (int peer : List.copyOf(cursors.keySet())) {
             Cursor cursor = requireNonNull(cursors.get(peer));
             if (home.membership.view().isRetired(peer)) {
-                finish(peer);
+                // A page that is open may still leave replicas in doubt, and none may be after the comparison has
+                // ended.
+                if (cursor.pagesOpen == 0) {
+                    finish(peer);
+                }
             } else if (home.nowMillis() - cursor.askedMillis >= RESEND_MILLIS) {
                 ask(peer, cursor);
             }

@@ -1,6 +1,7 @@
 package io.streamlift.node.agent;
 
 import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.SealedState;
 import org.jspecify.annotations.Nullable;
@@ -14,25 +15,36 @@ final class Sweeper {
     private static final long PAGE_PAUSE_MILLIS = 10;
     private static final long PASS_PAUSE_MILLIS = 2_000;
 
-    /** Passes that skip no stream follow a peer's return for this long, by when all it missed has been sealed. */
+    /** Passes that skip no stream follow a peer's return for this long, in case the first one's messages are lost. */
     private static final long THOROUGH_MILLIS = 15_000;
 
     private final Shards shards;
     private final ShardContext home;
     private long returnsSeen = -1;
     private long thoroughUntilMillis;
+    private long dueMillis = Long.MIN_VALUE;
+    private boolean sweeping;
 
     Sweeper(Shards shards) {
         this.shards = shards;
         this.home = shards.home();
     }
 
-    void start() {
+    /** Begins a sweep if none is under way, and if one is due or the last report named trouble that may have ended. */
+    void tick(NodeHealth reported) {
+        boolean wanted = home.nowMillis() >= dueMillis
+                || !reported.isProven()
+                || !reported.lagging().isEmpty();
+        if (sweeping || !wanted) {
+            return;
+        }
+        sweeping = true;
         if (home.peers.returns() != returnsSeen) {
             returnsSeen = home.peers.returns();
             thoroughUntilMillis = home.nowMillis() + THOROUGH_MILLIS;
         }
-        page(null, home.nowMillis() < thoroughUntilMillis);
+        boolean thorough = home.nowMillis() < thoroughUntilMillis;
+        shards.ask((shard, ready) -> shard.auditor().beginSweep(ready), () -> page(null, thorough));
     }
 
     private void page(@Nullable StreamName after, boolean thorough) {
@@ -45,10 +57,16 @@ final class Sweeper {
                         (shard, share, done) -> shard.auditor().settle(share, thorough, done),
                         () -> {
                             if (states.size() < PAGE) {
-                                home.host.schedule(PASS_PAUSE_MILLIS, this::start);
+                                finish();
                             } else {
                                 home.host.schedule(PAGE_PAUSE_MILLIS, () -> page(states.getLast().stream(), thorough));
                             }
                         }));
+    }
+
+    private void finish() {
+        shards.tell(shard -> shard.auditor().endSweep());
+        sweeping = false;
+        dueMillis = home.nowMillis() + PASS_PAUSE_MILLIS;
     }
 }

@@ -52,6 +52,11 @@ public final class Membership {
         }
     }
 
+    /** The peers that the node has yet to compare its replicas with. */
+    public NodeList uncompared() {
+        return toCompare;
+    }
+
     /** Notes that every replica which differs from this peer's has been marked as doubted. */
     public void compared(int peer) {
         toCompare = toCompare.filter(node -> node != peer);

@@ -7,11 +7,14 @@ import io.streamlift.node.peer.Sender;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.RegistryReply.Probe;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -40,6 +43,9 @@ public final class Peers {
         long echoedMillis = Long.MIN_VALUE;
         long changedAt = -WATCH_MILLIS;
 
+        /** The value of {@link #returns} when it last came back. */
+        long lastReturn;
+
         Peer(int id) {
             this.id = id;
         }
@@ -58,6 +64,8 @@ public final class Peers {
     private long awakeMillis;
 
     private long returns;
+    private Probe probe = Probe.NONE;
+    private long probedMillis;
     private boolean closed;
 
     public Peers(Host host, Membership membership, Turn turn, Stats stats, int shard, Supplier<Sender> self) {
@@ -130,6 +138,41 @@ public final class Peers {
         return returns;
     }
 
+    /** The peers that have come back since {@link #returns} gave that number. They may have missed anything. */
+    public NodeList returnedSince(long earlierReturns) {
+        return select(peer -> peer.lastReturn > earlierReturns);
+    }
+
+    /** The peers that are known not to be alive. Asking does not keep any watched. */
+    public NodeList unreachable() {
+        return select(peer -> peer.down || peer.shunned);
+    }
+
+    /** Starts pinging the probe's peers, even if the shard has no dealings with them just now. */
+    public void probe(Probe newer) {
+        if (newer.number() > probe.number()) {
+            probe = newer;
+            probedMillis = turn.nowMillis();
+            newer.peers().stream().forEach(this::watch);
+        }
+    }
+
+    public long probeNumber() {
+        return probe.number();
+    }
+
+    /** The peers of the last probe that have answered a ping sent after it began. */
+    public NodeList reached() {
+        return probe.peers().filter(node -> peer(node).echoedMillis > probedMillis);
+    }
+
+    private NodeList select(Predicate<Peer> test) {
+        return NodeList.of(byId.values().stream()
+                .filter(peer -> test.test(peer) && !membership.view().isRetired(peer.id))
+                .mapToInt(peer -> peer.id)
+                .toArray());
+    }
+
     public boolean isCongested(int node) {
         return host.backlogBytes(node) > CONGESTED_BYTES;
     }
@@ -154,7 +197,7 @@ public final class Peers {
         if (peer.down && !membership.view().isRetired(node)) {
             peer.down = false;
             peer.changedAt = awakeMillis;
-            returns++;
+            peer.lastReturn = ++returns;
         }
     }
 
@@ -166,7 +209,9 @@ public final class Peers {
         Peer peer = peer(node);
         peer.shunned = shunned;
         peer.changedAt = awakeMillis;
-        returns += shunned ? 0 : 1;
+        if (!shunned) {
+            peer.lastReturn = ++returns;
+        }
     }
 
     public void tick(long elapsedMillis) {
@@ -175,14 +220,14 @@ public final class Peers {
             if (membership.view().isRetired(peer.id)) {
                 lose(peer);
             } else if (peer.down || awakeMillis < peer.watchedUntil) {
-                probe(peer);
+                ping(peer);
             } else {
                 peer.unansweredSince = -1;
             }
         }
     }
 
-    private void probe(Peer peer) {
+    private void ping(Peer peer) {
         if (!peer.down && peer.unansweredSince >= 0 && awakeMillis - peer.unansweredSince >= DOWN_AFTER_MILLIS) {
             lose(peer);
         }

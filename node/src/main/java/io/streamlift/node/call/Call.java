@@ -102,7 +102,7 @@ public sealed class Call permits Subscription {
 
     final void release() {
         if (heldBytes > 0) {
-            caller.intake.release(heldBytes);
+            caller.intake.release(heldBytes, arrivedNanos);
             heldBytes = 0;
         }
     }

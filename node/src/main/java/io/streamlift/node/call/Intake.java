@@ -35,6 +35,7 @@ public final class Intake {
     final Turn turn;
     private final Replies replies;
     private final long limitBytes;
+    private final SlowCalls slowCalls;
     private long heldBytes;
     private int subscriptions;
     private int openCalls;
@@ -47,6 +48,7 @@ public final class Intake {
         this.stats = stats;
         this.limitBytes = limitBytes;
         this.tickedMillis = turn.nowMillis();
+        this.slowCalls = new SlowCalls(turn.nowNanos());
     }
 
     public Caller caller(ClientLink link) {
@@ -62,6 +64,7 @@ public final class Intake {
                 };
         heldBytes += bytes;
         openCalls++;
+        slowCalls.arrived();
         return request instanceof Request.Subscribe subscribe
                 ? new Subscription(caller, subscribe, turn.nowNanos(), bytes)
                 : new Call(caller, request, turn.nowNanos(), bytes);
@@ -79,6 +82,12 @@ public final class Intake {
         long now = turn.nowMillis();
         latelyAdmitted *= StrictMath.exp((tickedMillis - now) / MEMORY_MILLIS);
         tickedMillis = now;
+        slowCalls.tick(turn.nowNanos(), openCalls);
+    }
+
+    /** Whether more than a few requests have been kept waiting since this was last asked. */
+    public boolean wasSlow() {
+        return slowCalls.takeVerdict();
     }
 
     public long heldBytes() {
@@ -94,7 +103,8 @@ public final class Intake {
         stats.set(Stat.SUBSCRIPTIONS, subscriptions);
     }
 
-    void release(int bytes) {
+    void release(int bytes, long arrivedNanos) {
+        slowCalls.ended(arrivedNanos);
         heldBytes -= bytes;
         openCalls--;
     }

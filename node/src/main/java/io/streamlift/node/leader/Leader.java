@@ -126,6 +126,11 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         return canvass == null;
     }
 
+    /** Whether the member is known to be keeping up with the log. */
+    public boolean isSynced(int member) {
+        return term != null && term.members().isSynced(member);
+    }
+
     public boolean isElected() {
         return term != null;
     }

@@ -197,7 +197,12 @@ public final class ReplicaState {
                 || isRecordInDoubt()
                 || promised.epoch() < record.epoch()
                 || !waitsFor.isEmpty()
-                || (promiseIsOwn && !inSync && record.factor() > 1);
+                || mayHaveLaggingMembers();
+    }
+
+    /** Whether this node was the last to lead, and has not seen every member hold its whole log since that last grew. */
+    public boolean mayHaveLaggingMembers() {
+        return promiseIsOwn && !inSync && record.factor() > 1;
     }
 
     /** Whether the registry may have made, or may yet make, a change of retention in this epoch. */

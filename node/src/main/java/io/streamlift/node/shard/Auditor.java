@@ -1,26 +1,82 @@
 package io.streamlift.node.shard;
 
+import io.streamlift.node.leader.Leader;
 import io.streamlift.node.leader.Leaders;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.log.Summary;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.SealedState;
 import java.util.List;
 
-/** Finds, among replicas that nobody is asking for, those that are behind, in doubt or half moved, and sees to them. */
+/**
+ * One shard's part of anti-entropy. Among replicas that nobody is asking for, it finds those that are behind, in doubt
+ * or half moved, sees to them, and keeps count of them for the node's heartbeats.
+ */
 public final class Auditor {
     /** Doubted replicas beyond this many are left for the sweep, which finds them once they are sealed. */
     private static final int MAX_WAITING = 20_000;
 
+    /** What one sweep over the unsettled replicas found. It speaks only for what had happened before it began. */
+    private static final class Findings {
+        final NodeList uncompared;
+        final long peerReturns;
+        long unprovenReplicas;
+        NodeList witnesses = NodeList.EMPTY;
+        NodeList lagging = NodeList.EMPTY;
+
+        Findings(ShardContext shard) {
+            uncompared = shard.membership.uncompared();
+            peerReturns = shard.peers.returns();
+        }
+    }
+
     private final ShardContext shard;
     private final Leaders leaders;
+    private Findings current;
+    private Findings last;
+    private boolean audited;
 
     Auditor(ShardContext shard, Leaders leaders) {
         this.shard = shard;
         this.leaders = leaders;
+        current = new Findings(shard);
+        last = current;
+    }
+
+    /**
+     * Only a comparison leaves replicas unproven, and a replica lags mostly because its node was away. So if either has
+     * ended since the last sweep, what is in memory is sealed first, or the sweep would not see it.
+     */
+    public void beginSweep(Runnable ready) {
+        current = new Findings(shard);
+        if (audited && current.uncompared.equals(last.uncompared) && current.peerReturns == last.peerReturns) {
+            ready.run();
+        } else {
+            shard.sealer.sealAll(ready);
+        }
+    }
+
+    public void endSweep() {
+        last = current;
+        audited = true;
+    }
+
+    public NodeHealth health() {
+        return new NodeHealth(
+                audited,
+                last.uncompared,
+                last.unprovenReplicas,
+                last.witnesses,
+                last.lagging.union(shard.peers.returnedSince(last.peerReturns)),
+                shard.peers.unreachable(),
+                false,
+                shard.peers.probeNumber(),
+                shard.peers.reached());
     }
 
     /**
@@ -54,10 +110,12 @@ public final class Auditor {
     public void settle(List<SealedState> states, boolean evenIfDegraded, Runnable done) {
         Runnable one = Countdown.of(states.size(), done);
         for (SealedState sealed : states) {
-            StreamRecord record = Summary.of(sealed.stream(), sealed.state()).record();
-            if (evenIfDegraded || record.isMoving() || record.quorum().all(shard.peers::isAlive)) {
+            ReplicaState state = ReplicaState.of(sealed.stream(), sealed.state());
+            StreamRecord record = state.record();
+            if (evenIfDegraded || record.isMoving() || record.quorum().all(shard.peers::isAlive) || isProvable(state)) {
                 shard.cache.with(sealed.stream(), replica -> settle(replica, one));
             } else {
+                countIfUnproven(state);
                 one.run();
             }
         }
@@ -70,15 +128,46 @@ public final class Auditor {
             // Everyone it waited for has left the record, or been retired.
             shard.replicas.prove(replica);
         }
+        countIfUnproven(state);
+        noteLaggingMembers(replica);
         if (state.record().isMoving()) {
             shard.refresh(replica.stream());
-        } // A sync node can only wait, and a leader in mid-move is at work already.
+        }
+        // A sync node can only wait, and a leader in mid-move is at work already.
         boolean inHand = !state.record().quorum().contains(shard.self())
                 || (state.record().isMoving() && Leaders.of(replica) != null);
         if (state.isUnsettled() && !inHand) {
             attend(replica.stream(), done);
         } else {
             done.run();
+        }
+    }
+
+    /** A lost stream can have no round, and its replicas will never vote again. */
+    private boolean isUnproven(ReplicaState state) {
+        return !state.waitsFor().isEmpty() && !shard.membership.view().isLost(state.record());
+    }
+
+    private boolean isProvable(ReplicaState state) {
+        return isUnproven(state) && shard.membership.needs(state).all(shard.peers::isAlive);
+    }
+
+    private void countIfUnproven(ReplicaState state) {
+        if (isUnproven(state)) {
+            current.unprovenReplicas++;
+            current.witnesses = current.witnesses.union(state.waitsFor());
+        }
+    }
+
+    /** With a member down a leader never finds them all in sync, and so cannot tell which of the others are. */
+    private void noteLaggingMembers(Replica replica) {
+        NodeList quorum = replica.record().quorum();
+        if (replica.state().mayHaveLaggingMembers()
+                && quorum.contains(shard.self())
+                && quorum.all(shard.peers::isAlive)) {
+            Leader leader = Leaders.of(replica);
+            current.lagging = current.lagging.union(
+                    quorum.filter(member -> member != shard.self() && (leader == null || !leader.isSynced(member))));
         }
     }
 

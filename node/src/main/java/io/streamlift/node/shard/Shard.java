@@ -19,6 +19,7 @@ import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.registry.NodeHealth;
 import java.util.List;
 
 /** The streams of one event loop. Every method must be called on that loop. */
@@ -73,6 +74,11 @@ public final class Shard {
 
     public Trimmer trimmer() {
         return trimmer;
+    }
+
+    /** To be asked once for each heartbeat. Its backlog is only that of the time since the last. */
+    public NodeHealth health() {
+        return auditor.health().withBacklog(intake.wasSlow());
     }
 
     public Caller caller(ClientLink link) {

@@ -65,7 +65,8 @@ public enum Stat {
     SUBSCRIPTIONS(true),
     MOVES_OPEN(true),
     COPY_BUDGET_BYTES_PER_SECOND(true),
-    PEERS_TO_COMPARE(true);
+    PEERS_TO_COMPARE(true),
+    UNPROVEN_REPLICAS(true);
 
     private final boolean gauge;
 

@@ -62,8 +62,11 @@ public sealed interface AdminRequest extends RegistryRequest {
      */
     record Retire(String node, boolean force) implements AdminRequest {}
 
-    /** Answered {@code RestartSafety}. */
-    record CheckRestart(String node) implements AdminRequest {}
+    /** Has the node and its peers test their links and report afresh. Answered {@code Probe}. */
+    record ProbePeers(String node) implements AdminRequest {}
+
+    /** Judges a restart of the node by the reports on the probe with that number. Answered {@code RestartSafety}. */
+    record CheckRestart(String node, long probe) implements AdminRequest {}
 
     /** Answered {@code Streams}, in name order. */
     record ListStreams(StreamCondition condition, @Nullable StreamName after, int limit) implements AdminRequest {}

@@ -17,6 +17,7 @@ import io.streamlift.protocol.registry.AdminRequest.ListStreamsOn;
 import io.streamlift.protocol.registry.AdminRequest.ListTokens;
 import io.streamlift.protocol.registry.AdminRequest.ListWaves;
 import io.streamlift.protocol.registry.AdminRequest.PauseWave;
+import io.streamlift.protocol.registry.AdminRequest.ProbePeers;
 import io.streamlift.protocol.registry.AdminRequest.Rebalance;
 import io.streamlift.protocol.registry.AdminRequest.Recover;
 import io.streamlift.protocol.registry.AdminRequest.RemoveMember;
@@ -58,7 +59,11 @@ final class AdminRequestCodec {
             out.string(retire.node());
             out.bool(retire.force());
         });
-        codec.add(36, CheckRestart.class, in -> new CheckRestart(in.string()), (ask, out) -> out.string(ask.node()));
+        codec.add(36, CheckRestart.class, in -> new CheckRestart(in.string(), in.varlong()), (ask, out) -> {
+            out.string(ask.node());
+            out.varint(ask.probe());
+        });
+        codec.add(100, ProbePeers.class, in -> new ProbePeers(in.string()), (ask, out) -> out.string(ask.node()));
         codec.add(37, AddMember.class, in -> new AddMember(in.string()), (add, out) -> out.string(add.name()));
         codec.add(
                 38,

@@ -1,13 +1,15 @@
 package io.streamlift.protocol.registry;
 
 import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.UUID;
 
 /**
- * The whole cluster at a glance. The last four counts are those of {@link StreamCondition}.
+ * The whole cluster at a glance. The last four counts are those of {@link StreamCondition}; {@code waiting} is an upper
+ * bound while any node is unproven.
  *
  * @param nodes every node there has ever been, by id; a retired one may share its name with its successor
  * @param streamsByFactor the streams at factor {@code n} are counted at index {@code n - 1}
@@ -26,7 +28,8 @@ public record ClusterStatus(
     /**
      * One node, as of its last heartbeat.
      *
-     * @param proven whether it has compared its replicas with its peers since it started
+     * @param readiness means something only while the node is up
+     * @param unreachable the peers that it has lost touch with
      * @param replicas how many records list it
      * @param leads how many of those have it as their preferred leader
      * @param toDrop how many copies it has yet to drop
@@ -34,17 +37,29 @@ public record ClusterStatus(
     public record NodeStatus(
             NodeInfo info,
             boolean draining,
-            boolean proven,
+            Readiness readiness,
+            NodeList unreachable,
             long replicas,
             long leads,
             long toDrop,
             long usedBytes,
             long freeBytes) {
+        public boolean proven() {
+            return readiness != Readiness.UNPROVEN;
+        }
+
+        /** Whether the node is up and ready, or is retired and so owes nothing. */
+        public boolean isHealthy() {
+            return info.state() == NodeInfo.State.RETIRED
+                    || (info.state() == NodeInfo.State.UP && readiness == Readiness.READY);
+        }
+
         static NodeStatus read(WireReader in) {
             return new NodeStatus(
                     NodeInfo.read(in),
                     in.bool(),
-                    in.bool(),
+                    in.oneOf(Readiness.values()),
+                    NodeList.read(in),
                     in.varlong(),
                     in.varlong(),
                     in.varlong(),
@@ -55,7 +70,8 @@ public record ClusterStatus(
         void write(WireWriter out) {
             info.write(out);
             out.bool(draining);
-            out.bool(proven);
+            out.u8(readiness.ordinal());
+            unreachable.write(out);
             out.varint(replicas);
             out.varint(leads);
             out.varint(toDrop);
@@ -85,6 +101,15 @@ public record ClusterStatus(
 
     public long streams() {
         return streamsByFactor.stream().mapToLong(Long::longValue).sum();
+    }
+
+    /** Whether every stream serves, and any one process could fail now at no more cost than a failover. */
+    public boolean isHealthy() {
+        return degraded == 0
+                && waiting == 0
+                && lost == 0
+                && nodes.stream().allMatch(NodeStatus::isHealthy)
+                && members.stream().allMatch(MemberStatus::up);
     }
 
     public ClusterStatus withMembers(List<MemberStatus> current) {

@@ -43,7 +43,8 @@ public sealed interface NodeRequest extends RegistryRequest {
      * @param shunned the peers the node has had no dealings with since this position, and will have none with until a
      *     later heartbeat without them is committed
      * @param farewell marks the last heartbeat of a boot, after which the node does nothing
-     * @param proven whether the node has compared its replicas with every peer it had to
+     * @param compared whether the node has compared its replicas with every peer it had to, so that after a farewell
+     *     it need not do so again; replicas that differed may still be unproven, which {@code health} tells
      * @param registryPosition the highest the node has seen; a registry leader that is behind it has lost data
      */
     record Heartbeat(
@@ -51,7 +52,8 @@ public sealed interface NodeRequest extends RegistryRequest {
             long sequence,
             NodeList shunned,
             boolean farewell,
-            boolean proven,
+            boolean compared,
+            NodeHealth health,
             long viewVersion,
             long registryPosition,
             long usedBytes,

@@ -128,6 +128,7 @@ final class NodeRequestCodec {
                 NodeList.read(in),
                 in.bool(),
                 in.bool(),
+                NodeHealth.read(in),
                 in.varlong(),
                 in.varlong(),
                 in.varlong(),
@@ -141,7 +142,8 @@ final class NodeRequestCodec {
         out.varint(beat.sequence());
         beat.shunned().write(out);
         out.bool(beat.farewell());
-        out.bool(beat.proven());
+        out.bool(beat.compared());
+        beat.health().write(out);
         out.varint(beat.viewVersion());
         out.varint(beat.registryPosition());
         out.varint(beat.usedBytes());

@@ -5,6 +5,8 @@ import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,18 +25,34 @@ public sealed interface RegistryReply {
      * The node may start.
      *
      * @param toCompare the peers it must compare replicas with before it trusts its disk: every node that shares a
-     *     record with it, less the shunned; none after a proven farewell
+     *     record with it, less the shunned; none after a farewell that followed a complete comparison
      * @param shunned as of its last heartbeat
      */
     record Booted(int node, int boot, NodeList toCompare, NodeList shunned, ClusterView view)
             implements RegistryReply {}
 
-    /** Answers a heartbeat. {@code view} is null if the node's is current. */
+    /** Answers a heartbeat. {@code probe} and {@code view} are null if the node's are current. */
     record Pulse(
             long registryPosition,
             long tokensVersion,
             List<Job> jobs,
-            @Nullable ClusterView view) implements RegistryReply {}
+            @Nullable Probe probe,
+            @Nullable ClusterView view)
+            implements RegistryReply {}
+
+    /** Asks a node to ping these peers, and to report in its heartbeats which have answered. Later probes have higher numbers. */
+    record Probe(long number, NodeList peers) implements RegistryReply {
+        public static final Probe NONE = new Probe(0, NodeList.EMPTY);
+
+        public static Probe read(WireReader in) {
+            return new Probe(in.varlong(), NodeList.read(in));
+        }
+
+        public void write(WireWriter out) {
+            out.varint(number);
+            peers.write(out);
+        }
+    }
 
     record Records(List<StreamRecord> records) implements RegistryReply {}
 
@@ -62,8 +80,19 @@ public sealed interface RegistryReply {
     /** A sentence for each stream that was asked about, in order. */
     record Explanations(List<String> sentences) implements RegistryReply {}
 
-    /** Whether stopping a node would leave every stream that has a majority now with one, and if not, why. */
-    record RestartSafety(boolean safe, long streamsInterrupted, String reason) implements RegistryReply {}
+    /**
+     * What stopping a node would do to its streams.
+     *
+     * @param pending whether reports on the probe are missing; until they come, their streams count as at risk
+     * @param unreplicated streams that have no majority without the node whatever the others do: those at factor 1 or
+     *     2, and lost ones
+     * @param atRisk streams at factor 3 or more with another member that is not ready to take over
+     */
+    record RestartSafety(boolean pending, long unreplicated, long atRisk, String reason) implements RegistryReply {
+        public boolean isSafe(boolean allowUnreplicated) {
+            return atRisk == 0 && (allowUnreplicated || unreplicated == 0);
+        }
+    }
 
     /** What an operator's request names does not exist: a wave or a token. */
     record NotFound(String reason) implements RegistryReply {}

@@ -10,6 +10,7 @@ import io.streamlift.protocol.registry.RegistryReply.Done;
 import io.streamlift.protocol.registry.RegistryReply.Estimate;
 import io.streamlift.protocol.registry.RegistryReply.Explanations;
 import io.streamlift.protocol.registry.RegistryReply.NotFound;
+import io.streamlift.protocol.registry.RegistryReply.Probe;
 import io.streamlift.protocol.registry.RegistryReply.Pulse;
 import io.streamlift.protocol.registry.RegistryReply.Recent;
 import io.streamlift.protocol.registry.RegistryReply.Records;
@@ -59,11 +60,13 @@ final class ReplyCodec {
                         in.varlong(),
                         in.varlong(),
                         in.list(ReplyCodec::readJob),
+                        in.bool() ? Probe.read(in) : null,
                         in.bool() ? ClusterView.read(in) : null),
                 (pulse, out) -> {
                     out.varint(pulse.registryPosition());
                     out.varint(pulse.tokensVersion());
                     out.list(pulse.jobs(), ReplyCodec::writeJob);
+                    Optionals.write(pulse.probe(), out, Probe::write);
                     Optionals.write(pulse.view(), out, ClusterView::write);
                 });
         codec.add(
@@ -116,10 +119,11 @@ final class ReplyCodec {
         codec.add(
                 39,
                 RestartSafety.class,
-                in -> new RestartSafety(in.bool(), in.varlong(), in.string()),
+                in -> new RestartSafety(in.bool(), in.varlong(), in.varlong(), in.string()),
                 (reply, out) -> {
-                    out.bool(reply.safe());
-                    out.varint(reply.streamsInterrupted());
+                    out.bool(reply.pending());
+                    out.varint(reply.unreplicated());
+                    out.varint(reply.atRisk());
                     out.string(reply.reason());
                 });
         codec.add(
@@ -127,6 +131,7 @@ final class ReplyCodec {
                 Explanations.class,
                 in -> new Explanations(in.list(WireReader::string)),
                 (reply, out) -> out.list(reply.sentences(), (sentence, to) -> to.string(sentence)));
+        codec.add(41, Probe.class, Probe::read, Probe::write);
         codec.add(48, Tokens.class, in -> new Tokens(in.varlong(), in.list(TokenInfo::read)), (reply, out) -> {
             out.varint(reply.version());
             out.list(reply.tokens(), TokenInfo::write);

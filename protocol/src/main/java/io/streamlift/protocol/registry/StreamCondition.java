@@ -1,10 +1,10 @@
 package io.streamlift.protocol.registry;
 
-/** What can be the matter with a stream. The first three exclude each other; a stream that is not lost may also be moving. */
+/** What can be the matter with a stream. A lost stream is nothing else; any other may be in several conditions. */
 public enum StreamCondition {
     /** A member of its quorum is down or retired, but a majority is up. */
     DEGRADED,
-    /** Too few of its quorum are up to serve it, but enough of them may come back. */
+    /** It may be unable to serve until a node comes back: too few of its quorum are up, in touch and proven. */
     WAITING,
     /** So many of its quorum are retired that no majority can form again. */
     LOST,

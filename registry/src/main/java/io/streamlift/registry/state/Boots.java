@@ -4,6 +4,7 @@ import static io.streamlift.registry.state.Rejection.require;
 
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.registry.NodeRequest.Boot;
 import io.streamlift.protocol.registry.NodeRequest.Heartbeat;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -112,9 +113,10 @@ final class Boots {
     private void issueBoot(NodeEntry node, Boot boot) {
         node.boot++;
         node.attempt = boot.attempt();
-        node.bootedProven = node.farewell && node.proven;
+        node.bootedCompared = node.farewell && node.compared;
         node.farewell = false;
-        node.proven = node.bootedProven;
+        node.compared = node.bootedCompared;
+        node.health = NodeHealth.UNKNOWN;
         node.sequence = 0;
         roster.heardFrom(node.id());
         nodes.setInfo(
@@ -123,7 +125,7 @@ final class Boots {
 
     private Booted booted(NodeEntry node) {
         Set<Integer> peers = new TreeSet<>();
-        if (!node.bootedProven) {
+        if (!node.bootedCompared) {
             tables.census.forEach((shape, _) -> {
                 if (shape.lists(node.id())) {
                     shape.nodes().stream()
@@ -152,7 +154,8 @@ final class Boots {
             node.sequence = beat.sequence();
             node.shunned = beat.shunned();
             node.farewell = beat.farewell();
-            node.proven = beat.proven();
+            node.compared = beat.compared();
+            node.health = beat.health();
             node.traffic = beat.traffic();
             nodes.setDiskUse(id, beat.usedBytes(), beat.freeBytes());
             if (beat.farewell()) {
@@ -163,7 +166,11 @@ final class Boots {
         }
         boolean current = beat.viewVersion() == tables.globals.viewVersion;
         return new Pulse(
-                tables.globals.position, tables.tokens.version(), jobs.jobsOf(id), current ? null : nodes.view());
+                tables.globals.position,
+                tables.tokens.version(),
+                jobs.jobsOf(id),
+                beat.health().probe() < node.probe.number() ? node.probe : null,
+                current ? null : nodes.view());
     }
 
     /** Whether the statement is about the latest boot of a node that is not retired. */

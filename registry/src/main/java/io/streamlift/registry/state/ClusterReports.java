@@ -7,7 +7,6 @@ import io.streamlift.protocol.registry.AdminRequest.ListStreamsOn;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.ClusterStatus.NodeStatus;
 import io.streamlift.protocol.registry.RegistryReply.Cluster;
-import io.streamlift.protocol.registry.RegistryReply.RestartSafety;
 import io.streamlift.protocol.registry.RegistryReply.Streams;
 import io.streamlift.protocol.registry.StreamCondition;
 import io.streamlift.protocol.registry.StreamEntry;
@@ -20,7 +19,6 @@ import io.streamlift.registry.table.Tables;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** An operator's questions about the cluster, answered from the census wherever possible. */
 final class ClusterReports {
@@ -34,6 +32,7 @@ final class ClusterReports {
 
     /** Without the registry's members, which only the server knows. */
     Cluster status() {
+        Availability availability = new Availability(nodes);
         long[] replicas = new long[nodes.all().size() + 1];
         long[] leads = new long[replicas.length];
         long[] byFactor = new long[Limits.MAX_FACTOR];
@@ -46,7 +45,8 @@ final class ClusterReports {
                 .map(node -> new NodeStatus(
                         node.info,
                         node.draining,
-                        node.proven,
+                        availability.of(node.id()),
+                        node.health.unreachable(),
                         replicas[node.id()],
                         leads[node.id()],
                         node.toDrop,
@@ -61,37 +61,21 @@ final class ClusterReports {
                 statuses,
                 List.of(),
                 Arrays.stream(byFactor).boxed().toList(),
-                count(StreamCondition.MOVING),
-                count(StreamCondition.DEGRADED),
-                count(StreamCondition.WAITING),
-                count(StreamCondition.LOST)));
-    }
-
-    /** A peer that is still unproven does not count: with this node away it could form no majority. */
-    RestartSafety checkRestart(String name) {
-        int id = Rejection.requireNode(nodes, name).id();
-        Predicate<Shape> interrupted = shape -> nodes.isUp(id)
-                && shape.quorum().contains(id)
-                && shape.quorum().majority(nodes::isUp)
-                && !shape.quorum().majority(other -> other != id && nodes.isUp(other) && nodes.get(other).proven);
-        long all = tables.census.sum(interrupted);
-        long tooFewCopies =
-                tables.census.sum(interrupted.and(shape -> shape.quorum().size() < 3));
-        String reason = all == 0
-                ? "no stream needs '" + name + "' for its majority"
-                : all + " streams would wait for '" + name + "': " + tooFewCopies + " have a factor below 3, and "
-                        + (all - tooFewCopies) + " have another member that is down or has only just restarted";
-        return new RestartSafety(all == 0, all, reason);
+                count(StreamCondition.MOVING, availability),
+                count(StreamCondition.DEGRADED, availability),
+                count(StreamCondition.WAITING, availability),
+                count(StreamCondition.LOST, availability)));
     }
 
     Streams list(ListStreams request) {
         Rejection.require(request.limit() >= 1, "the limit must be at least 1");
         List<StreamEntry> found = new ArrayList<>();
-        if (count(request.condition()) == 0) {
+        Availability availability = new Availability(nodes);
+        if (count(request.condition(), availability) == 0) {
             return new Streams(found, null);
         }
         StreamName last = tables.records.scan(NameRange.ALL.after(request.after()), (stream, row) -> {
-            if (holds(request.condition(), Shape.of(row.record()))) {
+            if (holds(request.condition(), Shape.of(row.record()), availability)) {
                 found.add(new StreamEntry(stream, row.record()));
             }
             return found.size() < request.limit();
@@ -111,15 +95,17 @@ final class ClusterReports {
         return new Streams(found, last);
     }
 
-    private long count(StreamCondition condition) {
-        return tables.census.sum(shape -> holds(condition, shape));
+    private long count(StreamCondition condition, Availability availability) {
+        return condition == StreamCondition.WAITING
+                ? availability.countWaiting(tables.census)
+                : tables.census.sum(shape -> holds(condition, shape, availability));
     }
 
-    private boolean holds(StreamCondition condition, Shape shape) {
+    private boolean holds(StreamCondition condition, Shape shape, Availability availability) {
         NodeList quorum = shape.quorum();
         return switch (condition) {
             case DEGRADED -> quorum.majority(nodes::isUp) && !quorum.all(nodes::isUp);
-            case WAITING -> !quorum.majority(nodes::isUp) && !nodes.isLost(quorum);
+            case WAITING -> availability.mayWait(shape);
             case LOST -> nodes.isLost(quorum);
             case MOVING -> shape.isMoving() && !nodes.isLost(quorum);
         };

@@ -21,6 +21,7 @@ import io.streamlift.protocol.registry.AdminRequest.ListStreamsOn;
 import io.streamlift.protocol.registry.AdminRequest.ListTokens;
 import io.streamlift.protocol.registry.AdminRequest.ListWaves;
 import io.streamlift.protocol.registry.AdminRequest.PauseWave;
+import io.streamlift.protocol.registry.AdminRequest.ProbePeers;
 import io.streamlift.protocol.registry.AdminRequest.Rebalance;
 import io.streamlift.protocol.registry.AdminRequest.Recover;
 import io.streamlift.protocol.registry.AdminRequest.RemoveMember;
@@ -223,6 +224,7 @@ public final class Registry {
             case SetWaveCap(long id, long cap) -> waveCommands.setCap(id, cap);
             case SetDefaultFactor(int factor) -> clusterCommands.setDefaultFactor(factor);
             case SetGracePeriod(long millis) -> clusterCommands.setGracePeriod(millis);
+            case ProbePeers(String node) -> RestartCheck.probe(tables, node);
             case Retire retire -> clusterCommands.retire(retire);
             case Recover recover -> clusterCommands.recover(recover);
             case AddMember(String name) -> clusterCommands.invite(name);
@@ -240,7 +242,7 @@ public final class Registry {
             case FindWork find -> new WorkFinder(tables, waves, find).find();
             case Status _ -> reports.status();
             case GetActivity(int seconds) -> new RegistryReply.Recent(activity.last(seconds, tables.nodes::isUp));
-            case CheckRestart(String node) -> reports.checkRestart(node);
+            case CheckRestart(String node, long probe) -> RestartCheck.verdict(tables, node, probe);
             case ListStreams list -> reports.list(list);
             case ListStreamsOn list -> reports.listOn(list);
             case ListPending list -> waveCommands.pending(list);

@@ -2,6 +2,8 @@ package io.streamlift.registry.table;
 
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.NodeHealth;
+import io.streamlift.protocol.registry.RegistryReply.Probe;
 import io.streamlift.protocol.registry.Traffic;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
@@ -25,24 +27,28 @@ public final class NodeEntry {
     /** The start of the process that was given that number. */
     public UUID attempt = new UUID(0, 0);
 
-    /** Whether the boot before it ended in a proven farewell. */
-    public boolean bootedProven;
+    /** Whether the boot before it ended in a farewell, after a complete comparison. */
+    public boolean bootedCompared;
 
     /** The highest boot and position that anyone has reported of the disk. */
     public int witnessedBoot;
 
     public long witnessedPosition;
 
-    /** The highest heartbeat of this boot; the next three fields are from it. */
+    /** The highest heartbeat of this boot; the next four fields are from it. */
     public long sequence;
 
     public NodeList shunned = NodeList.EMPTY;
     public boolean farewell;
-    public boolean proven;
+    public boolean compared;
+    public NodeHealth health = NodeHealth.UNKNOWN;
     public long usedBytes;
     public long freeBytes;
     public Traffic traffic = Traffic.NONE;
     public Growth growth = Growth.NONE;
+
+    /** The latest that it has been asked to carry out. */
+    public Probe probe = Probe.NONE;
 
     /** By {@link Globals#nowMillis}. */
     public long heardMillis;
@@ -88,13 +94,15 @@ public final class NodeEntry {
         node.toDrop = in.varlong();
         node.boot = in.varint();
         node.attempt = in.uuid();
-        node.bootedProven = in.bool();
+        node.bootedCompared = in.bool();
         node.witnessedBoot = in.varint();
         node.witnessedPosition = in.varlong();
         node.sequence = in.varlong();
         node.shunned = NodeList.read(in);
         node.farewell = in.bool();
-        node.proven = in.bool();
+        node.compared = in.bool();
+        node.health = NodeHealth.read(in);
+        node.probe = Probe.read(in);
         node.usedBytes = in.varlong();
         node.freeBytes = in.varlong();
         node.traffic = Traffic.read(in);
@@ -112,13 +120,15 @@ public final class NodeEntry {
         out.varint(toDrop);
         out.varint(boot);
         out.uuid(attempt);
-        out.bool(bootedProven);
+        out.bool(bootedCompared);
         out.varint(witnessedBoot);
         out.varint(witnessedPosition);
         out.varint(sequence);
         shunned.write(out);
         out.bool(farewell);
-        out.bool(proven);
+        out.bool(compared);
+        health.write(out);
+        probe.write(out);
         out.varint(usedBytes);
         out.varint(freeBytes);
         traffic.write(out);

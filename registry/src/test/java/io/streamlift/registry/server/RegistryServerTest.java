@@ -9,6 +9,7 @@ import io.streamlift.protocol.registry.Activity;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus.MemberStatus;
 import io.streamlift.protocol.registry.Job;
+import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -167,7 +168,18 @@ class RegistryServerTest {
     void aLeaderStopsWhenANodeHasSeenMoreThanItsLogHolds() throws IOException {
         try (Members members = new Members(root, "a")) {
             var beat = new NodeRequest.Heartbeat(
-                    members.node(), 1, NodeList.EMPTY, false, true, 0, 1_000_000, 0, 0, Traffic.NONE, Activity.NONE);
+                    members.node(),
+                    1,
+                    NodeList.EMPTY,
+                    false,
+                    true,
+                    NodeHealth.FINE,
+                    0,
+                    1_000_000,
+                    0,
+                    0,
+                    Traffic.NONE,
+                    Activity.NONE);
             assertThat(members.link.ask(beat).join()).isInstanceOf(Unavailable.class);
             members.await("the alarm", () -> !members.failures.isEmpty());
             assertThat(members.failures.getFirst()).contains("has lost data");
@@ -194,6 +206,7 @@ class RegistryServerTest {
                                     NodeList.EMPTY,
                                     false,
                                     true,
+                                    NodeHealth.FINE,
                                     0,
                                     0,
                                     0,

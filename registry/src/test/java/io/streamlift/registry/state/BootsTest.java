@@ -7,6 +7,7 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.Activity;
 import io.streamlift.protocol.registry.AdminRequest.Describe;
+import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.registry.NodeRequest.Boot;
 import io.streamlift.protocol.registry.NodeRequest.Change;
 import io.streamlift.protocol.registry.NodeRequest.Heartbeat;
@@ -122,7 +123,7 @@ class BootsTest {
     }
 
     @Test
-    void onlyAProvenFarewellSparesTheComparisonAndOnlyOnce() {
+    void onlyAFarewellAfterComparingSparesTheComparisonAndOnlyOnce() {
         scene.create(1, "s");
         scene.move(STREAM, 1, 2, 3);
         scene.ask(scene.heartbeatOf(node, NodeList.EMPTY, true, false));
@@ -166,12 +167,34 @@ class BootsTest {
     @Test
     void aRegistryBehindWhatANodeHasSeenRefusesEverythingEvenAfterARestart() {
         long seen = scene.beat(node).registryPosition();
-        scene.ask(
-                new Heartbeat(node.disk(), 9, NodeList.EMPTY, false, true, 0, seen, 0, 0, Traffic.NONE, Activity.NONE));
+        scene.ask(new Heartbeat(
+                node.disk(),
+                9,
+                NodeList.EMPTY,
+                false,
+                true,
+                NodeHealth.FINE,
+                0,
+                seen,
+                0,
+                0,
+                Traffic.NONE,
+                Activity.NONE));
         assertThat(scene.registry.failure()).isNull();
 
         scene.ask(new Heartbeat(
-                node.disk(), 10, NodeList.EMPTY, false, true, 0, seen + 2, 0, 0, Traffic.NONE, Activity.NONE));
+                node.disk(),
+                10,
+                NodeList.EMPTY,
+                false,
+                true,
+                NodeHealth.FINE,
+                0,
+                seen + 2,
+                0,
+                0,
+                Traffic.NONE,
+                Activity.NONE));
         scene.registry = new Registry(scene.store);
         assertThat(scene.ask(new Describe(STREAM))).isInstanceOf(Unavailable.class);
         assertThat(scene.ask(new Change(node.disk(), List.of(new Create(STREAM)))))

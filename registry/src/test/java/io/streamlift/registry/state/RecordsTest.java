@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
-import io.streamlift.protocol.registry.AdminRequest.CheckRestart;
 import io.streamlift.protocol.registry.AdminRequest.ListStreams;
 import io.streamlift.protocol.registry.AdminRequest.Recover;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
@@ -17,7 +16,6 @@ import io.streamlift.protocol.registry.RecordChange.Dropped;
 import io.streamlift.protocol.registry.RecordChange.Plan;
 import io.streamlift.protocol.registry.RecordChange.Retain;
 import io.streamlift.protocol.registry.RegistryReply.Records;
-import io.streamlift.protocol.registry.RegistryReply.RestartSafety;
 import io.streamlift.protocol.registry.RegistryReply.Streams;
 import io.streamlift.protocol.registry.StreamCondition;
 import io.streamlift.protocol.stream.StreamName;
@@ -193,20 +191,5 @@ class RecordsTest {
         assertThat(scene.ask(new Recover(STREAM, epoch, "n3"))).isEqualTo(recovered);
         assertThat(scene.ask(new Recover(STREAM, epoch, "n3"))).isEqualTo(recovered);
         assertThat(scene.status().lost()).isZero();
-    }
-
-    @Test
-    void aRestartIsSafeOnlyWhileTheOtherMembersAreUpAndProven() {
-        scene.create(1, "s");
-        assertThat(isSafeToRestart("n1")).isFalse();
-        scene.move(STREAM, 1, 2, 3);
-        assertThat(isSafeToRestart("n1")).isTrue();
-        scene.ask(scene.heartbeatOf(scene.node(2), NodeList.EMPTY, false, false));
-        assertThat(isSafeToRestart("n1")).isFalse();
-        assertThat(isSafeToRestart("n2")).isTrue();
-    }
-
-    private boolean isSafeToRestart(String node) {
-        return ((RestartSafety) scene.ask(new CheckRestart(node))).safe();
     }
 }

@@ -15,6 +15,7 @@ import io.streamlift.protocol.registry.AdminRequest.StartWave;
 import io.streamlift.protocol.registry.AdminRequest.Status;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.Job;
+import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.registry.NodeRequest.Boot;
 import io.streamlift.protocol.registry.NodeRequest.Change;
 import io.streamlift.protocol.registry.NodeRequest.FindWork;
@@ -64,6 +65,7 @@ final class Scene {
         long sequence;
         long freeBytes = 1000;
         Traffic traffic = Traffic.NONE;
+        NodeHealth health = NodeHealth.FINE;
         boolean running;
 
         Node(UUID token, String name, String zone) {
@@ -135,13 +137,14 @@ final class Scene {
         return booted;
     }
 
-    Heartbeat heartbeatOf(Node node, NodeList shunned, boolean farewell, boolean proven) {
+    Heartbeat heartbeatOf(Node node, NodeList shunned, boolean farewell, boolean compared) {
         return new Heartbeat(
                 node.disk(),
                 ++node.sequence,
                 shunned,
                 farewell,
-                proven,
+                compared,
+                node.health,
                 0,
                 0,
                 1000,

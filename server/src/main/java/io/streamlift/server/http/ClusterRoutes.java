@@ -126,6 +126,7 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
 
     private static void writeCluster(ClusterStatus status, JsonGenerator out) {
         out.writeStringProperty("cluster", status.cluster().toString());
+        out.writeBooleanProperty("healthy", status.isHealthy());
         out.writeNumberProperty("default_factor", status.defaultFactor());
         out.writeNumberProperty("grace_seconds", status.graceMillis() / 1000);
         out.writeObjectPropertyStart("streams");
@@ -154,6 +155,7 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         out.writeStringProperty("state", lowerCase(node.info().state()));
         out.writeBooleanProperty("draining", node.draining());
         out.writeBooleanProperty("proven", node.proven());
+        out.writeStringProperty("readiness", lowerCase(node.readiness()));
         out.writeNumberProperty("replicas", node.replicas());
         out.writeNumberProperty("leads", node.leads());
         out.writeNumberProperty("used_bytes", node.usedBytes());

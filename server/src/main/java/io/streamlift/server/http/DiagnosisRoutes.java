@@ -32,7 +32,7 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
     /** The registry reads some 8,000 records for a page. So one request costs it half a million, at most. */
     private static final int MAX_PAGES = 64;
 
-    private record Finding(StreamEntry stream, String why, List<ReplicaReport> replicas) {}
+    private record Finding(StreamEntry stream, String why, List<ReplicaReport> replicas, boolean waits) {}
 
     CompletableFuture<Reply> replicas(String stream) {
         caller.require(Right.ADMIN, stream);
@@ -45,9 +45,16 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
 
     CompletableFuture<Reply> list() {
         caller.requireClusterAdmin();
+        boolean onlyWaiting = request.parameter("condition").equals("waiting");
         return search(pager(), after(), MAX_PAGES)
                 .thenCompose(page -> examine(page.streams(), (findings, out) -> {
-                    Json.objects(out, "streams", findings, DiagnosisRoutes::write);
+                    Json.objects(
+                            out,
+                            "streams",
+                            findings.stream()
+                                    .filter(found -> found.waits || !onlyWaiting)
+                                    .toList(),
+                            DiagnosisRoutes::write);
                     if (page.resumeAfter() != null) {
                         out.writeStringProperty("after", page.resumeAfter().toString());
                     }
@@ -95,21 +102,29 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
             List<StreamEntry> streams, BiConsumer<List<Finding>, JsonGenerator> writer) {
         AdminRequest explain = new AdminRequest.Explain(
                 streams.stream().map(StreamEntry::stream).toList());
+        CompletableFuture<Explanations> explained = admin().send(explain, Explanations.class);
         return admin().status()
-                .thenCompose(status -> inspect(status, streams))
-                .thenCombineAsync(
-                        admin().send(explain, Explanations.class),
-                        (replicas, reasons) -> {
-                            List<Finding> findings = IntStream.range(0, streams.size())
-                                    .mapToObj(i -> new Finding(
-                                            streams.get(i),
-                                            ReplicaReport.explain(
-                                                    reasons.sentences().get(i), replicas.get(i)),
-                                            replicas.get(i)))
-                                    .toList();
-                            return Reply.json(out -> writer.accept(findings, out));
-                        },
-                        request.thread());
+                .thenCompose(status -> inspect(status, streams)
+                        .thenCombineAsync(
+                                explained,
+                                (replicas, reasons) -> {
+                                    List<Finding> findings = IntStream.range(0, streams.size())
+                                            .mapToObj(i -> finding(
+                                                    status,
+                                                    streams.get(i),
+                                                    reasons.sentences().get(i),
+                                                    replicas.get(i)))
+                                            .toList();
+                                    return Reply.json(out -> writer.accept(findings, out));
+                                },
+                                request.thread()));
+    }
+
+    private static Finding finding(
+            ClusterStatus status, StreamEntry stream, String reason, List<ReplicaReport> replicas) {
+        boolean waits =
+                !ReplicaReport.awaited(status, stream.record(), replicas).isEmpty();
+        return new Finding(stream, ReplicaReport.explain(reason, replicas), replicas, waits);
     }
 
     private CompletableFuture<List<List<ReplicaReport>>> inspect(ClusterStatus status, List<StreamEntry> streams) {

@@ -5,14 +5,19 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Quorums;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.StreamEntry;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +70,34 @@ public record ReplicaReport(
         return String.join("; ", reasons);
     }
 
+    /**
+     * The nodes that a stream waits for, or none if it can serve. The registry can only say that it may be waiting.
+     *
+     * @param replicas as {@link #inspectAll} gave them
+     */
+    public static List<String> awaited(ClusterStatus status, StreamRecord record, List<ReplicaReport> replicas) {
+        NodeList members = record.quorum().filter(id -> infoOf(status, id).state() != NodeInfo.State.RETIRED);
+        Map<Integer, NodeList> needs = new HashMap<>();
+        for (int i = 0; i < record.factor(); i++) {
+            List<String> waitsFor = replicas.get(i).waitsFor;
+            if (waitsFor != null) {
+                needs.put(
+                        record.quorum().get(i),
+                        members.filter(
+                                id -> waitsFor.contains(infoOf(status, id).name())));
+            }
+        }
+        IntFunction<NodeList> unreachable = id -> status.nodes().get(id - 1).unreachable();
+        if (Quorums.canServe(
+                record.quorum(), needs::containsKey, unreachable, id -> needs.getOrDefault(id, NodeList.EMPTY))) {
+            return List.of();
+        }
+        NodeList absent = members.filter(id -> !needs.containsKey(id)
+                || needs.keySet().stream()
+                        .anyMatch(peer -> unreachable.apply(peer).contains(id)));
+        return names(status, absent).stream().sorted().toList();
+    }
+
     public static List<String> names(ClusterStatus status, NodeList nodes) {
         return nodes.stream().mapToObj(id -> infoOf(status, id).name()).toList();
     }
@@ -73,10 +106,6 @@ public record ReplicaReport(
         return id <= status.nodes().size()
                 ? status.nodes().get(id - 1).info()
                 : new NodeInfo(id, "#" + id, "", "", "", NodeInfo.State.DOWN);
-    }
-
-    public boolean votes() {
-        return !role.equals("sync") && waitsFor != null && waitsFor.isEmpty();
     }
 
     public List<?> cells() {

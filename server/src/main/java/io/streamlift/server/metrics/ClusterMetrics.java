@@ -25,6 +25,10 @@ public final class ClusterMetrics {
 
     public static byte[] of(ClusterStatus status, List<WaveStatus> waves) {
         Exposition out = begin(true);
+        out.value(
+                PREFIX + "healthy",
+                "Whether every process is up and ready, and no stream is degraded, waiting or lost.",
+                oneIf(status.isHealthy()));
         addStreams(out, status);
         addNodes(out, status.nodes());
         out.gauges(
@@ -60,7 +64,10 @@ public final class ClusterMetrics {
                 PREFIX + "streams_degraded",
                 "Streams that serve with a member of their quorum down.",
                 status.degraded());
-        out.value(PREFIX + "streams_waiting", "Streams that cannot serve until a node comes back.", status.waiting());
+        out.value(
+                PREFIX + "streams_waiting",
+                "At most how many streams cannot serve until a node comes back.",
+                status.waiting());
         out.value(
                 PREFIX + "streams_lost",
                 "Streams whose majority is retired, and which need an operator.",
@@ -81,10 +88,16 @@ public final class ClusterMetrics {
                 node -> oneIf(node.info().state() == NodeInfo.State.UP));
         out.gauges(
                 PREFIX + "node_proven",
-                "0 from a crash until the node has compared its replicas with all its peers.",
+                "0 from a restart until none of the node's replicas needs a particular peer in order to vote.",
                 nodes,
                 labels,
                 node -> oneIf(node.proven()));
+        out.gauges(
+                PREFIX + "node_ready",
+                "Whether the node is up, proven, reachable, caught up and free of a backlog.",
+                nodes,
+                labels,
+                node -> oneIf(node.isHealthy()));
         out.gauges(PREFIX + "node_replicas", "Streams with a copy on the node.", nodes, labels, NodeStatus::replicas);
     }
 

@@ -50,6 +50,7 @@ final class Convergence {
                 .filter(stream -> stream.record().exists())
                 .toList();
         eventually("progress", this::unspokenLoss);
+        cluster.statuses().requireLostShown();
         requireAppends(streams);
         requireReads(streams);
         eventually("P7", this::laggingTail);
@@ -98,9 +99,7 @@ final class Convergence {
             }
         }
         for (ClusterStatus.NodeStatus node : cluster.registry().status().nodes()) {
-            NodeInfo.State state = node.info().state();
-            if (state != NodeInfo.State.RETIRED
-                    && (state != NodeInfo.State.UP || !node.proven() || node.toDrop() > 0)) {
+            if (!node.isHealthy() || (node.info().state() != NodeInfo.State.RETIRED && node.toDrop() > 0)) {
                 return Optional.of("the registry still has " + node);
             }
         }

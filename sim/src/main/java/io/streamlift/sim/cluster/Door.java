@@ -80,13 +80,17 @@ public final class Door {
 
     CompletableFuture<Response.Inspected> inspect(StreamName stream) {
         CompletableFuture<Response.Inspected> answer = new CompletableFuture<>();
+        inspect(stream, answer::complete);
+        return answer;
+    }
+
+    void inspect(StreamName stream, Consumer<Response.Inspected> answered) {
         ask(new Request.Inspect(ID, stream), response -> {
             if (!(response instanceof Response.Inspected inspected)) {
                 throw new Violation("answers", machine + " answered an inspection with " + response);
             }
-            answer.complete(inspected);
+            answered.accept(inspected);
         });
-        return answer;
     }
 
     CompletableFuture<Response> restore(SimStream stream, long firstPosition, EventBlock events) {

@@ -226,6 +226,7 @@ public final class SimRegistry {
             }
         } else if (request instanceof NodeRequest.Heartbeat beat && reply instanceof RegistryReply.Pulse) {
             witnesses.committed(beat.disk());
+            cluster.statuses().committed(beat);
         } else if (request instanceof NodeRequest.Change change
                 && reply instanceof RegistryReply.Records(var records)) {
             witnesses.committed(change.sender());

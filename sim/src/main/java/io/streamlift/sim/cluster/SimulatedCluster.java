@@ -15,6 +15,7 @@ import io.streamlift.sim.world.Dice;
 import io.streamlift.sim.world.Network;
 import io.streamlift.sim.world.Trace;
 import io.streamlift.sim.world.Violation;
+import io.streamlift.sim.world.Weather;
 import io.streamlift.sim.world.Wire;
 import io.streamlift.sim.world.World;
 import java.time.Duration;
@@ -42,6 +43,7 @@ public final class SimulatedCluster {
     private final Network network;
     private final SimRegistry registry;
     private final Excuses excuses = new Excuses(this);
+    private final Statuses statuses = new Statuses(this);
     private final Durability durability;
     private final Dice dice;
     private final Map<String, SimNode> nodes = new LinkedHashMap<>();
@@ -84,6 +86,10 @@ public final class SimulatedCluster {
 
     public SimRegistry registry() {
         return registry;
+    }
+
+    public Statuses statuses() {
+        return statuses;
     }
 
     /** Adds a machine with an empty disk, not yet started. */
@@ -214,16 +220,34 @@ public final class SimulatedCluster {
         world.note("checker", "all faults end");
         heals++;
         network.heal();
-        registry.start();
-        registry.lagBy(Duration.ZERO);
-        registry.slowBy(Duration.ZERO);
+        endPassingFaults();
         for (SimNode node : nodes()) {
             node.clock.skewBy(Duration.ZERO);
-            node.disk().recover();
             node.resume();
             node.start();
         }
         excuses.clocksAgree();
+    }
+
+    /**
+     * Ends bad weather, and all trouble with disks and the registry. Nodes that are down or paused stay so, and so do cuts
+     * between nodes. What works now will therefore go on working.
+     */
+    public void endPassingFaults() {
+        network.setWeather(Weather.FAIR);
+        registry.start();
+        registry.lagBy(Duration.ZERO);
+        registry.slowBy(Duration.ZERO);
+        for (SimNode node : nodes()) {
+            node.disk().recover();
+            node.endpoint().to(registry.endpoint()).mend();
+            registry.endpoint().to(node.endpoint()).mend();
+        }
+    }
+
+    /** Whether some node runs on a disk with flipped bits. */
+    public boolean hasLatentDamage() {
+        return nodes.values().stream().anyMatch(excuses::mayFindDamage);
     }
 
     public int heals() {
@@ -270,7 +294,7 @@ public final class SimulatedCluster {
         addCounters(more, counters);
     }
 
-    void count(String event) {
+    public void count(String event) {
         counters.merge("sim_" + event + "_total", 1L, Long::sum);
     }
 

@@ -37,6 +37,11 @@ final class Operator {
         ask(new AdminRequest.SetGracePeriod(mix.grace().toMillis()));
     }
 
+    @Nullable
+    String spare() {
+        return spare;
+    }
+
     void beginStorm() {
         for (int i = 0; i < mix.wavesPerStorm(); i++) {
             cluster.world().after(mix.moment(dice), this::startSomething);

@@ -55,6 +55,7 @@ public final class Simulation {
         Load load = new Load(cluster, mix);
         Nemesis nemesis = new Nemesis(cluster, mix, load);
         Deleter deleter = new Deleter(cluster, mix, load, seed);
+        Maintenance maintenance = new Maintenance(cluster, mix, load, operator.spare());
         load.preload();
         for (int storm = 1; storm <= mix.storms(); storm++) {
             cluster.world().note("seed", "storm " + storm);
@@ -66,6 +67,7 @@ public final class Simulation {
             nemesis.endStorm();
             load.endStorm();
             deleter.endStorm();
+            maintenance.sometimes();
             operator.endStorm();
             cluster.healAndVerify();
             deleter.restSometimes();

@@ -37,6 +37,11 @@ class SeedsTest {
                         "sim_retention_answers",
                         "sim_deletions_for_good",
                         "sim_space_checks",
+                        "sim_proofs_checked",
+                        "sim_failovers_when_safe",
+                        "sim_failovers_when_healthy",
+                        "sim_streams_shown_waiting",
+                        "sim_waves_checked_when_done",
                         "disks_set_aside"))
                 .allSatisfy(branch -> assertThat(summary.seedsReaching().get(branch + "_total"))
                         .as(branch)

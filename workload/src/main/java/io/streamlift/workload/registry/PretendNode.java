@@ -7,6 +7,7 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.Activity;
 import io.streamlift.protocol.registry.Job;
+import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -163,6 +164,7 @@ final class PretendNode implements AutoCloseable {
                 NodeList.EMPTY,
                 false,
                 true,
+                NodeHealth.FINE,
                 knownView,
                 position,
                 10L << 30,

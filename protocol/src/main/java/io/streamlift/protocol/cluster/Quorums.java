@@ -1,0 +1,27 @@
+package io.streamlift.protocol.cluster;
+
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+
+/** Predicts whether a quorum can elect a leader and commit, for the statuses that operators are shown. */
+public final class Quorums {
+    private Quorums() {}
+
+    /**
+     * Whether some member that is up can reach a majority of members whose votes count.
+     *
+     * @param unreachable gives the peers that a member has lost touch with; a link works only if neither end has
+     * @param needs gives the peers without which an unproven member's vote does not count
+     */
+    public static boolean canServe(
+            NodeList quorum, IntPredicate up, IntFunction<NodeList> unreachable, IntFunction<NodeList> needs) {
+        NodeList candidates = quorum.filter(up);
+        return candidates.stream().anyMatch(leader -> {
+            NodeList voters =
+                    candidates.filter(member -> !unreachable.apply(leader).contains(member)
+                            && !unreachable.apply(member).contains(leader));
+            return quorum.majority(member -> voters.contains(member)
+                    && needs.apply(member).filter(quorum::contains).all(voters::contains));
+        });
+    }
+}

@@ -1,0 +1,90 @@
+package io.streamlift.protocol.registry;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+
+/**
+ * What a node reports in each heartbeat about the state of its replicas and links. Every status that an operator acts on
+ * is derived from these reports. A report may name trouble that has just ended, but never omits an unproven replica.
+ *
+ * @param audited whether the node has been through its unsettled replicas since it started; until then nothing is known
+ * @param uncompared the peers that it has yet to compare its replicas with after a crash; all that it shares with them
+ *     count as unproven
+ * @param unprovenReplicas how many replicas a comparison has left unproven
+ * @param witnesses the peers that those replicas need in order to vote
+ * @param lagging the peers that may lack entries of a stream that this node leads
+ * @param unreachable the peers that it has lost touch with, or is shunning
+ * @param backlogged whether it is warming up, or has been slow to answer in the last few seconds
+ * @param probe the latest {@link RegistryReply.Probe} that it has heard of, or 0
+ * @param reached the peers of that probe that have answered a ping sent after the node heard of it
+ */
+public record NodeHealth(
+        boolean audited,
+        NodeList uncompared,
+        long unprovenReplicas,
+        NodeList witnesses,
+        NodeList lagging,
+        NodeList unreachable,
+        boolean backlogged,
+        long probe,
+        NodeList reached) {
+    /** The state of a node that has started and has not reported yet. */
+    public static final NodeHealth UNKNOWN = withoutTrouble(false);
+
+    public static final NodeHealth FINE = withoutTrouble(true);
+
+    private static NodeHealth withoutTrouble(boolean audited) {
+        NodeList none = NodeList.EMPTY;
+        return new NodeHealth(audited, none, 0, none, none, none, false, 0, none);
+    }
+
+    /** Whether every replica of the node can vote without the help of any particular peer. */
+    public boolean isProven() {
+        return audited && uncompared.isEmpty() && unprovenReplicas == 0;
+    }
+
+    /** Combines the reports of two event loops of one node. */
+    public NodeHealth plus(NodeHealth other) {
+        return new NodeHealth(
+                audited && other.audited,
+                uncompared.union(other.uncompared),
+                unprovenReplicas + other.unprovenReplicas,
+                witnesses.union(other.witnesses),
+                lagging.union(other.lagging),
+                unreachable.union(other.unreachable),
+                backlogged || other.backlogged,
+                Math.min(probe, other.probe),
+                reached.filter(other.reached::contains));
+    }
+
+    public NodeHealth withBacklog(boolean backlog) {
+        return new NodeHealth(
+                audited, uncompared, unprovenReplicas, witnesses, lagging, unreachable, backlog, probe, reached);
+    }
+
+    public static NodeHealth read(WireReader in) {
+        return new NodeHealth(
+                in.bool(),
+                NodeList.read(in),
+                in.varlong(),
+                NodeList.read(in),
+                NodeList.read(in),
+                NodeList.read(in),
+                in.bool(),
+                in.varlong(),
+                NodeList.read(in));
+    }
+
+    public void write(WireWriter out) {
+        out.bool(audited);
+        uncompared.write(out);
+        out.varint(unprovenReplicas);
+        witnesses.write(out);
+        lagging.write(out);
+        unreachable.write(out);
+        out.bool(backlogged);
+        out.varint(probe);
+        reached.write(out);
+    }
+}

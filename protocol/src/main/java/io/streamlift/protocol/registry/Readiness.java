@@ -1,0 +1,14 @@
+package io.streamlift.protocol.registry;
+
+/** Whether a node that is up could stand in for a peer that fails. If several reasons apply, the first is given. */
+public enum Readiness {
+    /** It has restarted, and some of its replicas cannot vote until their peers have vouched for them. */
+    UNPROVEN,
+    /** It sends heartbeats, but a peer cannot reach it. */
+    UNREACHABLE,
+    /** Some of its replicas lack entries that their leaders have. Kafka would call them out of sync. */
+    CATCHING_UP,
+    /** It is warming up, or has been slow to answer in the last few seconds. */
+    BACKLOGGED,
+    READY
+}

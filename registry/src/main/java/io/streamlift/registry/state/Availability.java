@@ -1,0 +1,80 @@
+package io.streamlift.registry.state;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Quorums;
+import io.streamlift.protocol.registry.NodeHealth;
+import io.streamlift.protocol.registry.Readiness;
+import io.streamlift.registry.table.NodeEntry;
+import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.Shape;
+import io.streamlift.registry.table.Tally;
+import java.util.BitSet;
+
+/** Derives the readiness of nodes and the availability of streams from the nodes' last heartbeats. Made for one query. */
+final class Availability {
+    private final NodeTable nodes;
+    private final BitSet unreachable = new BitSet();
+    private final BitSet lagging = new BitSet();
+
+    Availability(NodeTable nodes) {
+        this.nodes = nodes;
+        for (NodeEntry node : nodes.all()) {
+            if (node.isUp()) {
+                node.health.unreachable().filter(nodes::exists).stream().forEach(unreachable::set);
+                node.health.lagging().filter(nodes::exists).stream().forEach(lagging::set);
+            }
+        }
+    }
+
+    Readiness of(int node) {
+        NodeHealth health = nodes.get(node).health;
+        if (!health.isProven()) {
+            return Readiness.UNPROVEN;
+        }
+        if (unreachable.get(node)) {
+            return Readiness.UNREACHABLE;
+        }
+        if (lagging.get(node)) {
+            return Readiness.CATCHING_UP;
+        }
+        return health.backlogged() ? Readiness.BACKLOGGED : Readiness.READY;
+    }
+
+    /** Whether any stream of this shape may be unable to serve, though it is not lost. */
+    boolean mayWait(Shape shape) {
+        return !nodes.isLost(shape.quorum()) && !canServe(shape, true);
+    }
+
+    /**
+     * An upper bound on the streams that wait. Nodes say how many of their replicas are unproven, but not which, so a
+     * shape that such replicas could block is counted only as far as there are any.
+     */
+    long countWaiting(Tally census) {
+        long certainly = census.sum(shape -> !nodes.isLost(shape.quorum()) && !canServe(shape, false));
+        long unproven = nodes.all().stream()
+                .filter(NodeEntry::isUp)
+                .mapToLong(node -> node.health.unprovenReplicas())
+                .sum();
+        return unproven == 0 ? certainly : Math.min(certainly + unproven, census.sum(this::mayWait));
+    }
+
+    private boolean canServe(Shape shape, boolean withUnprovenReplicas) {
+        return Quorums.canServe(
+                shape.quorum(),
+                nodes::isUp,
+                member -> nodes.get(member).health.unreachable(),
+                member -> needs(member, shape, withUnprovenReplicas));
+    }
+
+    private NodeList needs(int member, Shape shape, boolean withUnprovenReplicas) {
+        NodeHealth health = nodes.get(member).health;
+        if (health.isProven()) {
+            return NodeList.EMPTY;
+        }
+        NodeList peers = shape.nodes().filter(peer -> !nodes.get(peer).isRetired());
+        if (!health.audited() || peers.count(health.uncompared()::contains) > 0) {
+            return peers;
+        }
+        return withUnprovenReplicas ? peers.filter(health.witnesses()::contains) : NodeList.EMPTY;
+    }
+}

@@ -1,0 +1,171 @@
+package io.streamlift.registry.state;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.NodeHealth;
+import io.streamlift.protocol.registry.RegistryReply.Probe;
+import io.streamlift.protocol.registry.RegistryReply.RestartSafety;
+import io.streamlift.registry.table.NodeEntry;
+import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.Shape;
+import io.streamlift.registry.table.Tables;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers {@code node safe-to-restart}. A node that died a moment ago still looks up, and an idle link is not pinged, so
+ * old heartbeats prove nothing. As with Raft's read index, the check therefore has two steps: {@link #probe} asks the
+ * node's peers to ping each other, and the verdict counts only those that have reported on that probe.
+ */
+final class RestartCheck {
+    private static final int NODES_NAMED = 5;
+
+    private final NodeTable nodes;
+    private final Availability availability;
+    private final int node;
+    private final long probe;
+    private final SortedMap<Integer, String> obstacles = new TreeMap<>();
+    private boolean pending;
+    private long unreplicated;
+    private long atRisk;
+
+    private RestartCheck(NodeTable nodes, int node, long probe) {
+        this.nodes = nodes;
+        this.node = node;
+        this.probe = probe;
+        availability = new Availability(nodes);
+    }
+
+    /** A command. Each node is given all of its own peers, so a later probe for another node serves this one too. */
+    static Probe probe(Tables tables, String name) {
+        int node = Rejection.requireNode(tables.nodes, name).id();
+        Map<Integer, SortedSet<Integer>> peers = new HashMap<>(Map.of(node, new TreeSet<>()));
+        tables.census.forEach((shape, _) -> {
+            if (shape.lists(node)) {
+                shape.nodes().stream().forEach(member -> peers.putIfAbsent(member, new TreeSet<>()));
+            }
+        });
+        tables.census.forEach((shape, _) -> {
+            NodeList members = shape.nodes();
+            members.stream()
+                    .mapToObj(peers::get)
+                    .filter(ofMember -> ofMember != null)
+                    .forEach(ofMember -> members.stream().forEach(ofMember::add));
+        });
+        long number = tables.globals.position;
+        peers.forEach((member, ids) -> tables.nodes.edit(member).probe = new Probe(
+                number,
+                NodeList.of(ids.stream()
+                        .mapToInt(Integer::intValue)
+                        .filter(id -> id != member)
+                        .toArray())));
+        return tables.nodes.get(node).probe;
+    }
+
+    static RestartSafety verdict(Tables tables, String name, long probe) {
+        Rejection.require(probe > 0, "a restart can be judged only after a probe");
+        RestartCheck check = new RestartCheck(
+                tables.nodes, Rejection.requireNode(tables.nodes, name).id(), probe);
+        tables.census.forEach(check::add);
+        return new RestartSafety(check.pending, check.unreplicated, check.atRisk, check.explain());
+    }
+
+    private void add(Shape shape, long streams) {
+        if (!shape.lists(node)) {
+            return;
+        }
+        // A move may be promoted at any moment, so the stream must be able to do without the node in both quorums.
+        if (isIndispensable(shape.quorum()) || isIndispensable(shape.next()) || nodes.isLost(shape.quorum())) {
+            unreplicated += streams;
+        } else if (!canSpare(shape.quorum()) || !canSpare(shape.next())) {
+            atRisk += streams;
+        }
+    }
+
+    private boolean isIndispensable(NodeList quorum) {
+        return quorum.size() < 3 && quorum.contains(node);
+    }
+
+    private boolean canSpare(NodeList quorum) {
+        if (!quorum.contains(node)) {
+            return true;
+        }
+        NodeList others = quorum.filter(id -> id != node && !nodes.get(id).isRetired());
+        boolean spare = quorum.majority(others::contains);
+        if (!spare) {
+            quorum.filter(id -> nodes.get(id).isRetired()).stream()
+                    .forEach(id -> obstacles.put(id, "is retired, and has yet to be replaced"));
+        }
+        for (int member : others.stream().toArray()) {
+            spare &= note(member, obstacle(nodes.get(member), others));
+        }
+        // Only the node itself knows which members lag behind the streams that it leads.
+        NodeEntry self = nodes.get(node);
+        return note(node, self.isUp() ? silence(self) : null) && spare;
+    }
+
+    private boolean note(int member, @Nullable String obstacle) {
+        if (obstacle != null) {
+            // The census has no fixed order, and the answer should not depend on it.
+            obstacles.merge(member, obstacle, (one, other) -> one.compareTo(other) <= 0 ? one : other);
+        }
+        return obstacle == null;
+    }
+
+    private @Nullable String obstacle(NodeEntry member, NodeList others) {
+        if (!member.isUp()) {
+            return "is down";
+        }
+        String silence = silence(member);
+        if (silence != null) {
+            return silence;
+        }
+        return switch (availability.of(member.id())) {
+            case UNPROVEN -> "has restarted, and has replicas that are not proven yet";
+            case UNREACHABLE -> "cannot be reached by some of its peers";
+            case CATCHING_UP -> "has replicas that are still catching up";
+            case BACKLOGGED -> "is warming up or working off a backlog";
+            case READY -> missingLink(member, others);
+        };
+    }
+
+    private @Nullable String silence(NodeEntry member) {
+        NodeHealth health = member.health;
+        if (health.audited() && health.probe() >= probe) {
+            return null;
+        }
+        pending = true;
+        return "has not reported since this check began";
+    }
+
+    private @Nullable String missingLink(NodeEntry member, NodeList others) {
+        int missing = others.first(other -> other != member.id()
+                && nodes.isUp(other)
+                && !member.health.reached().contains(other));
+        if (missing == NodeList.NOBODY) {
+            return null;
+        }
+        pending = true;
+        return "has had no answer from " + nodes.get(missing).name();
+    }
+
+    private String explain() {
+        String name = "'" + nodes.get(node).name() + "'";
+        String causes = obstacles.entrySet().stream()
+                .limit(NODES_NAMED)
+                .map(each -> nodes.get(each.getKey()).name() + " " + each.getValue())
+                .collect(Collectors.joining("; "));
+        String replicated = atRisk == 0
+                ? "No replicated stream needs " + name + "."
+                : "Up to " + atRisk + " replicated streams could wait for " + name + ": " + causes + ".";
+        return unreplicated == 0
+                ? replicated
+                : replicated + " " + unreplicated + " streams with fewer than three replicas will wait for as long as "
+                        + name + " is down, and need its disk.";
+    }
+}

@@ -1,0 +1,181 @@
+package io.streamlift.sim.cluster;
+
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryReply.RestartSafety;
+import io.streamlift.protocol.registry.StreamCondition;
+import io.streamlift.protocol.registry.StreamEntry;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.sim.world.Violation;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Checks P9: every status that an operator acts on is true. A status is held against what the replicas say and do, and
+ * never against the reports that it was derived from. Except for "proven", which is checked all the time, the checks
+ * assume that no new fault begins while they run.
+ */
+public final class Statuses {
+    /** How long the registry may take to notice that a node has died. */
+    public static final Duration LAG = Duration.ofSeconds(6);
+
+    /** A leader that goes without a word is replaced in 1.6 s at worst, and a move that needed it is aborted as soon. */
+    private static final Duration FAILOVER = Duration.ofSeconds(4);
+
+    private static final Duration RETRY = Duration.ofMillis(250);
+    private static final Duration PROBE_PATIENCE = Duration.ofSeconds(3);
+    private static final Duration POLL = Duration.ofMillis(20);
+
+    private final SimulatedCluster cluster;
+    private final Map<Integer, Integer> provenBoots = new HashMap<>();
+
+    Statuses(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Does what {@code node safe-to-restart} does, and returns at the step that gives its answer. */
+    public RestartSafety checkRestart(SimNode node) {
+        var probe = (RegistryReply.Probe) cluster.registry().ask(new AdminRequest.ProbePeers(node.name()));
+        AdminRequest check = new AdminRequest.CheckRestart(node.name(), probe.number());
+        long deadline = cluster.world().nowNanos() + PROBE_PATIENCE.toNanos();
+        while (((RestartSafety) cluster.registry().ask(check)).pending()
+                && cluster.world().nowNanos() < deadline) {
+            cluster.runFor(POLL);
+        }
+        return (RestartSafety) cluster.registry().administer(check);
+    }
+
+    /** Takes the node away because of that status. Every stream that it leaves a majority of three or more must go on. */
+    public void requireFailover(String status, SimNode node, Runnable takeAway) {
+        Map<SimStream, NodeList> quorums = new LinkedHashMap<>();
+        for (SimStream stream : cluster.streams()) {
+            NodeList quorum = stream.record().quorum();
+            NodeList next = stream.record().next();
+            boolean shrinksOntoIt = next.size() < 3 && next.contains(node.id());
+            if (quorum.size() >= 3 && quorum.contains(node.id()) && !shrinksOntoIt && !stream.isLost()) {
+                quorums.put(stream, quorum);
+            }
+        }
+        takeAway.run();
+        cluster.count(quorums.isEmpty() ? "failovers_of_nothing" : "failovers_when_" + status);
+        for (SimStream stream : notServing(List.copyOf(quorums.keySet()), FAILOVER)) {
+            // A wave may since have taken it to nodes that the status did not speak of.
+            if (stream.record().quorum().equals(quorums.get(stream))) {
+                throw new Violation(
+                        "P9", "%s waits for %s, though the status was \"%s\"".formatted(stream, node, status));
+            }
+        }
+    }
+
+    /** Every stream that neither serves nor is lost must be counted and listed as waiting. */
+    public void requireWaitingShown() {
+        List<SimStream> waiting = notServing(
+                cluster.streams().stream()
+                        .filter(stream -> stream.record().exists() && !stream.isLost())
+                        .toList(),
+                LAG);
+        ClusterStatus status = cluster.registry().status();
+        Set<StreamName> listed = listed(StreamCondition.WAITING);
+        // One that has only just become able to serve may have missed the last attempt.
+        List<SimStream> stillWaiting = notServing(waiting, FAILOVER).stream()
+                .filter(stream -> !stream.isLost())
+                .toList();
+        for (SimStream stream : stillWaiting) {
+            cluster.count("streams_shown_waiting");
+            if (!listed.contains(stream.name()) || status.waiting() < stillWaiting.size()) {
+                throw new Violation(
+                        "P9",
+                        "%s and %d more do not serve, but %d are counted as waiting, and these are listed: %s"
+                                .formatted(stream, stillWaiting.size() - 1, status.waiting(), listed));
+            }
+        }
+    }
+
+    /** {@link Convergence} has the same streams answer "lost", and all others serve. */
+    void requireLostShown() {
+        Set<StreamName> lost = cluster.streams().stream()
+                .filter(SimStream::isLost)
+                .map(SimStream::name)
+                .collect(Collectors.toSet());
+        ClusterStatus status = cluster.registry().status();
+        if (status.lost() != lost.size()
+                || status.waiting() > 0
+                || !listed(StreamCondition.LOST).equals(lost)) {
+            throw new Violation(
+                    "P9", "%d streams are lost and none waits, but the status is %s".formatted(lost.size(), status));
+        }
+    }
+
+    /** When the registry first calls a restarted node proven, each of its replicas must say so too. */
+    void committed(NodeRequest.Heartbeat beat) {
+        int id = beat.disk().node();
+        int boot = beat.disk().boot();
+        if (boot == 1
+                || provenBoots.getOrDefault(id, 0) == boot
+                || !cluster.registry().status().nodes().get(id - 1).proven()) {
+            return;
+        }
+        provenBoots.put(id, boot);
+        SimNode machine = cluster.machineOf(id);
+        for (SimStream stream : cluster.streams()) {
+            if (stream.record().lists(id)) {
+                machine.door().inspect(stream.name(), copy -> {
+                    cluster.count("proofs_checked");
+                    if (!copy.waitsFor().isEmpty() && !cluster.registry().view().isLost(copy.record())) {
+                        throw new Violation(
+                                "P9",
+                                "%s is called proven, but its %s waits for %s"
+                                        .formatted(machine, stream, copy.waitsFor()));
+                    }
+                });
+            }
+        }
+    }
+
+    /** Sends appends straight to the members, so that what a client makes of the faults is not part of the answer. */
+    private List<SimStream> notServing(List<SimStream> streams, Duration limit) {
+        Set<SimStream> left = new LinkedHashSet<>(streams);
+        long deadline = cluster.world().nowNanos() + limit.toNanos();
+        while (!left.isEmpty() && cluster.world().nowNanos() < deadline) {
+            for (SimStream stream : left) {
+                stream.record().quorum().stream().mapToObj(cluster::machineOf).forEach(member -> {
+                    var _ = member.door()
+                            .append(stream, stream.prepare(Request.ANY_POSITION, "status"), true)
+                            .thenAccept(answer -> {
+                                if (answer instanceof Response.Appended
+                                        || (answer instanceof Response.Failure failure
+                                                && failure.code() == ErrorCode.DELETED)) {
+                                    left.remove(stream);
+                                }
+                            });
+                });
+            }
+            cluster.runFor(RETRY);
+        }
+        return List.copyOf(left);
+    }
+
+    private Set<StreamName> listed(StreamCondition condition) {
+        Set<StreamName> names = new LinkedHashSet<>();
+        StreamName after = null;
+        do {
+            var page = (RegistryReply.Streams)
+                    cluster.registry().ask(new AdminRequest.ListStreams(condition, after, 1000));
+            page.streams().stream().map(StreamEntry::stream).forEach(names::add);
+            after = page.resumeAfter();
+        } while (after != null);
+        return names;
+    }
+}

@@ -1,0 +1,177 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.Readiness;
+import io.streamlift.protocol.registry.RegistryReply.RestartSafety;
+import io.streamlift.sim.cluster.Backup;
+import io.streamlift.sim.cluster.SimClient;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import io.streamlift.sim.world.Wire;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** P9: what an operator is told, acted on at the first instant. */
+class StatusTest {
+    private final SimulatedCluster cluster = SimulatedCluster.of(13, "a", "b", "c");
+    private final SimNode a = cluster.node("a");
+    private final SimNode b = cluster.node("b");
+    private final SimNode c = cluster.node("c");
+
+    @Test
+    void noStreamWaitsForANodeThatWasSafeToRestartAfterAnotherCrashed() {
+        List<SimStream> streams = replicated(3_000);
+        a.kill();
+        appendToAll(streams);
+        a.start();
+
+        awaitSafe(c);
+
+        cluster.statuses().requireFailover("safe", c, c::stop);
+    }
+
+    @Test
+    void nothingIsLostWithADiskThatWasSafeToReplaceAfterAnotherWasRolledBack() {
+        List<SimStream> streams = replicated(3_000);
+        b.stop();
+        cluster.runUntil(() -> !b.isRunning());
+        Wire heartbeats = a.endpoint().to(cluster.registry().endpoint());
+        heartbeats.cut(Wire.Cut.DROPS);
+        cluster.runFor(ofSeconds(1));
+        Backup old = a.backUp();
+        appendToAll(streams);
+        int id = a.id();
+        a.restore(old);
+        heartbeats.mend();
+        a.start();
+        b.start();
+
+        awaitSafe(c);
+        c.wipeDisk();
+        c.start();
+
+        assertThat(a.id()).as("the old disk passed for a good one").isEqualTo(id);
+        assertThat(streams).allSatisfy(stream -> assertThat(stream.readAll()).hasSize(2));
+    }
+
+    @Test
+    void aNodeIsNotSafeToRestartTheMomentAfterAnotherWasKilled() {
+        replicated(10);
+        awaitSafe(c);
+
+        a.crash();
+        RestartSafety safety = cluster.statuses().checkRestart(c);
+
+        if (safety.isSafe(true)) {
+            cluster.statuses().requireFailover("safe", c, c::stop);
+        }
+        assertThat(safety.reason()).contains("Up to 10 replicated streams", "a has not reported");
+    }
+
+    @Test
+    void aNodeIsNotSafeToRestartWhileTheOthersHaveABrokenLinkThatNothingUses() {
+        replicated(10);
+        cluster.runFor(ofSeconds(30));
+        cluster.cut(a.endpoint(), b.endpoint());
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(cluster.statuses().checkRestart(c).atRisk()).isEqualTo(10);
+    }
+
+    @Test
+    void aNodeThatStoppedCleanlyHasCaughtUpBeforeTheNextMayRestart() {
+        List<SimStream> streams = replicated(1_000);
+        a.stop();
+        cluster.runUntil(() -> !a.isRunning());
+        appendToAll(streams);
+        a.start();
+        cluster.runUntil(() -> readinessOf(a) == Readiness.CATCHING_UP);
+
+        cluster.runUntil(() -> readinessOf(a) == Readiness.READY);
+
+        b.pause();
+        c.pause();
+        assertThat(streams)
+                .allSatisfy(stream -> assertThat(stream.inspectOn("a").end()).isEqualTo(2));
+    }
+
+    @Test
+    void streamsWithOneCopyAreCountedAndMayBeAccepted() {
+        cluster.createStreamOn("c");
+        cluster.createStreamOn("c");
+
+        RestartSafety safety = cluster.statuses().checkRestart(c);
+
+        assertThat(safety.unreplicated()).isEqualTo(2);
+        assertThat(safety.isSafe(false)).isFalse();
+        assertThat(safety.isSafe(true)).isTrue();
+    }
+
+    @Test
+    void streamsThatAnUnprovenReplicaHoldsUpAreCountedAsWaiting() {
+        List<SimStream> streams = replicated(300);
+        a.kill();
+        appendToAll(streams.subList(0, 200));
+        a.start();
+        cluster.runUntil(() -> a.stats().getOrDefault("peers_compared_total", 0L) == 2);
+        c.crash();
+
+        cluster.statuses().requireWaitingShown();
+
+        assertThat(cluster.registry().status().waiting()).isBetween(1L, 200L);
+    }
+
+    @Test
+    void theClusterIsNotHealthyUntilARestartedNodeHasWorkedOffItsBacklog() {
+        SimStream stream = cluster.createStreamOn("a");
+        a.kill();
+        a.start();
+        cluster.runUntil(a::isServing);
+        a.disk().slowTo(ofMillis(900));
+        for (int step = 0; step < 100; step++) {
+            var _ = stream.append("slow");
+            cluster.runFor(ofMillis(100));
+            assertThat(cluster.registry().status().isHealthy()).isFalse();
+        }
+        assertThat(readinessOf(a)).isEqualTo(Readiness.BACKLOGGED);
+
+        a.disk().recover();
+
+        cluster.runUntil(() -> cluster.registry().status().isHealthy());
+    }
+
+    private List<SimStream> replicated(int count) {
+        cluster.runFor(ofSeconds(2));
+        cluster.registry().administer(new AdminRequest.SetDefaultFactor(3));
+        List<SimStream> streams = IntStream.range(0, count)
+                .mapToObj(n -> cluster.stream("s/" + n))
+                .toList();
+        appendToAll(streams);
+        cluster.runFor(ofSeconds(12));
+        return streams;
+    }
+
+    private void appendToAll(List<SimStream> streams) {
+        streams.stream()
+                .map(stream -> stream.append("event"))
+                .toList()
+                .forEach(outcome -> assertThat(cluster.await(outcome)).isEqualTo(SimClient.Outcome.STORED));
+    }
+
+    private void awaitSafe(SimNode node) {
+        for (int tries = 0; !cluster.statuses().checkRestart(node).isSafe(false); tries++) {
+            assertThat(tries).as("checks before it is safe").isLessThan(1_000);
+            cluster.runFor(ofMillis(20));
+        }
+    }
+
+    private Readiness readinessOf(SimNode node) {
+        return cluster.registry().status().nodes().get(node.id() - 1).readiness();
+    }
+}
