@@ -38,6 +38,7 @@ public final class Survey implements AutoCloseable {
     private final Population population;
     private final JavaApi api;
     private final SplittableRandom random;
+    private final Map<Stream, Entry.Append> lastAppends = new ConcurrentHashMap<>();
 
     /** Gives the names that {@code stream list} prints. */
     public interface Listing {
@@ -57,7 +58,20 @@ public final class Survey implements AutoCloseable {
     public void appendToSteadyStreams() throws InterruptedException {
         Tasks tasks = new Tasks(recorder, AT_ONCE);
         for (Stream stream : streams(Survey::isSteady)) {
-            tasks.put(() -> clients.append(api, stream, Entry.NOWHERE, 1));
+            tasks.put(() -> lastAppends.put(stream, clients.append(api, stream, Entry.NOWHERE, 1)));
+        }
+        await(tasks);
+    }
+
+    /** Sends each of those appends again, as if its answer had gone missing. */
+    public void retryThoseAppends() throws InterruptedException {
+        Tasks tasks = new Tasks(recorder, AT_ONCE);
+        for (var last : lastAppends.entrySet()) {
+            tasks.put(() -> {
+                if (recorder.now() - last.getValue().start() < Traffic.LAST_RETRY_MICROS) {
+                    clients.retry(api, last.getKey(), last.getValue());
+                }
+            });
         }
         await(tasks);
     }

@@ -17,7 +17,7 @@ public final class Traffic {
     private static final int TAILS = 48;
 
     /** With the deadline, this keeps a retry inside P6's two minutes. */
-    private static final long LAST_RETRY_MICROS = 108_000_000;
+    static final long LAST_RETRY_MICROS = 108_000_000;
 
     private final Recorder recorder;
     private final Clients clients;

@@ -26,9 +26,10 @@ record ClockFaults(Stage stage) {
             Thread.sleep(3_000);
             set(node, -millis);
         });
+        stage.load.survey().appendToSteadyStreams();
         stage.kill(List.of(node));
         stage.recorder.add(new Entry.WrongClock(start, stage.recorder.now(), 2 * Math.abs(millis) * 1000));
-        Thread.sleep(2_000);
+        stage.load.survey().retryThoseAppends();
     }
 
     /** Nothing that is sent after the correction is excused, so a node that keeps its wrong time is found out. */
@@ -42,8 +43,9 @@ record ClockFaults(Stage stage) {
         Thread.sleep(NOTICED_MILLIS);
         stage.recorder.add(new Entry.WrongClock(start, stage.recorder.now(), LARGE_MILLIS * 1000));
         if (stage.operator.awaitHealth()) {
-            Thread.sleep(3_000);
+            stage.load.survey().appendToSteadyStreams();
             stage.span(false, 3_000, () -> stage.stop(node));
+            stage.load.survey().retryThoseAppends();
         }
     }
 
