@@ -38,6 +38,11 @@ public final class Members {
         return node == shard.self() || (shipper != null && shipper.isSynced());
     }
 
+    /** Whether some member needs a part of the leader's history that could not be read. */
+    public boolean isHeldUpByDamage() {
+        return shippers.stream().anyMatch(Shipper::isUnreadable);
+    }
+
     public long stalledMillis(int node) {
         Shipper shipper = shipperTo(node);
         return shipper == null ? 0 : shipper.stalledMillis();

@@ -231,6 +231,11 @@ final class Shipper {
         return member.held >= sentBacklogEnd && backlogEnd < 0 && unackedBytes < WINDOW_BYTES / 2;
     }
 
+    /** Whether the piece that it needs next could not be read. */
+    boolean isUnreadable() {
+        return unreadable;
+    }
+
     /** For how long the copy has made no progress, through no fault of the pacer. */
     long stalledMillis() {
         return isAwaitingAnswer() ? shard.nowMillis() - heardMillis : 0;

@@ -61,8 +61,10 @@ public final class Leaders {
         }
     }
 
+    /** An heir that cannot reach a majority declines, since its ballot would only keep the last leader from resuming. */
     public void handedOver(Replica replica, Ballot ballot) {
         if (replica.record().quorum().contains(shard.self())
+                && canReachMajority(replica)
                 && !replica.state()
                         .promised()
                         .isAbove(ballot.max(Ballot.floorOf(replica.record().epoch())))) {

@@ -163,6 +163,14 @@ final class Move {
             dismiss(node -> term.members().stalledMillis(node) >= SYNC_STALL_MILLIS, " took nothing for a long time");
             dismiss(node -> isFallingBehind(node, term), " could not keep up with its appends");
         }
+        // No peer can mend it, so the move would never end, and a sync node that crashed meanwhile would never be
+        // proven.
+        if (phase == Phase.SYNCING
+                && term != null
+                && isFromLoneOwner()
+                && term.members().isHeldUpByDamage()) {
+            abort("part of its history is damaged, and it has no other copy");
+        }
         if (phase != Phase.PROMOTING && !plan.next().all(this::isWithinReach)) {
             abort(shard.membership.names(plan.next().filter(node -> !isWithinReach(node))) + " did not answer");
         }
