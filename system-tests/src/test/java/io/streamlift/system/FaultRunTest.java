@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A short, light and untimed form of {@code streamlift faults run}. A failure keeps its record and its logs. */
 class FaultRunTest {
     private static final List<Episode> EPISODES =
-            List.of(Episode.PARTITION_NODE, Episode.KILL_EVERYTHING, Episode.OLD_DISK, Episode.SLIGHTLY_OLD_DISK);
+            List.of(Episode.PARTITION_NODE, Episode.KILL_EVERYTHING, Episode.OLD_DISK, Episode.SLIGHTLY_OLD_DISK, Episode.RESTART_AFTER_CRASH);
 
     @Test
     @Timeout(value = 15, unit = TimeUnit.MINUTES)
@@ -39,6 +39,9 @@ class FaultRunTest {
                 "events read",
                 "events delivered",
                 "events read back",
+                "claims tested, SAFE: SERVES",
+                "claims tested, LOST: LOST",
+                "recoveries from a sound copy",
                 "expectations: P5",
                 "expectations: WAVES")) {
             assertThat(verdict.countOf(happened)).as(happened).isPositive();
