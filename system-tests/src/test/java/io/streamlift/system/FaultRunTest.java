@@ -18,8 +18,12 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A short, light and untimed form of {@code streamlift faults run}. A failure keeps its record and its logs. */
 class FaultRunTest {
-    private static final List<Episode> EPISODES =
-            List.of(Episode.PARTITION_NODE, Episode.KILL_EVERYTHING, Episode.OLD_DISK, Episode.SLIGHTLY_OLD_DISK, Episode.RESTART_AFTER_CRASH);
+    private static final List<Episode> EPISODES = List.of(
+            Episode.PARTITION_NODE,
+            Episode.KILL_EVERYTHING,
+            Episode.OLD_DISK,
+            Episode.SLIGHTLY_OLD_DISK,
+            Episode.RESTART_AFTER_CRASH);
 
     @Test
     @Timeout(value = 15, unit = TimeUnit.MINUTES)

@@ -79,7 +79,8 @@ final class TailChecks {
         }
         if (!ended.error().isEmpty()) {
             if (tail != null) {
-                // An idle tail owes nothing, and shows that it was not served only by giving up.
+                // An idle tail owes nothing, and shows that it was not served only by giving up after a whole deadline.
+                checkFailover(tail.opened(), ended.end() - Entry.DEADLINE_MICROS, ended);
                 run.spanAt(ended.end()).ifPresent(span -> checkFailover(tail.opened(), span.start(), ended));
             }
             return;

@@ -1,5 +1,6 @@
 package io.streamlift.faults.check;
 
+import io.streamlift.faults.history.Entry;
 import io.streamlift.faults.history.Entry.Append;
 import io.streamlift.faults.history.Entry.WrongClock;
 import java.util.List;
@@ -10,9 +11,6 @@ import java.util.List;
  */
 record WrongClocks(List<WrongClock> all) {
     static final long TOLERATED_MICROS = 30_000_000;
-
-    /** The clients' deadline. A request that began so long before a clock went wrong may be judged by it. */
-    private static final long REQUEST_MICROS = 10_000_000;
 
     /** Only an append with no expected position, if a clock was too far out between its first attempt and its last. */
     boolean excuseStoringTwice(Write write) {
@@ -25,15 +23,15 @@ record WrongClocks(List<WrongClock> all) {
                                 && start <= wrong.end());
     }
 
-    /** Whether only right clocks judged the requests that began between these times. */
+    /** Whether only right clocks judged the requests that began between these times, and ran until their deadline. */
     boolean wereRight(long from, long to) {
-        return all.stream().noneMatch(wrong -> wrong.start() - REQUEST_MICROS <= to && from <= wrong.end());
+        return all.stream().noneMatch(wrong -> wrong.start() - Entry.DEADLINE_MICROS <= to && from <= wrong.end());
     }
 
     /** A number that changes whenever a request may next meet a wrong clock. */
     int eraAt(long time) {
         return (int) all.stream()
-                .filter(wrong -> wrong.start() - REQUEST_MICROS <= time)
+                .filter(wrong -> wrong.start() - Entry.DEADLINE_MICROS <= time)
                 .count();
     }
 

@@ -27,6 +27,9 @@ public sealed interface Entry {
     /** How the {@code via} of a gRPC request begins. */
     String GRPC = "grpc://";
 
+    /** How long the run's clients try a request, or a tail that is not being served. */
+    long DEADLINE_MICROS = 10_000_000;
+
     long end();
 
     /** An entry that is checked with the others of its stream. */

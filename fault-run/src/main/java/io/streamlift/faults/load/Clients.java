@@ -22,7 +22,7 @@ import java.util.random.RandomGenerator;
  * too. All calls are recorded.
  */
 public final class Clients implements AutoCloseable {
-    static final Duration DEADLINE = Duration.ofSeconds(10);
+    static final Duration DEADLINE = Duration.ofMillis(Entry.DEADLINE_MICROS / 1000);
 
     private static final int JAVA_CLIENTS = 3;
     private static final int HTTP_PERCENT = 6;

@@ -89,6 +89,12 @@ class DoctoredStatusesTest {
         breaks(slow, tailedDuringAFault(6).delivery(3, 3));
         breaks(slow, tailedDuringAFault(40).tailEnd(ANY, "no node serves it"));
         breaks(slow, duringAFault().tail(3, 3).pass(6 * SECOND).tailEnd(ANY, "no node serves it"));
+        breaks(slow, duringAFault().tail(3, 3).pass(11 * SECOND).tailEnd(ANY, "no node serves it"));
+        passes(duringAFault()
+                .tail(3, 3)
+                .pass(15 * SECOND)
+                .tailEnd(ANY, "no node serves it")
+                .endsWith(0, 1, 2));
         breaks(slow, duringAFault().add(new Entry.TailOpened(STREAM, 1, "java", 9, 6 * SECOND, 3, 3)));
     }
 
