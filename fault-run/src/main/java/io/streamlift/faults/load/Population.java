@@ -70,9 +70,10 @@ public final class Population {
         return seats.length();
     }
 
+    /** The upgraded come last, so that a client that takes its tails in order puts them behind all the others. */
     List<Stream> tailed() {
-        List<Stream> tailed = new ArrayList<>(upgraded);
-        tailed.addAll(notUpgraded);
+        List<Stream> tailed = new ArrayList<>(notUpgraded);
+        tailed.addAll(upgraded);
         return tailed;
     }
 
