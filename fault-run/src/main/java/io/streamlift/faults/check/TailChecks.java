@@ -92,9 +92,12 @@ final class TailChecks {
         }
     }
 
-    /** Java tails of steady streams are timed as appends are. Other tails depend on the one node that they chose. */
+    /**
+     * The load's Java tails of steady streams are timed as appends are. An HTTP or gRPC tail depends on the one node that
+     * it chose, and the tail of a visitor, whose client is plain "java", is meant to end when its token is revoked.
+     */
     private void checkFailover(TailOpened tail, long since, Entry entry) {
-        if (run.timed() && tail.stream().contains(Entry.STEADY) && tail.via().startsWith("java")) {
+        if (run.timed() && tail.stream().contains(Entry.STEADY) && tail.via().startsWith("java-")) {
             run.spanAt(since)
                     .filter(span -> Math.min(entry.end(), span.end()) - since > StreamCheck.FAILOVER_MICROS)
                     .ifPresent(span -> findings.add(

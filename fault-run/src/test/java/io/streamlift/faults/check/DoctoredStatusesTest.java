@@ -95,7 +95,7 @@ class DoctoredStatusesTest {
                 .pass(15 * SECOND)
                 .tailEnd(ANY, "no node serves it")
                 .endsWith(0, 1, 2));
-        breaks(slow, duringAFault().add(new Entry.TailOpened(STREAM, 1, "java", 9, 6 * SECOND, 3, 3)));
+        breaks(slow, duringAFault().add(new Entry.TailOpened(STREAM, 1, "java-1", 9, 6 * SECOND, 3, 3)));
     }
 
     private Story story() {

@@ -104,7 +104,7 @@ final class Story {
     }
 
     Story tail(long asked, long from) {
-        return add(new Entry.TailOpened(stream, 1, "java", tick(), tick(), asked, from));
+        return add(new Entry.TailOpened(stream, 1, "java-1", tick(), tick(), asked, from));
     }
 
     Story delivery(long from, long... events) {
