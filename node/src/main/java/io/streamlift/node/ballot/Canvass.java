@@ -9,8 +9,10 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Asks the quorum whether to take over, before any promise is made. Without it, one node with a bad link would depose
- * healthy leaders. It only saves disruption: safety rests on the {@link Election} alone.
+ * A pre-vote: asks the quorum whether to take over, before any promise is made. Without it, one node with a bad link would
+ * depose healthy leaders. It counts answers as the {@link Election} will, since a candidate that cannot reach the peers
+ * which unproven voters need would never win, and would keep a member that can from standing. It only saves disruption:
+ * safety rests on the election alone.
  */
 public final class Canvass {
     private static final long RESEND_MILLIS = 100;
@@ -30,6 +32,7 @@ public final class Canvass {
     /** For each member that has answered, the leader it believes to be alive, or nobody. */
     private final Map<Integer, Integer> opinions = new HashMap<>(4);
 
+    private final Voters voters;
     private Ballot highest = Ballot.NONE;
 
     private long askedMillis;
@@ -38,18 +41,22 @@ public final class Canvass {
         this.shard = shard;
         this.replica = replica;
         this.listener = listener;
+        voters = new Voters(replica.record(), false);
         opinions.put(shard.self(), NodeList.NOBODY);
     }
 
     public void ask() {
         askedMillis = shard.nowMillis();
         replica.record().quorum().stream()
-                .filter(node -> !agrees(node))
+                .filter(this::isWanted)
                 .forEach(node -> shard.send(node, replica, new StreamMessage.Canvass()));
         decide();
     }
 
     public void heard(int from, StreamMessage.Opinion opinion) {
+        if (voters.votes(from)) {
+            voters.setNeeds(from, opinion.needs());
+        }
         highest = highest.max(opinion.promised());
         opinions.put(from, opinion.leader());
         if (opinion.leader() == from) {
@@ -69,12 +76,18 @@ public final class Canvass {
     }
 
     private boolean shouldAskAgain(int node) {
-        return !agrees(node) && shard.peers.hasEchoed(node, askedMillis);
+        return isWanted(node) && shard.peers.hasEchoed(node, askedMillis);
+    }
+
+    /** An unproven member is asked again: what it needs shrinks as its node compares with peers. */
+    private boolean isWanted(int node) {
+        return node != shard.self() && !(agrees(node) && voters.vouchesFor(voters.maskOf(opinions::containsKey), node));
     }
 
     private void decide() {
         NodeList quorum = replica.record().quorum();
-        if (quorum.majority(this::agrees)) {
+        voters.setNeeds(shard.self(), shard.membership.needs(replica.state()));
+        if (quorum.majority(this::agrees) && voters.carries(voters.maskOf(opinions::containsKey))) {
             listener.encouraged(highest);
         } else if (quorum.all(node -> opinions.containsKey(node) || !shard.peers.isAlive(node))) {
             // If the rival seems dead from here, the others may just not have noticed yet, so we go on asking.

@@ -32,6 +32,11 @@ public final class Members {
         return shipper != null && shipper.isSynced() && shipper.member.proofRound == 0 && shard.peers.isAlive(node);
     }
 
+    /** Whether the members that are alive carry the ballot, which they do not if an unproven one needs a peer that is not. */
+    public boolean canCommit() {
+        return voters.carries(voters.maskOf(shard.peers::isAlive));
+    }
+
     /** Whether the member is this node, or is keeping up with entries as they come. */
     public boolean isSynced(int node) {
         Shipper shipper = shipperTo(node);

@@ -300,7 +300,16 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         }
         // The others may be silent because the stream has moved.
         shard.refresh(replica.stream());
-        resign(NodeList.NOBODY);
+        int heir = record.quorum().first(node -> node != shard.self() && shard.peers.isAlive(node));
+        if (!cutOff
+                && heir != NodeList.NOBODY
+                && term != null
+                && !term.members().canCommit()) {
+            // With a majority in reach it would resume this ballot at the next request, and get no further.
+            handOver(heir);
+        } else {
+            resign(NodeList.NOBODY);
+        }
         return true;
     }
 

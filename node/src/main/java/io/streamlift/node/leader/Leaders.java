@@ -103,7 +103,7 @@ public final class Leaders {
         shard.send(
                 candidate,
                 replica,
-                new StreamMessage.Opinion(live, replica.state().promised()));
+                new StreamMessage.Opinion(live, replica.state().promised(), shard.membership.needs(replica.state())));
     }
 
     /**

@@ -119,7 +119,7 @@ public record PeerFrame(List<PeerMessage> messages, Sender sender) {
             case 4 -> new Vote(ballot, Point.read(in, ballot), NodeList.read(in));
             case 5 -> new Refusal(ballot);
             case 6 -> new Canvass();
-            case 7 -> new Opinion(in.varint(), ballot);
+            case 7 -> new Opinion(in.varint(), ballot, NodeList.read(in));
             case 8 -> new Fetch(ballot, Point.read(in, ballot), Point.read(in, ballot));
             case 9 -> new Fetched(ballot, Piece.read(in, ballot));
             case 10 -> new Handover(ballot);
@@ -163,9 +163,10 @@ public record PeerFrame(List<PeerMessage> messages, Sender sender) {
             }
             case Refusal(var promised) -> begin(5, promised, out);
             case Canvass() -> begin(6, Ballot.NONE, out);
-            case Opinion(var leader, var promised) -> {
+            case Opinion(var leader, var promised, var needs) -> {
                 begin(7, promised, out);
                 out.varint(leader);
+                needs.write(out);
             }
             case Fetch(var ballot, var voted, var after) -> {
                 begin(8, ballot, out);

@@ -27,8 +27,8 @@ public record StreamMessage(StreamName stream, StreamRecord record, Body body) i
     /** Asks whether the sender should try to take over. Binds nobody, so a node with a bad link deposes nobody. */
     public record Canvass() implements Body {}
 
-    /** Answers a canvass with the leader that the sender believes to be alive, or with nobody. */
-    public record Opinion(int leader, Ballot promised) implements Answer {}
+    /** Answers a canvass with the leader that the sender believes to be alive, or with nobody. {@code needs} is as in a {@link Vote}. */
+    public record Opinion(int leader, Ballot promised, NodeList needs) implements Answer {}
 
     /** Asks for a durable promise. */
     public record Prepare(Ballot ballot) implements Body {}

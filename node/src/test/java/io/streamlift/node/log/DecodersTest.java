@@ -45,7 +45,7 @@ class DecodersTest {
                         new StreamMessage.Nudge(),
                         new StreamMessage.Handover(JOINT),
                         new StreamMessage.Canvass(),
-                        new StreamMessage.Opinion(2, JOINT),
+                        new StreamMessage.Opinion(2, JOINT, NodeList.of(3)),
                         new StreamMessage.Prepare(JOINT),
                         new StreamMessage.Vote(JOINT, POINT, NEEDS),
                         new StreamMessage.Refusal(JOINT),

@@ -21,7 +21,7 @@ import java.util.List;
  */
 public final class Keeping {
     /** What was certain when a call began. */
-    public record Outset(long nanos, long end, long goneBelow, long firstRecorded, boolean deleted) {}
+    public record Outset(long nanos, long end, long goneBelow, long truncatedBelow, boolean deleted) {}
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -44,6 +44,9 @@ public final class Keeping {
 
     private long goneBelow;
 
+    /** The part of that which a client was told that the record says. Unlike a count, no excused loss can move it back. */
+    private long truncatedBelow;
+
     Keeping(World world, StreamHistory history) {
         this.world = world;
         this.history = history;
@@ -55,11 +58,7 @@ public final class Keeping {
             goneBelow = Math.max(goneBelow, recorded.firstKept(history.knownEnd()));
         }
         return new Outset(
-                world.nowNanos(),
-                history.knownEnd(),
-                goneBelow,
-                recorded.firstPosition(),
-                confirmed && recorded.deleted());
+                world.nowNanos(), history.knownEnd(), goneBelow, truncatedBelow, confirmed && recorded.deleted());
     }
 
     /** A call begins. */
@@ -139,6 +138,7 @@ public final class Keeping {
         requireNoneGone(outset, answer.firstPosition());
         requireMayBeGone(outset, answer.firstPosition(), "an answer");
         goneBelow = Math.max(goneBelow, now.firstPosition());
+        truncatedBelow = Math.max(truncatedBelow, now.firstPosition());
         if (now.equals(recorded)) {
             confirm();
         }
@@ -224,10 +224,6 @@ public final class Keeping {
         }
     }
 
-    long firstRecorded() {
-        return recorded.firstPosition();
-    }
-
     /** A permitted loss has moved the end back, and with it what a limit on the count hides. */
     void afterLoss() {
         goneBelow = Math.min(goneBelow, recorded.firstPosition());
@@ -289,7 +285,7 @@ public final class Keeping {
     }
 
     private void requireNoneGone(Outset outset, long position) {
-        long gone = Math.min(outset.goneBelow, history.isForgiven() ? outset.firstRecorded : goneBelow);
+        long gone = Math.min(outset.goneBelow, history.isForgiven() ? outset.truncatedBelow : goneBelow);
         require(position >= gone, "event " + position + " came back, though all below " + gone + " had gone");
     }
 

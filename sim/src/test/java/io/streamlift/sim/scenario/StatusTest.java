@@ -16,6 +16,8 @@ import io.streamlift.sim.world.Wire;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** P9: what an operator is told, acted on at the first instant. */
 class StatusTest {
@@ -125,6 +127,26 @@ class StatusTest {
         cluster.statuses().requireWaitingShown();
 
         assertThat(cluster.registry().status().waiting()).isBetween(1L, 200L);
+    }
+
+    /** Only b can reach everyone that the crashed b needs. The preferred leader a either still leads, or stands again. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLeaderThatCannotCommitLeavesTheStreamToOneThatCan(boolean leaderRestarts) {
+        SimStream stream = cluster.createStreamOn("a");
+        stream.moveAndAwaitSettled("a", "b", "c");
+        b.kill();
+        stream.appendAndAwaitAck("missed by b");
+        if (leaderRestarts) {
+            a.stop();
+            cluster.runUntil(() -> !a.isRunning());
+        }
+        cluster.cut(a.endpoint(), c.endpoint());
+        a.start();
+        b.start();
+        cluster.runFor(ofSeconds(2));
+
+        stream.appendAndAwaitAck("served");
     }
 
     @Test
