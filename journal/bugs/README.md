@@ -21,7 +21,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Streams lost in mid-move counted as moving for ever](lost-streams-count-as-moving.md)
 - [One client could run a node out of memory by reading](one-reader-exhausts-the-heap.md)
 - [Pausing a capped wave made it copy faster](pause-lifts-the-cap.md)
-- [A node was reported proven, and some of its streams then could not lose a peer](proven-before-every-replica-is.md) (not fixed)
+- [A node was reported proven, and some of its streams then could not lose a peer](proven-before-every-replica-is.md)
 - [A forward read of a busy stream went on until it had its limit](read-chases-the-tail.md)
 - [A forced recovery could keep half of an append](recovery-inside-an-append.md)
 - [A node could lose the registry when its members were replaced](registry-link-missed-new-members.md)

@@ -54,7 +54,7 @@ with the niceness, and to 33 with the client's change; those are single restarts
 
 ## What is left
 
-- **"Healthy" still says nothing of a backlog.** It now comes after the cluster is fast because the backlog is gone sooner, and no rule makes it so.
+- "Healthy" said nothing of a backlog, and seed 22 later failed again. [It does now](../statuses.md#backlog).
 - Requests made in the first 3 s of serving can still take 5 s.
 - The registry spends 0.9 s waiting for Ratis to close, between reading its log and taking part.
 - What the lower priority costs on a machine that is full for good was not measured.

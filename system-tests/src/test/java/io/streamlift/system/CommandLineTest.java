@@ -84,7 +84,7 @@ class CommandLineTest {
         run("read nothing").failedSaying("nothing");
     }
 
-    private void growWithAWave() {
+    private void growWithAWave() throws InterruptedException {
         assertThat(json("wave start --prefix chat/ --factor 3 --dry-run")
                         .get("to_move")
                         .asInt())

@@ -75,6 +75,11 @@ public final class Canvass {
         }
     }
 
+    /** Whether a majority sees no leader, and yet the members in reach could not elect this one. */
+    public boolean isHopeless() {
+        return replica.record().quorum().majority(this::agrees) && !voters.carries(voters.maskOf(shard.peers::isAlive));
+    }
+
     private boolean shouldAskAgain(int node) {
         return isWanted(node) && shard.peers.hasEchoed(node, askedMillis);
     }

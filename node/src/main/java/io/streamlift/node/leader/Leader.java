@@ -272,6 +272,10 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
             confirm();
         }
         if (canvass != null) {
+            Move stranded = canvass.isHopeless() ? move() : null;
+            if (stranded != null) {
+                stranded.abort("a member has crashed, and is yet to be vouched for");
+            }
             canvass.tick();
         } else if (election != null) {
             election.tick();

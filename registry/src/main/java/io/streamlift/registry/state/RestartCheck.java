@@ -10,8 +10,9 @@ import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.SortedSet;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -29,7 +30,7 @@ final class RestartCheck {
     private final Availability availability;
     private final int node;
     private final long probe;
-    private final SortedMap<Integer, String> obstacles = new TreeMap<>();
+    private final NavigableMap<Integer, String> obstacles = new TreeMap<>();
     private boolean pending;
     private long unreplicated;
     private long atRisk;
@@ -44,7 +45,7 @@ final class RestartCheck {
     /** A command. Each node is given all of its own peers, so a later probe for another node serves this one too. */
     static Probe probe(Tables tables, String name) {
         int node = Rejection.requireNode(tables.nodes, name).id();
-        Map<Integer, SortedSet<Integer>> peers = new HashMap<>(Map.of(node, new TreeSet<>()));
+        Map<Integer, NavigableSet<Integer>> peers = new HashMap<>(Map.of(node, new TreeSet<>()));
         tables.census.forEach((shape, _) -> {
             if (shape.lists(node)) {
                 shape.nodes().stream().forEach(member -> peers.putIfAbsent(member, new TreeSet<>()));
@@ -54,7 +55,7 @@ final class RestartCheck {
             NodeList members = shape.nodes();
             members.stream()
                     .mapToObj(peers::get)
-                    .filter(ofMember -> ofMember != null)
+                    .filter(Objects::nonNull)
                     .forEach(ofMember -> members.stream().forEach(ofMember::add));
         });
         long number = tables.globals.position;

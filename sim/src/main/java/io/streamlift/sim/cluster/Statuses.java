@@ -34,6 +34,9 @@ public final class Statuses {
     /** A leader that goes without a word is replaced in 1.6 s at worst, and a move that needed it is aborted as soon. */
     private static final Duration FAILOVER = Duration.ofSeconds(4);
 
+    /** Above what a random seed has. Asking for thousands at once would test overload, and not the status. */
+    private static final int MAX_STREAMS_ASKED = 400;
+
     private static final Duration RETRY = Duration.ofMillis(250);
     private static final Duration PROBE_PATIENCE = Duration.ofSeconds(3);
     private static final Duration POLL = Duration.ofMillis(20);
@@ -60,7 +63,9 @@ public final class Statuses {
     /** Takes the node away because of that status. Every stream that it leaves a majority of three or more must go on. */
     public void requireFailover(String status, SimNode node, Runnable takeAway) {
         Map<SimStream, NodeList> quorums = new LinkedHashMap<>();
-        for (SimStream stream : cluster.streams()) {
+        List<SimStream> all = cluster.streams();
+        for (int i = 0; i < all.size(); i += Math.ceilDiv(all.size(), MAX_STREAMS_ASKED)) {
+            SimStream stream = all.get(i);
             NodeList quorum = stream.record().quorum();
             NodeList next = stream.record().next();
             boolean shrinksOntoIt = next.size() < 3 && next.contains(node.id());

@@ -74,8 +74,14 @@ class OverloadTest {
         assertThat(peaks.get("request_bytes")).isBetween(MAX_REQUEST_BYTES / 2, MAX_REQUEST_BYTES);
         assertThat(peaks.get("cached_bytes")).isLessThan(MEMORY_BYTES);
         cluster.runFor(ofSeconds(10));
-        cluster.stream("new/7999").appendAndAwaitAck("after");
-        assertThat(cluster.stream("new/7999").readAll()).containsExactly("after");
+        SimStream refused = cluster.stream("new/"
+                + IntStream.range(0, answers.size())
+                        .filter(number -> answers.get(number).join() instanceof Response.Failure failure
+                                && failure.code() == ErrorCode.REFUSED)
+                        .max()
+                        .orElseThrow());
+        refused.appendAndAwaitAck("after");
+        assertThat(refused.readAll()).containsExactly("after");
     }
 
     @Test

@@ -21,6 +21,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** P9: what an operator is told, acted on at the first instant. */
 class StatusTest {
+    /** Proofs are paced, and these take some seconds after the comparison has ended. */
+    private static final int MORE_THAN_ARE_PROVEN_AT_ONCE = 12_000;
+
     private final SimulatedCluster cluster = SimulatedCluster.of(13, "a", "b", "c");
     private final SimNode a = cluster.node("a");
     private final SimNode b = cluster.node("b");
@@ -28,7 +31,7 @@ class StatusTest {
 
     @Test
     void noStreamWaitsForANodeThatWasSafeToRestartAfterAnotherCrashed() {
-        List<SimStream> streams = replicated(3_000);
+        List<SimStream> streams = replicated(MORE_THAN_ARE_PROVEN_AT_ONCE);
         a.kill();
         appendToAll(streams);
         a.start();
@@ -40,7 +43,7 @@ class StatusTest {
 
     @Test
     void nothingIsLostWithADiskThatWasSafeToReplaceAfterAnotherWasRolledBack() {
-        List<SimStream> streams = replicated(3_000);
+        List<SimStream> streams = replicated(MORE_THAN_ARE_PROVEN_AT_ONCE);
         b.stop();
         cluster.runUntil(() -> !b.isRunning());
         Wire heartbeats = a.endpoint().to(cluster.registry().endpoint());
