@@ -174,10 +174,11 @@ public final class StreamliftClient implements AutoCloseable {
 
     /** Gives the node of that id part of a lost stream, for an operator's recovery. See {@link Request.Restore}. */
     public CompletableFuture<Response.Inspected> restore(
-            int node, StreamName stream, int epoch, long firstPosition, EventBlock events) {
+            int node, StreamName stream, int epoch, byte[] rank, long firstPosition, EventBlock events) {
         return viewThat(view -> view.node(node) != null)
                 .thenCompose(view -> call(
-                        (core, timeout, to) -> core.restore(node, stream, epoch, firstPosition, events, timeout, to),
+                        (core, timeout, to) ->
+                                core.restore(node, stream, epoch, rank, firstPosition, events, timeout, to),
                         answer -> Answers.expect(Response.Inspected.class, answer)));
     }
 

@@ -70,6 +70,8 @@ final class Launcher {
     private List<String> nodeArguments(Layout.Entry entry, Path home) {
         List<String> arguments = new ArrayList<>(List.of("node", "run", "--zone", entry.zone()));
         arguments.addAll(List.of("--loops", Integer.toString(loops())));
+        // A local cluster has no volumes to mount: a directory that is empty or old was made so on purpose.
+        arguments.add("--replace-lost-disk");
         // Nodes that are crowded together, or sized by a test, would spend more on warming up than on their work.
         if (options.loops() != 0 || cores() < (options.small() ? 1 : 2) * options.nodes()) {
             arguments.add("--no-warm-up");

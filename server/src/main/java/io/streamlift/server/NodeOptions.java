@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param advertisedHttp the URL at which they reach {@code http}
  * @param registry addresses of the registry's members
  * @param cacheBytes what storage may take of the heap
+ * @param replacesLostDisk see {@link io.streamlift.node.host.NodeSettings}
  * @param tls its certificate, or null to speak in the clear and let anyone do anything
  * @param faultFile null, except in tests
  */
@@ -26,5 +27,6 @@ public record NodeOptions(
         List<String> registry,
         int loops,
         long cacheBytes,
+        boolean replacesLostDisk,
         @Nullable Tls tls,
         @Nullable Path faultFile) {}

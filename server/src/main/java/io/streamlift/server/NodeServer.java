@@ -10,6 +10,7 @@ import io.streamlift.node.Node;
 import io.streamlift.node.host.ClientLink;
 import io.streamlift.node.host.Host;
 import io.streamlift.node.host.NodeSettings;
+import io.streamlift.registry.link.MembersFile;
 import io.streamlift.registry.link.RegistryLink;
 import io.streamlift.server.access.Gate;
 import io.streamlift.server.access.GrpcDoorkeeper;
@@ -85,7 +86,10 @@ public final class NodeServer {
         loops = IntStream.range(0, options.loops())
                 .mapToObj(index -> new Loop("shard-" + index, machine::excessShare))
                 .toList();
-        registry = new RegistryLink(options.registry(), options.tls());
+        registry = new RegistryLink(
+                options.registry(),
+                options.tls(),
+                new MembersFile(options.dataDir().resolve(DiskStorage.REGISTRY_MEMBERS)));
         gate = new Gate(options.tls(), registry::ask);
         port = new NativePort(Addresses.resolve(options.listen()), gate, acceptor, loops, heapBytes / 4);
 
@@ -100,7 +104,12 @@ public final class NodeServer {
             hosts.add(faults.map(switched -> switched.wrap(host)).orElse(host));
         }
         NodeSettings settings = new NodeSettings(
-                options.name(), options.zone(), options.advertised(), options.advertisedHttp(), heapBytes / 3);
+                options.name(),
+                options.zone(),
+                options.advertised(),
+                options.advertisedHttp(),
+                heapBytes / 3,
+                options.replacesLostDisk());
         node = new Node(settings, storage.storage(), hosts, UUID::randomUUID, new Outcome());
 
         Ebb ebb = new Ebb(() -> node.stats().snapshot().getOrDefault("cached_replicas", 0L), Ebb::collectInBackground);

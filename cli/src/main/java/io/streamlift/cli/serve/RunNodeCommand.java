@@ -19,7 +19,8 @@ import picocli.CommandLine.Option;
         name = "run",
         header = "Run a storage node in the foreground.",
         description = "An empty directory joins the cluster as a new node, and retires any stopped node of the same"
-                + " name. SIGTERM hands leadership over and stops cleanly. STREAMLIFT_JAVA_OPTS adds JVM flags.",
+                + " name. If streams depend on that node's disk, it exits instead. SIGTERM hands leadership over and"
+                + " stops cleanly. STREAMLIFT_JAVA_OPTS adds JVM flags.",
         footer = {
             "%nExample:",
             "  streamlift node run --name n1 --zone a --data-dir /var/lib/streamlift --listen 10.0.0.11:7400 \\",
@@ -60,6 +61,12 @@ public final class RunNodeCommand implements Callable<Integer> {
     long cacheMib = Math.clamp((Runtime.getRuntime().maxMemory() >> 20) / 8, 16, 384);
 
     @Option(
+            names = "--replace-lost-disk",
+            description = "If the directory is empty, old or damaged, join as a new node even though that loses the"
+                    + " streams that this node held at factor 1 or 2. Unsafe where a volume may fail to mount.")
+    boolean replacesLostDisk;
+
+    @Option(
             names = "--fault-file",
             paramLabel = "FILE",
             description = "For tests: lose messages and slow the disk as it says.")
@@ -98,6 +105,7 @@ public final class RunNodeCommand implements Callable<Integer> {
                 options.registry,
                 loops,
                 cacheMib << 20,
+                replacesLostDisk,
                 tls,
                 faultFile));
         server.start();

@@ -1,7 +1,7 @@
 package io.streamlift.cli.stream;
 
+import io.streamlift.node.log.RecoveryPlan;
 import io.streamlift.node.log.Salvage;
-import io.streamlift.node.log.StreamLog;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Identity;
@@ -12,15 +12,6 @@ import java.util.function.Consumer;
 
 /** The copies in a directory that no node runs on any more. Changes no file. Any thread may read. */
 final class OldDirectory implements AutoCloseable {
-    private static final int PART_BYTES = 512 << 10;
-
-    /**
-     * What it holds of one stream.
-     *
-     * @param intactEnd less than the log's end if history is damaged: what follows a hole cannot keep its positions
-     */
-    record Copy(OldDirectory directory, StreamLog log, long intactEnd) {}
-
     private final Path path;
     private final SetAsideDirectory files;
     private final Salvage salvage;
@@ -50,13 +41,12 @@ final class OldDirectory implements AutoCloseable {
         return path;
     }
 
-    Copy copyOf(StreamName stream) {
-        return new Copy(this, salvage.logOf(stream), read(stream, (_, _) -> {}));
+    <T> RecoveryPlan.Copy<T> copyOf(StreamName stream, T holder) {
+        return salvage.copyOf(stream, holder);
     }
 
-    /** Returns where the intact events end, or 0 if there are none. */
-    long read(StreamName stream, Salvage.Reader reader) {
-        return salvage.read(stream, PART_BYTES, reader);
+    void read(StreamName stream, Salvage.Reader reader) {
+        salvage.read(stream, Salvage.PART_BYTES, reader);
     }
 
     @Override

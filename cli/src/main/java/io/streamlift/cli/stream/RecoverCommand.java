@@ -4,6 +4,10 @@ import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
 import io.streamlift.client.BlockingClient;
+import io.streamlift.node.log.Point;
+import io.streamlift.node.log.RecoveryPlan;
+import io.streamlift.node.log.RecoveryPlan.Copy;
+import io.streamlift.node.log.Salvage;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
@@ -11,14 +15,12 @@ import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.StreamCondition;
 import io.streamlift.protocol.registry.StreamEntry;
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.server.inspect.ReplicaReport;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -32,7 +34,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "recover",
         header = "Bring lost streams back from their best surviving copies, accepting loss.",
-        description = "Acknowledged events that the copy lacks are gone, and their positions will be used again."
+        description = "Copies rank as in an election. Acknowledged events that no copy knows of are gone, and their"
+                + " positions will be used again."
                 + " A stream comes back at factor 1; grow it with a wave. Without --accept-data-loss this only"
                 + " shows the copies. Exits 1 if any of the streams is still lost.",
         footer = {
@@ -67,6 +70,14 @@ final class RecoverCommand implements Callable<Integer> {
     @Nullable
     String emptyOn;
 
+    @Option(
+            names = "--on-damage",
+            paramLabel = "CHOICE",
+            description = "If the best copy has a hole: KEEP_EVENTS keeps those before it, and uses the later positions"
+                    + " again; KEEP_POSITIONS keeps no event, and goes on at the end. Default: the stream stays lost.")
+    @Nullable
+    OnDamage onDamage;
+
     @Mixin
     Target target;
 
@@ -81,6 +92,18 @@ final class RecoverCommand implements Callable<Integer> {
             long end,
             String note,
             List<ReplicaReport> replicas) {}
+
+    enum OnDamage {
+        KEEP_EVENTS,
+        KEEP_POSITIONS
+    }
+
+    /** Where a copy is. */
+    private sealed interface Holder {}
+
+    private record OnNode(String name) implements Holder {}
+
+    private record InDirectory(OldDirectory directory) implements Holder {}
 
     private final List<OldDirectory> directories = new ArrayList<>();
 
@@ -149,57 +172,104 @@ final class RecoverCommand implements Callable<Integer> {
                         replicas);
             }
         }
-        Optional<ReplicaReport> best = replicas.stream()
-                .filter(replica -> replica.rank() != null)
-                .max((a, b) -> Arrays.compareUnsigned(a.rank(), b.rank()));
-        long end = best.map(ReplicaReport::end).orElse(0L);
-        Optional<OldDirectory.Copy> better = directories.stream()
-                .map(directory -> directory.copyOf(stream.stream()))
-                .filter(copy -> copy.intactEnd() > end
-                        && best.stream()
-                                .allMatch(live ->
-                                        Arrays.compareUnsigned(copy.log().last().rank(), live.rank()) > 0))
-                .max(Comparator.comparingLong(OldDirectory.Copy::intactEnd));
-        if (better.isPresent()) {
-            return salvage(session, status, stream, better.get(), replicas);
+        RecoveryPlan<Holder> plan = plan(stream, replicas);
+        if (plan.reusesPositions() && onDamage == null) {
+            return failed(
+                    stream,
+                    "it ended at " + plan.knownEnd() + ", but its copies can be read only up to " + plan.end()
+                            + "; see --on-damage",
+                    replicas);
         }
-        String node = best.map(ReplicaReport::node).orElse(emptyOn);
-        return node == null
-                ? failed(stream, "no copy survives; see --from-dir and --empty-on", replicas)
-                : finish(session, stream, node, end, "", replicas);
+        boolean keepsEvents = onDamage == OnDamage.KEEP_EVENTS && plan.keepsEvents();
+        return carryOut(session, status, stream, keepsEvents ? plan : plan.keepingPositions(), replicas);
     }
 
-    private Recovery salvage(
+    private RecoveryPlan<Holder> plan(StreamEntry stream, List<ReplicaReport> replicas) {
+        List<Copy<Holder>> copies = new ArrayList<>();
+        for (ReplicaReport replica : replicas) {
+            if (replica.rank() != null && replica.epoch() != null) {
+                copies.add(Copy.live(new OnNode(replica.node()), replica.epoch(), replica.rank()));
+            }
+        }
+        directories.stream()
+                .map(directory -> directory.<Holder>copyOf(stream.stream(), new InDirectory(directory)))
+                .filter(copy -> !copy.last().equals(Point.START))
+                .forEach(copies::add);
+        RecoveryPlan<Holder> plan = RecoveryPlan.of(stream.record(), copies);
+        for (Copy<Holder> copy : plan.abandoned()) {
+            output.warn("The copy of " + stream.stream() + " " + where(copy.holder())
+                    + " is not used: it holds a history that an earlier recovery gave up.");
+        }
+        return plan;
+    }
+
+    private Recovery carryOut(
             Session session,
             ClusterStatus status,
             StreamEntry stream,
-            OldDirectory.Copy copy,
+            RecoveryPlan<Holder> plan,
             List<ReplicaReport> replicas) {
-        NodeInfo heir = heirOf(status, stream);
-        if (heir == null) {
-            return failed(
-                    stream,
-                    "no node is up that could take the copy in "
-                            + copy.directory().path(),
-                    replicas);
+        Holder holder = plan.best() == null ? null : plan.best().holder();
+        String node;
+        if (holder instanceof OnNode(String survivor)) {
+            node = survivor;
+        } else if (holder == null && emptyOn == null) {
+            return failed(stream, "no copy survives; see --from-dir and --empty-on", replicas);
+        } else {
+            NodeInfo heir = holder == null ? upNode(status, emptyOn) : heirOf(status, stream);
+            if (heir == null) {
+                return failed(
+                        stream,
+                        holder == null
+                                ? emptyOn + " is not up"
+                                : "no node is up that could take the copy " + where(holder),
+                        replicas);
+            }
+            node = heir.name();
+            if (accepted) {
+                restore(session, stream, plan, heir);
+            }
         }
-        long end = copy.intactEnd();
         if (accepted) {
-            end = copy.directory()
-                    .read(
-                            stream.stream(),
-                            (first, events) -> BlockingClient.await(session.client()
-                                    .restore(
-                                            heir.id(),
-                                            stream.stream(),
-                                            stream.record().epoch(),
-                                            first,
-                                            events)));
+            session.ask(plan.request(stream.stream(), node), RegistryReply.Records.class);
         }
-        long cut = copy.log().last().position() - end;
-        String note =
-                "from " + copy.directory().path() + (cut > 0 ? ", without the " + cut + " from its damage on" : "");
-        return finish(session, stream, heir.name(), end, note, replicas);
+        List<String> notes = new ArrayList<>();
+        if (holder instanceof InDirectory(OldDirectory directory)) {
+            notes.add("from " + directory.path());
+        }
+        if (plan.firstPosition() > 0) {
+            notes.add("those before position " + plan.firstPosition() + " are gone");
+        }
+        if (plan.reusesPositions()) {
+            notes.add("without the " + (plan.knownEnd() - plan.end()) + " from the damage on");
+        }
+        return new Recovery(stream.stream().toString(), accepted, node, plan.end(), String.join("; ", notes), replicas);
+    }
+
+    /** Gives the heir the events to keep. If there are none, it must still drop what an earlier attempt left there. */
+    private static void restore(Session session, StreamEntry stream, RecoveryPlan<Holder> plan, NodeInfo heir) {
+        Salvage.Reader send = (first, events) -> BlockingClient.await(session.client()
+                .restore(heir.id(), stream.stream(), stream.record().epoch(), plan.rank(), first, events));
+        if (plan.keepsEvents() && plan.best() != null && plan.best().holder() instanceof InDirectory from) {
+            from.directory().read(stream.stream(), send);
+        } else {
+            send.take(0, EventBlock.EMPTY);
+        }
+    }
+
+    private static String where(Holder holder) {
+        return switch (holder) {
+            case OnNode(String node) -> "on " + node;
+            case InDirectory(OldDirectory directory) -> "in " + directory.path();
+        };
+    }
+
+    private static @Nullable NodeInfo upNode(ClusterStatus status, @Nullable String name) {
+        return status.nodes().stream()
+                .map(ClusterStatus.NodeStatus::info)
+                .filter(node -> node.state() == NodeInfo.State.UP && node.name().equals(name))
+                .findFirst()
+                .orElse(null);
     }
 
     /** The machine that had the stream if possible, under its new id, since clients look there. */
@@ -219,16 +289,6 @@ final class RecoverCommand implements Callable<Integer> {
                         .orElse(able.get(stream.stream().slot() % able.size()));
     }
 
-    private Recovery finish(
-            Session session, StreamEntry stream, String node, long end, String note, List<ReplicaReport> replicas) {
-        if (accepted) {
-            session.ask(
-                    new AdminRequest.Recover(stream.stream(), stream.record().epoch(), node),
-                    RegistryReply.Records.class);
-        }
-        return new Recovery(stream.stream().toString(), accepted, node, end, note, replicas);
-    }
-
     private static Recovery failed(StreamEntry stream, String reason, List<ReplicaReport> replicas) {
         return new Recovery(stream.stream().toString(), false, null, 0, reason, replicas);
     }
@@ -240,6 +300,6 @@ final class RecoverCommand implements Callable<Integer> {
         return recovery.stream()
                 + (recovery.recovered() ? " is recovered" : " would, with --accept-data-loss, be recovered") + " on "
                 + recovery.node() + " with " + recovery.end() + " events"
-                + (recovery.note().isEmpty() ? "" : " " + recovery.note());
+                + (recovery.note().isEmpty() ? "" : " (" + recovery.note() + ")");
     }
 }

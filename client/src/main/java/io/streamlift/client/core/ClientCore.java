@@ -93,13 +93,14 @@ public final class ClientCore {
             int node,
             StreamName stream,
             int epoch,
+            byte[] rank,
             long firstPosition,
             EventBlock events,
             long timeoutMillis,
             Consumer<Response> to) {
         dispatcher.dispatch(new NodeCall(
                 node,
-                id -> new Request.Restore(id, stream, epoch, firstPosition, events),
+                id -> new Request.Restore(id, stream, epoch, rank, firstPosition, events),
                 deadline(timeoutMillis),
                 to));
     }

@@ -89,7 +89,8 @@ public final class Startup {
                         identity.boot(),
                         position,
                         damaged,
-                        identity.registryPosition()),
+                        identity.registryPosition(),
+                        settings.replacesLostDisk()),
                 identity);
     }
 
@@ -120,7 +121,7 @@ public final class Startup {
 
     private void startAfresh(String reason, @Nullable UUID cluster) {
         LOG.warn(
-                "This disk cannot be trusted ({}). Its files are set aside, not deleted, and the machine joins as a new node.",
+                "This disk cannot be trusted ({}). Its files are set aside, not deleted, and the machine asks to join as a new node.",
                 reason);
         stats.count(Stat.DISKS_SET_ASIDE);
         storage.setAside();

@@ -16,6 +16,12 @@ public record Point(Ballot ballot, long position) implements Comparable<Point> {
         return new Point(Ballot.read(in, previous), in.varlong());
     }
 
+    /** The point whose {@link #rank} that is. */
+    public static Point ofRank(byte[] rank) {
+        WireReader in = new WireReader(rank);
+        return new Point(new Ballot(in.fixed32(), in.bool(), in.fixed32(), in.fixed32(), in.fixed32()), in.fixed64());
+    }
+
     public void write(WireWriter out, Ballot previous) {
         ballot.write(out, previous);
         out.varint(position);

@@ -149,7 +149,11 @@ public final class ReplicaState {
                 inSync = false;
             }
             case Change.Drop(var leftOutEpoch, var newer) -> {
-                check(leftOutEpoch > promised.epoch(), "only a later epoch drops a copy", leftOutEpoch, promised);
+                check(
+                        !promised.isAbove(Ballot.floorOf(leftOutEpoch)),
+                        "a drop lowers no promise",
+                        leftOutEpoch,
+                        promised);
                 take(newer);
                 promised = Ballot.floorOf(leftOutEpoch);
                 promiseIsOwn = false;

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** As {@link Recovery}, for a disk that is not trusted: it writes nothing, and keeps what it can instead of failing. */
 public final class Salvage {
+    /** Half of what one request may carry. */
+    public static final int PART_BYTES = 512 << 10;
+
     /** Gives consecutive chunks from a position on, or none if that is damaged. */
     public interface History {
         List<Chunk> read(StreamName stream, long from, long toExclusive, int maxBytes);
@@ -48,44 +51,63 @@ public final class Salvage {
         }
     }
 
-    /** Empty if nothing of the stream can be read. Once replay is over, any thread may ask. */
-    public StreamLog logOf(StreamName stream) {
-        ReplicaState state = replayed.get(stream);
-        return (state == null ? load(stream) : state).log();
+    /** What the disk holds of the stream, which may be nothing. Once replay is over, any thread may ask. */
+    public <T> RecoveryPlan.Copy<T> copyOf(StreamName stream, T holder) {
+        ReplicaState state = stateOf(stream);
+        Point intact = read(stream, PART_BYTES, (_, _) -> {});
+        return new RecoveryPlan.Copy<>(
+                holder, state.record().epoch(), state.log().floor(), state.log().last(), intact);
+    }
+
+    public long committedEnd(StreamName stream) {
+        return stateOf(stream).log().committed().position();
     }
 
     /**
-     * Reads a stream up to its first hole, in parts that end where appends do, and returns where the last ends, or 0 if
-     * there is none. What follows a hole could not keep its positions.
+     * Reads a stream up to its first hole, in parts that end where appends do. What follows a hole could not keep its
+     * positions.
+     *
+     * @return the end of the log if it has no hole; else the point before the hole, or the start if no event precedes it
      */
-    public long read(StreamName stream, int partBytes, Reader reader) {
-        StreamLog log = logOf(stream);
+    public Point read(StreamName stream, int partBytes, Reader reader) {
+        StreamLog log = stateOf(stream).log();
+        Point reached = Point.START;
         long position = log.floor();
-        while (position < log.last().position()) {
-            EventBlock part = position >= log.memoryStart()
-                    ? log.wholeAppends(position, partBytes)
-                    : join(history.read(stream, position, log.memoryStart(), partBytes), position, partBytes);
-            if (part.count() == 0) {
-                break;
+        while (position < log.memoryStart()) {
+            List<Run> runs = runs(history.read(stream, position, log.memoryStart(), partBytes), position, partBytes);
+            if (runs.isEmpty() || runs.getLast().endPosition() <= position) {
+                return reached;
             }
+            reader.take(
+                    position, EventBlock.concat(runs.stream().map(Run::events).toList()));
+            reached = runs.getLast().end();
+            position = reached.position();
+        }
+        while (position < log.last().position()) {
+            EventBlock part = log.wholeAppends(position, partBytes);
             reader.take(position, part);
             position += part.count();
         }
-        return position == log.floor() ? 0 : position;
+        return log.last();
     }
 
-    private static EventBlock join(List<Chunk> chunks, long from, int maxBytes) {
-        List<EventBlock> blocks = new ArrayList<>();
+    private static List<Run> runs(List<Chunk> chunks, long from, int maxBytes) {
+        List<Run> runs = new ArrayList<>();
         int bytes = 0;
         for (Chunk chunk : chunks) {
-            EventBlock block = Run.of(chunk).from(from).events();
-            if (bytes > 0 && bytes + block.sizeBytes() > maxBytes) {
+            Run run = Run.of(chunk).from(from);
+            if (bytes > 0 && bytes + run.events().sizeBytes() > maxBytes) {
                 break;
             }
-            blocks.add(block);
-            bytes += block.sizeBytes();
+            runs.add(run);
+            bytes += run.events().sizeBytes();
         }
-        return EventBlock.concat(blocks);
+        return runs;
+    }
+
+    private ReplicaState stateOf(StreamName stream) {
+        ReplicaState state = replayed.get(stream);
+        return state == null ? load(stream) : state;
     }
 
     private ReplicaState load(StreamName stream) {

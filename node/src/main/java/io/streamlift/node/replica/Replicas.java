@@ -12,7 +12,6 @@ import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.cluster.StreamRecord;
-import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.function.Consumer;
@@ -112,19 +111,24 @@ public final class Replicas {
     }
 
     /**
-     * Adds salvaged events, as committed, to a replica that its lost record leaves out. They go under the promise of a
-     * tombstone of that epoch, which is below any ballot that can follow.
+     * Adds salvaged events, as committed, to a replica that its lost record leaves out. They keep the ballot that their
+     * copy ended with, so the whole ranks as that copy did, and a part of another copy is never taken to continue them.
      */
-    public void restore(Replica replica, long firstPosition, EventBlock events) {
-        StreamRecord record = replica.record();
-        if (replica.state().promised().epoch() < record.epoch()) {
-            change(replica, new Change.Drop(record.epoch(), record));
+    public void restore(Replica replica, Run part) {
+        if (!isRestoring(replica, part)) {
+            change(replica, new Change.Drop(replica.record().epoch(), replica.record()));
         }
         Point last = replica.log().last();
-        Run run = new Run(Ballot.floorOf(record.epoch()), firstPosition, events);
-        if (run.endPosition() > last.position()) {
-            change(replica, new Change.Write(new Piece(last, List.of(run.from(last.position())), run.end())));
+        if (part.events().count() > 0 && part.endPosition() > last.position()) {
+            change(replica, new Change.Write(new Piece(last, List.of(part.from(last.position())), part.end())));
         }
+    }
+
+    /** Whether the replica holds earlier parts of the same copy. Two logs that end in one ballot agree up to the shorter's end. */
+    public static boolean isRestoring(Replica replica, Run part) {
+        return part.events().count() > 0
+                && replica.state().promised().epoch() == replica.record().epoch()
+                && replica.log().last().ballot().equals(part.ballot());
     }
 
     /** Moves the log's end to a committed point, up to which storage durably holds the history. */

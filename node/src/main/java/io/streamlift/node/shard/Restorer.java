@@ -1,13 +1,18 @@
 package io.streamlift.node.shard;
 
 import io.streamlift.node.call.Caller;
+import io.streamlift.node.log.Ballot;
+import io.streamlift.node.log.Point;
+import io.streamlift.node.log.Run;
 import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replica.Replicas;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.wire.MalformedException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +35,13 @@ final class Restorer {
     void take(Caller caller, Request.Restore request, Consumer<Replica> stored) {
         Consumer<String> refuse = reason -> caller.send(new Response.Failure(request.id(), ErrorCode.REFUSED, reason));
         int bytes = OVERHEAD_BYTES + request.events().sizeBytes();
+        Run part;
+        try {
+            part = new Run(Point.ofRank(request.rank()).ballot(), request.firstPosition(), request.events());
+        } catch (MalformedException e) {
+            caller.send(new Response.Failure(request.id(), ErrorCode.INVALID, "that is not the rank of a copy"));
+            return;
+        }
         if (heldBytes > MAX_HELD_BYTES || shard.isBehind() || shard.registrar.isOverloaded()) {
             refuse.accept("the node is overloaded");
             return;
@@ -44,20 +56,20 @@ final class Restorer {
                         return;
                     }
                     shard.replicas.learn(replica, record);
-                    String fault = faultOf(request, replica);
+                    String fault = faultOf(request, part, replica);
                     if (fault != null) {
                         caller.send(new Response.Failure(request.id(), ErrorCode.INVALID, fault));
                     } else if (!shard.membership.view().isLost(replica.record())) {
                         // This node's view may only be behind.
                         refuse.accept(request.stream() + " is not lost");
                     } else {
-                        shard.replicas.restore(replica, request.firstPosition(), request.events());
+                        shard.replicas.restore(replica, part);
                         shard.replicas.afterDurable(replica, () -> stored.accept(replica));
                     }
                 }));
     }
 
-    private @Nullable String faultOf(Request.Restore request, Replica replica) {
+    private @Nullable String faultOf(Request.Restore request, Run part, Replica replica) {
         StreamRecord record = replica.record();
         if (!record.exists() || record.epoch() != request.epoch()) {
             return request.stream() + " is at epoch " + record.epoch() + ", not " + request.epoch();
@@ -65,10 +77,14 @@ final class Restorer {
         if (record.lists(shard.self())) {
             return "this node has a copy of its own of " + request.stream();
         }
-        if (request.events().count() == 0 || request.events().sizeBytes() > Limits.MAX_APPEND_BYTES) {
-            return "a part must have events, and no more bytes than an append";
+        if (part.events().sizeBytes() > Limits.MAX_APPEND_BYTES) {
+            return "a part may have no more bytes than an append";
         }
-        long end = replica.log().last().position();
+        if (part.events().count() > 0
+                && (!part.ballot().isAbove(Ballot.NONE) || part.ballot().epoch() > record.epoch())) {
+            return "no copy of " + request.stream() + " can end in ballot " + part.ballot();
+        }
+        long end = Replicas.isRestoring(replica, part) ? replica.log().last().position() : 0;
         // A stream with limits may have lost its first events anywhere.
         return request.firstPosition() > end && (end > 0 || record.retention().keepsEverything())
                 ? "the part begins beyond " + end + ", where the copy ends"

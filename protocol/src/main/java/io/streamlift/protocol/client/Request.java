@@ -79,12 +79,15 @@ public sealed interface Request {
 
     /**
      * Gives this very node part of a lost stream, with the events' own times, ahead of a recovery onto that node. The
-     * part must not begin beyond what the node has been given so far, and what it has already is skipped. Answered by
-     * {@code Inspected} once it is durable.
+     * part must not begin beyond what the node has been given so far, and what it has already is skipped. Whatever it
+     * was given of a copy with another ballot is dropped first. Answered by {@code Inspected} once it is durable.
      *
      * @param epoch that of the lost record
+     * @param rank that of the whole copy, as in {@link Response.Inspected}
+     * @param events empty to have the node drop all that it holds of the stream
      */
-    record Restore(long id, StreamName stream, int epoch, long firstPosition, EventBlock events) implements ForStream {}
+    record Restore(long id, StreamName stream, int epoch, byte[] rank, long firstPosition, EventBlock events)
+            implements ForStream {}
 
     /** Answered by {@code Pong}; shows that the node is alive. */
     record Ping(long id) implements Request {}

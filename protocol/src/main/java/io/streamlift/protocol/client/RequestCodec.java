@@ -63,6 +63,7 @@ final class RequestCodec {
         } else if (request instanceof Request.Restore restore) {
             writeHead(RESTORE, request, out);
             out.varint(restore.epoch());
+            out.bytes(restore.rank());
             out.varint(restore.firstPosition());
             restore.events().write(out);
         } else if (request instanceof Request.Credit credit) {
@@ -101,9 +102,10 @@ final class RequestCodec {
     private static Request readRestore(long id, WireReader in) {
         byte[] name = in.bytes();
         int epoch = in.varint();
+        byte[] rank = in.bytes();
         long firstPosition = in.varlong();
         EventBlock events = EventBlock.read(in);
-        return new Request.Restore(id, name(id, name), epoch, firstPosition, events);
+        return new Request.Restore(id, name(id, name), epoch, rank, firstPosition, events);
     }
 
     private static void writeHead(int kind, Request request, WireWriter out) {

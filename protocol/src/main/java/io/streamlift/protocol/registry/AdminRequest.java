@@ -1,6 +1,7 @@
 package io.streamlift.protocol.registry;
 
 import io.streamlift.protocol.access.Grant;
+import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.UUID;
@@ -80,8 +81,12 @@ public sealed interface AdminRequest extends RegistryRequest {
     /**
      * Makes one node the whole quorum of a lost stream, accepting the loss of whatever its copy lacks. Applies only to
      * that epoch. Answered {@code Records} with the new record.
+     *
+     * @param source the {@link ForcedRecovery#fingerprint} of that copy
+     * @param firstPosition the events below it are recorded as gone, so that their positions are not used again
      */
-    record Recover(StreamName stream, int epoch, String node) implements AdminRequest {}
+    record Recover(StreamName stream, int epoch, String node, long source, long firstPosition)
+            implements AdminRequest {}
 
     /**
      * Lets a registry member of a new name join when it is started. Answered {@code Done}. Replacing a member needs no

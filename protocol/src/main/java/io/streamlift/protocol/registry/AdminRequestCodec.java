@@ -114,11 +114,13 @@ final class AdminRequestCodec {
         codec.add(
                 66,
                 Recover.class,
-                in -> new Recover(StreamName.read(in), in.fixed32(), in.string()),
+                in -> new Recover(StreamName.read(in), in.fixed32(), in.string(), in.fixed64(), in.varlong()),
                 (recover, out) -> {
                     recover.stream().write(out);
                     out.fixed32(recover.epoch());
                     out.string(recover.node());
+                    out.fixed64(recover.source());
+                    out.varint(recover.firstPosition());
                 });
         codec.add(
                 81,

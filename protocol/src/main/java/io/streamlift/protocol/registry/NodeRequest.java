@@ -12,7 +12,8 @@ public sealed interface NodeRequest extends RegistryRequest {
      * Asks to start. Answered {@code Booted}, or {@code Retired} if the disk is old, damaged or already retired.
      * Answered {@code Unavailable}, to be asked again, while another process of that id or name may still be running.
      * An old or damaged disk is only told so, since the request may be a late duplicate from a healthy one; its id is
-     * retired by the {@code Boot} of the new token that follows under the same name.
+     * retired by the {@code Boot} of the new token that follows under the same name. That is answered {@code Rejected}
+     * if streams depend on the old id's disk.
      *
      * @param token made up when the data directory was created; an unknown token is a new node
      * @param attempt made up at each start of the process, and the same in every retry, which gets the same boot number
@@ -20,6 +21,8 @@ public sealed interface NodeRequest extends RegistryRequest {
      * @param lastBoot the last boot number saved on the disk, or 0
      * @param position where the disk's journal ends
      * @param registryPosition the highest that the node had saved
+     * @param replacesLostDisk whether the operator accepts that a new directory under a known name loses that node's
+     *     streams at factor 1 or 2
      */
     record Boot(
             UUID token,
@@ -32,7 +35,8 @@ public sealed interface NodeRequest extends RegistryRequest {
             int lastBoot,
             long position,
             boolean damaged,
-            long registryPosition)
+            long registryPosition,
+            boolean replacesLostDisk)
             implements NodeRequest {}
 
     /**

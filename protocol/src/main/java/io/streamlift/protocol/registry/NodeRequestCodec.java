@@ -104,7 +104,8 @@ final class NodeRequestCodec {
                 in.varint(),
                 in.varlong(),
                 in.bool(),
-                in.varlong());
+                in.varlong(),
+                in.bool());
     }
 
     private static void writeBoot(Boot boot, WireWriter out) {
@@ -119,6 +120,7 @@ final class NodeRequestCodec {
         out.varint(boot.position());
         out.bool(boot.damaged());
         out.varint(boot.registryPosition());
+        out.bool(boot.replacesLostDisk());
     }
 
     private static Heartbeat readHeartbeat(WireReader in) {

@@ -37,6 +37,8 @@ final class Members {
     private final EventLoop loop;
     private final @Nullable SslContext tls;
     private final List<String> seeds;
+    private final @Nullable MembersFile file;
+    private final MembersFile.Contents remembered;
     private final Runnable onLeader;
     private final Map<String, Connection> connections = new LinkedHashMap<>();
     private final Set<Connection> asked = new HashSet<>();
@@ -44,16 +46,24 @@ final class Members {
     /** Spreads the nodes' reads over the followers. */
     private final int preference = ThreadLocalRandom.current().nextInt(1 << 16);
 
-    private List<String> learnt = List.of();
+    private List<String> learnt;
     private long searchedNanos = System.nanoTime() - REFRESH_GAP_NANOS;
     private UUID cluster = Hello.ANY_CLUSTER;
     private volatile @Nullable String leader;
 
-    Members(EventLoop loop, @Nullable SslContext tls, List<String> seeds, Runnable onLeader) {
+    Members(
+            EventLoop loop,
+            @Nullable SslContext tls,
+            List<String> seeds,
+            @Nullable MembersFile file,
+            Runnable onLeader) {
         this.tls = tls;
         this.loop = loop;
         this.seeds = seeds;
+        this.file = file;
         this.onLeader = onLeader;
+        remembered = file == null ? MembersFile.Contents.NONE : file.contents();
+        learnt = remembered.addresses();
     }
 
     UUID cluster() {
@@ -63,6 +73,14 @@ final class Members {
     /** From now on, members of any other cluster neither lead nor serve us. */
     void belongTo(UUID id) {
         cluster = id;
+        remember();
+    }
+
+    /** Everywhere that a member may be: the configured addresses, and those that members have given. */
+    Set<String> addresses() {
+        Set<String> addresses = new LinkedHashSet<>(seeds);
+        addresses.addAll(learnt);
+        return addresses;
     }
 
     /** Any thread. */
@@ -111,8 +129,7 @@ final class Members {
             return;
         }
         searchedNanos = System.nanoTime();
-        Set<String> addresses = new LinkedHashSet<>(seeds);
-        addresses.addAll(learnt);
+        Set<String> addresses = addresses();
         for (String address : List.copyOf(connections.keySet())) {
             if (!addresses.contains(address)) {
                 requireNonNull(connections.remove(address)).close();
@@ -144,17 +161,30 @@ final class Members {
         List.copyOf(connections.values()).forEach(Connection::close);
     }
 
+    /** An address from before the restart may have gone to another cluster's registry, which must not be taken for ours. */
+    private UUID clusterAt(String address) {
+        boolean onlyRemembered = remembered.addresses().contains(address) && !seeds.contains(address);
+        return onlyRemembered && cluster.equals(Hello.ANY_CLUSTER) ? remembered.cluster() : cluster;
+    }
+
+    private void remember() {
+        if (file != null && !cluster.equals(Hello.ANY_CLUSTER)) {
+            file.save(new MembersFile.Contents(cluster, learnt));
+        }
+    }
+
     private void locate(String address) {
         Connection connection = connections.get(address);
         if (connection == null || !connection.isReady() || !asked.add(connection)) {
             return;
         }
-        connection.call(new Call.Locate(cluster), answer -> {
+        connection.call(new Call.Locate(clusterAt(address)), answer -> {
             asked.remove(connection);
             if (answer instanceof Answer.Directions(boolean leads, List<String> members)) {
                 if (leads) {
                     learnt = members;
                     leader = address;
+                    remember();
                     onLeader.run();
                 } else {
                     doesNotLead(connection);

@@ -42,7 +42,6 @@ public final class RegistryLink implements AutoCloseable {
     private final LinkThreads threads;
     private final boolean ownsThreads;
     private final EventLoop loop;
-    private final List<String> seeds;
     private final Members members;
 
     /** Oldest first. */
@@ -54,25 +53,29 @@ public final class RegistryLink implements AutoCloseable {
 
     /** Takes {@code host:port} of one or more members, and learns the rest. Connects when first asked. */
     public RegistryLink(List<String> addresses) {
-        this(addresses, null);
+        this(addresses, null, null, null);
     }
 
-    /** As a node with this certificate, or in the clear if it is null. */
-    public RegistryLink(List<String> addresses, @Nullable Tls tls) {
-        this(addresses, tls, null);
+    /** As above, on threads that many links share. */
+    public RegistryLink(List<String> addresses, LinkThreads shared) {
+        this(addresses, null, null, shared);
     }
 
-    /** As above, on threads that many links share, or on one of its own if they are null. */
-    public RegistryLink(List<String> addresses, @Nullable Tls tls, @Nullable LinkThreads shared) {
+    /** A node's link: with its certificate, or in the clear if that is null, and remembering the members in the file. */
+    public RegistryLink(List<String> addresses, @Nullable Tls tls, MembersFile file) {
+        this(addresses, tls, file, null);
+    }
+
+    private RegistryLink(
+            List<String> addresses, @Nullable Tls tls, @Nullable MembersFile file, @Nullable LinkThreads shared) {
         if (addresses.isEmpty()) {
             throw new IllegalArgumentException("give the address of at least one registry member");
         }
         addresses.forEach(Addresses::parse);
-        seeds = List.copyOf(addresses);
         ownsThreads = shared == null;
         threads = shared == null ? new LinkThreads(1) : shared;
         loop = threads.next();
-        members = new Members(loop, RegistryTls.calling(tls), seeds, this::dispatch);
+        members = new Members(loop, RegistryTls.calling(tls), List.copyOf(addresses), file, this::dispatch);
     }
 
     /** Completes normally within about three seconds, with {@code Unavailable} if need be, on the link's thread. */
@@ -179,7 +182,8 @@ public final class RegistryLink implements AutoCloseable {
             giveUp(
                     late,
                     unsent.contains(late)
-                            ? "found no registry leader at " + String.join(", ", seeds)
+                            ? "found no registry leader at " + String.join(", ", members.addresses())
+                                    + "; if its members have all moved, restart the node with their addresses in --registry"
                             : "the registry did not answer in time");
         }
         members.watch();

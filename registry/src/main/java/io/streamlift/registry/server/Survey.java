@@ -64,7 +64,8 @@ final class Survey {
     String obstacle() {
         if (!missing().isEmpty()) {
             return "its disk may be old, so it waits to compare logs with " + missing()
-                    + ". Start them, even on empty directories; if that cannot be done, vouch for this directory";
+                    + ". Start them, even on empty directories. If they have been replaced, restart it with the present"
+                    + " members in --registry. Only if neither can be done, vouch for this directory";
         }
         return floor().isEmpty() ? "no majority of the members has its data" : "it waits for a leader to be elected";
     }

@@ -69,10 +69,36 @@ final class Boots {
             return new Unavailable("a node named '" + boot.name() + "' is running at " + predecessor.info.address()
                     + "; a new data directory takes over that name only once it has stopped");
         }
+        if (predecessor != null && !predecessor.isRetired()) {
+            requireDispensable(predecessor, boot.replacesLostDisk());
+        }
         NodeEntry node = nodes.add(boot.token(), boot.name());
         issueBoot(node, boot);
         roster.joined(node.id(), predecessor);
         return booted(node);
+    }
+
+    /**
+     * A retirement cannot be undone, and a new directory does not show that the old one is gone: its volume may only be
+     * unmounted. So the old id is retired unasked only if each of its streams has a majority up without it.
+     */
+    private void requireDispensable(NodeEntry old, boolean replacesLostDisk) {
+        long dependent = tables.census.sum(shape -> shape.quorum().contains(old.id())
+                && (replacesLostDisk
+                        ? wouldLoseSecondDisk(shape.quorum(), old.id())
+                        : !shape.quorum().majority(id -> id != old.id() && nodes.isUp(id))));
+        require(
+                dependent == 0,
+                "this is not the data directory that node '" + old.name() + "' last ran on, and " + dependent
+                        + " streams have no majority up without that one. If its volume is not mounted, mount it and"
+                        + " start again. If the disk is gone for good, "
+                        + (replacesLostDisk ? "" : "start once with --replace-lost-disk, or ")
+                        + "run `streamlift node retire " + old.name() + " --force` first");
+    }
+
+    /** Whether a quorum that is meant to survive a lost disk would be lost with this node, as others are retired already. */
+    private boolean wouldLoseSecondDisk(NodeList quorum, int node) {
+        return quorum.majority(id -> id != node) && nodes.wouldBeLostWith(quorum, node);
     }
 
     private RegistryReply restart(NodeEntry node, Boot boot) {

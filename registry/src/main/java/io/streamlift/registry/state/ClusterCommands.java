@@ -2,7 +2,9 @@ package io.streamlift.registry.state;
 
 import static io.streamlift.registry.state.Rejection.require;
 
+import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest.Recover;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
@@ -60,9 +62,7 @@ final class ClusterCommands {
                 !node.isUp() || held == 0,
                 "node '" + node.name() + "' is up and holds " + held
                         + " streams; drain it first, or retire it by force");
-        long doomed = tables.census.sum(shape -> !nodes.isLost(shape.quorum())
-                && !shape.quorum()
-                        .majority(id -> id != node.id() && !nodes.get(id).isRetired()));
+        long doomed = tables.census.sum(shape -> nodes.wouldBeLostWith(shape.quorum(), node.id()));
         require(
                 doomed == 0,
                 doomed + " streams would be lost with node '" + node.name()
@@ -74,8 +74,14 @@ final class ClusterCommands {
         Row row = tables.records.current(request.stream());
         StreamRecord record = row.record();
         require(record.exists(), "there is no stream '" + request.stream() + "'");
-        StreamRecord recovered =
-                new StreamRecord(request.epoch() + 1, NodeList.of(node.id()), NodeList.EMPTY, record.retention());
+        Retention retention = record.retention();
+        int epoch = request.epoch() + 1;
+        StreamRecord recovered = new StreamRecord(
+                epoch,
+                NodeList.of(node.id()),
+                NodeList.EMPTY,
+                retention.deleted() ? retention : retention.from(request.firstPosition()),
+                new ForcedRecovery(epoch, request.source()));
         if (!record.equals(recovered)) {
             require(nodes.isLost(record.quorum()), "stream '" + request.stream() + "' is not lost");
             require(

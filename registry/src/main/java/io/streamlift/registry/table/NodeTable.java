@@ -71,6 +71,11 @@ public final class NodeTable {
         return !quorum.majority(id -> !get(id).isRetired());
     }
 
+    /** Whether retiring that node would make the quorum lost. */
+    public boolean wouldBeLostWith(NodeList quorum, int node) {
+        return !isLost(quorum) && !quorum.majority(id -> id != node && !get(id).isRetired());
+    }
+
     /** Whether the node is retired, or has been down for longer than the grace period. */
     public boolean isOverdue(int id) {
         NodeEntry node = get(id);

@@ -72,8 +72,8 @@ final class Members implements AutoCloseable {
             start(settings(name, true));
         }
         link = new RegistryLink(founders);
-        Booted booted = (Booted) ask(
-                new NodeRequest.Boot(UUID.randomUUID(), UUID.randomUUID(), null, "n", "z", "n:1", "", 0, 0, false, 0));
+        Booted booted = (Booted) ask(new NodeRequest.Boot(
+                UUID.randomUUID(), UUID.randomUUID(), null, "n", "z", "n:1", "", 0, 0, false, 0, false));
         node = new Witness(booted.node(), booted.boot(), 0);
         awaitAllVoting();
     }

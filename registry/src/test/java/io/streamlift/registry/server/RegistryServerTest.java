@@ -22,16 +22,20 @@ import io.streamlift.protocol.registry.RegistryReply.Work;
 import io.streamlift.protocol.registry.Traffic;
 import io.streamlift.protocol.registry.WorkItem;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.link.MembersFile;
 import io.streamlift.registry.link.RegistryLink;
 import io.streamlift.registry.wire.Addresses;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -160,6 +164,53 @@ class RegistryServerTest {
                     .extracting(MemberStatus::name)
                     .containsExactly("d");
             assertThat(members.ask(new AdminRequest.RemoveMember("d"))).isInstanceOf(Rejected.class);
+        }
+    }
+
+    @Test
+    void afterARestartNodesAndMembersFindMembersThatTheyWereNeverGiven() throws IOException {
+        Path file = root.resolve("registry-members");
+        try (Members members = new Members(root, "a")) {
+            List<String> given = List.of(members.address("a"));
+            var boot = new NodeRequest.Boot(
+                    UUID.randomUUID(), UUID.randomUUID(), null, "m", "z", "m:1", "", 0, 0, false, 0, false);
+            try (RegistryLink link = new RegistryLink(given, null, new MembersFile(file))) {
+                members.await("a boot", () -> link.ask(boot).join() instanceof RegistryReply.Booted);
+                for (String name : List.of("b", "c")) {
+                    assertThat(members.ask(new AdminRequest.AddMember(name))).isInstanceOf(Done.class);
+                    members.start(name);
+                    members.awaitAllVoting();
+                }
+                members.await("the node to save them", () -> {
+                    link.ask(boot).join();
+                    return Files.exists(file) && linesOf(file).contains(members.address("c"));
+                });
+            }
+            members.ask(new AdminRequest.RemoveMember("a"));
+            members.await("a to learn that it is out", () -> !members.failures.isEmpty());
+            members.stop("a");
+            members.create("s", 1);
+            members.stop("b", "c");
+
+            members.start("b", "c");
+            members.awaitAllVoting();
+            try (RegistryLink link = new RegistryLink(given, null, new MembersFile(file))) {
+                members.await("a boot", () -> link.ask(boot).join() instanceof RegistryReply.Booted);
+            }
+            try (RegistryLink link = new RegistryLink(given)) {
+                assertThat(link.ask(boot).join())
+                        .isInstanceOfSatisfying(
+                                Unavailable.class,
+                                reply -> assertThat(reply.reason()).contains("--registry"));
+            }
+        }
+    }
+
+    private static List<String> linesOf(Path file) {
+        try {
+            return Files.readAllLines(file);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -122,6 +122,42 @@ class BootsTest {
     }
 
     @Test
+    void anEmptyDiskRetiresANodeUnaskedOnlyWhileItsStreamsHaveAMajorityUp() {
+        scene.create(1, "s");
+        scene.move(STREAM, 1, 2, 3);
+        scene.kill(1);
+        scene.kill(2);
+        Boot blank = bootOfAnEmptyDisk("n1", false);
+        assertThat(scene.rejection(blank)).contains("1 streams have no majority up", "mount it");
+
+        scene.start(scene.node(2));
+
+        assertThat(scene.ask(blank)).isInstanceOf(Booted.class);
+        assertThat(stateOf(1)).isEqualTo(NodeInfo.State.RETIRED);
+    }
+
+    @Test
+    void aSecondEmptyDiskLosesAReplicatedStreamOnlyOnceItsNodeIsRetired() {
+        scene.create(1, "s");
+        scene.move(STREAM, 1, 2, 3);
+        scene.kill(1);
+        scene.kill(2);
+        scene.add("n1", "");
+        assertThat(scene.rejection(bootOfAnEmptyDisk("n2", true))).contains("node retire n2");
+        assertThat(scene.status().lost()).isZero();
+
+        scene.retire(2);
+
+        assertThat(scene.ask(bootOfAnEmptyDisk("n2", false))).isInstanceOf(Booted.class);
+    }
+
+    private Boot bootOfAnEmptyDisk(String name, boolean replacesLostDisk) {
+        Scene.Node blank = new Scene.Node(scene.token(), name, "");
+        blank.replacesLostDisk = replacesLostDisk;
+        return scene.bootOf(blank);
+    }
+
+    @Test
     void onlyAProvenFarewellSparesTheComparisonAndOnlyOnce() {
         scene.create(1, "s");
         scene.move(STREAM, 1, 2, 3);
@@ -157,8 +193,8 @@ class BootsTest {
 
     @Test
     void anotherClustersDirectoryIsRejectedAndRaisesNoAlarm() {
-        Boot foreign =
-                new Boot(scene.token(), scene.token(), new UUID(9, 9), "x", "", "x:1", "", 3, 0, false, 1_000_000);
+        Boot foreign = new Boot(
+                scene.token(), scene.token(), new UUID(9, 9), "x", "", "x:1", "", 3, 0, false, 1_000_000, false);
         assertThat(scene.rejection(foreign)).contains("belongs to cluster");
         assertThat(scene.registry.failure()).isNull();
     }

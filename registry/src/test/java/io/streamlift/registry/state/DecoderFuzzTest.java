@@ -106,7 +106,7 @@ class DecoderFuzzTest {
                 new AdminRequest.GetActivity(60),
                 new AdminRequest.ListStreamsOn(1, null, 5),
                 new ListStreams(StreamCondition.MOVING, null, 5),
-                new Recover(STREAM, 2, "n2"),
+                new Recover(STREAM, 2, "n2", -7, 5),
                 new AddMember("m"),
                 new RemoveMember("m"),
                 new AdminRequest.CreateToken("t", List.of(Grant.EVERYTHING), "0".repeat(64)),

@@ -2,6 +2,7 @@ package io.streamlift.registry.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -54,8 +55,9 @@ class RecordsTest {
         int epoch = scene.move(STREAM, 2).epoch();
         scene.retire(2);
 
-        assertThat(scene.ask(new Recover(STREAM, epoch, "n3")))
-                .isEqualTo(new Records(List.of(new StreamRecord(epoch + 1, NodeList.of(3), NodeList.EMPTY, limited))));
+        assertThat(scene.ask(new Recover(STREAM, epoch, "n3", 7, 0)))
+                .isEqualTo(new Records(List.of(new StreamRecord(
+                        epoch + 1, NodeList.of(3), NodeList.EMPTY, limited, new ForcedRecovery(epoch + 1, 7)))));
     }
 
     @Test
@@ -184,14 +186,15 @@ class RecordsTest {
         int epoch = scene.move(STREAM, 1, 2, 3).epoch();
         scene.retire(1);
         scene.kill(2);
-        assertThat(scene.rejection(new Recover(STREAM, epoch, "n3"))).contains("not lost");
+        assertThat(scene.rejection(new Recover(STREAM, epoch, "n3", 7, 0))).contains("not lost");
         assertThat(scene.rejection(new Retire("n2", false))).contains("1 streams would be lost");
         scene.retire(2);
-        assertThat(scene.rejection(new Recover(STREAM, epoch - 1, "n3"))).contains("is at epoch");
+        assertThat(scene.rejection(new Recover(STREAM, epoch - 1, "n3", 7, 0))).contains("is at epoch");
 
-        Records recovered = new Records(List.of(new StreamRecord(epoch + 1, NodeList.of(3), NodeList.EMPTY)));
-        assertThat(scene.ask(new Recover(STREAM, epoch, "n3"))).isEqualTo(recovered);
-        assertThat(scene.ask(new Recover(STREAM, epoch, "n3"))).isEqualTo(recovered);
+        Records recovered = new Records(List.of(new StreamRecord(
+                epoch + 1, NodeList.of(3), NodeList.EMPTY, Retention.EVERYTHING, new ForcedRecovery(epoch + 1, 7))));
+        assertThat(scene.ask(new Recover(STREAM, epoch, "n3", 7, 0))).isEqualTo(recovered);
+        assertThat(scene.ask(new Recover(STREAM, epoch, "n3", 7, 0))).isEqualTo(recovered);
         assertThat(scene.status().lost()).isZero();
     }
 

@@ -65,6 +65,7 @@ final class Scene {
         long freeBytes = 1000;
         Traffic traffic = Traffic.NONE;
         boolean running;
+        boolean replacesLostDisk = true;
 
         Node(UUID token, String name, String zone) {
             this.token = token;
@@ -106,7 +107,13 @@ final class Scene {
     Node add(String name, String zone) {
         Node node = new Node(token(), name, zone);
         nodes.add(node);
-        start(node);
+        RegistryReply reply = ask(bootOf(node));
+        if (reply instanceof RegistryReply.Rejected(String reason) && reason.contains("node retire")) {
+            // As the refusal tells an operator whose disk is gone for good.
+            ask(new Retire(name, true));
+            reply = ask(bootOf(node));
+        }
+        started(node, (Booted) reply);
         return node;
     }
 
@@ -122,11 +129,15 @@ final class Scene {
                 node.boot,
                 node.position,
                 false,
-                0);
+                0,
+                node.replacesLostDisk);
     }
 
     Booted start(Node node) {
-        Booted booted = (Booted) ask(bootOf(node));
+        return started(node, (Booted) ask(bootOf(node)));
+    }
+
+    private Booted started(Node node, Booted booted) {
         node.id = booted.node();
         node.boot = booted.boot();
         node.sequence = 0;

@@ -224,8 +224,17 @@ public final class Keeping {
         }
     }
 
-    long firstRecorded() {
+    public long firstRecorded() {
         return recorded.firstPosition();
+    }
+
+    /** A forced recovery is about to record a first position. Unless it skips damage, all below must have been gone. */
+    public void recovering(long first, boolean skipsDamage) {
+        if (first > recorded.firstPosition() && !recorded.deleted()) {
+            require(skipsDamage || mayBeGoneBelow(first, 0), "a recovery skipped to " + first + " under " + recorded);
+            recorded = recorded.from(first);
+            confirmedSinceNanos = NEVER;
+        }
     }
 
     /** A permitted loss has moved the end back, and with it what a limit on the count hides. */

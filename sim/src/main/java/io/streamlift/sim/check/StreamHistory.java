@@ -412,16 +412,4 @@ public final class StreamHistory {
     private Violation violation(String promise, @FormatString String evidence, Object... values) {
         return new Violation(promise, name + ": " + evidence.formatted(values));
     }
-
-    /** The first position from there on at which another event is known than the given one, or else {@code end}. */
-    public long agreesUntil(long first, List<UUID> ids, long end) {
-        for (int i = 0; i < ids.size(); i++) {
-            Origin origin = requireNonNull(written.get(ids.get(i)));
-            Append known = appendAt(first + i);
-            if (known != null && !known.equals(origin.append)) {
-                return first + i - origin.index;
-            }
-        }
-        return end;
-    }
 }

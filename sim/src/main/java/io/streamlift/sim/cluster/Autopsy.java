@@ -1,5 +1,6 @@
 package io.streamlift.sim.cluster;
 
+import io.streamlift.node.log.Point;
 import io.streamlift.node.log.Recovery;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.log.Run;
@@ -43,6 +44,10 @@ final class Autopsy {
     /** Where the log ends, uncommitted events included. */
     long end(StreamName stream) {
         return log(stream).last().position();
+    }
+
+    Point last(StreamName stream) {
+        return log(stream).last();
     }
 
     long committedEnd(StreamName stream) {

@@ -89,9 +89,12 @@ public final class Door {
         return answer;
     }
 
-    CompletableFuture<Response> restore(SimStream stream, long firstPosition, EventBlock events) {
+    CompletableFuture<Response> restore(SimStream stream, byte[] rank, OldDisk.Part part) {
         CompletableFuture<Response> answer = new CompletableFuture<>();
-        ask(new Request.Restore(ID, stream.name(), stream.record().epoch(), firstPosition, events), answer::complete);
+        ask(
+                new Request.Restore(
+                        ID, stream.name(), stream.record().epoch(), rank, part.firstPosition(), part.events()),
+                answer::complete);
         return answer;
     }
 

@@ -21,7 +21,6 @@ final class Excuses {
     private final Set<Integer> harmed = new HashSet<>();
 
     private final Set<Integer> damaged = new HashSet<>();
-    private final Set<StreamName> recovered = new HashSet<>();
     private final Set<Replica> unreadable = new HashSet<>();
     /** Replicas that a harmed disk holds less of than it did, and where they now end, until that disk boots. */
     private final Map<Replica, Long> shortened = new LinkedHashMap<>();
@@ -91,14 +90,8 @@ final class Excuses {
     void recovering(SimStream stream, SimNode machine, long certainEnd) {
         Autopsy copy = machine.disk().autopsy();
         Durability.requireWholeAppends(stream, machine.id(), copy);
-        long firstKept = stream.record().retention().firstPosition();
-        long claimed = Math.min(certainEnd, copy.committedEnd(stream.name()));
-        // A disk that was set aside may hold a history that an earlier recovery gave up.
-        long floor = Math.min(claimed, copy.floor(stream.name()));
-        long shared = recovered.add(stream.name())
-                ? claimed
-                : stream.history().agreesUntil(floor, copy.ids(stream.name(), floor, claimed), claimed);
-        long committed = Math.max(shared, firstKept);
+        long firstKept = stream.history().keeping().firstRecorded();
+        long committed = Math.max(Math.min(certainEnd, copy.committedEnd(stream.name())), firstKept);
         // A copy that does not reach what is kept is of no use, and is given up whole.
         long idsFrom = copy.end(stream.name()) < firstKept ? firstKept : Math.min(firstKept, copy.floor(stream.name()));
         stream.history().forgiveLossFrom(committed);

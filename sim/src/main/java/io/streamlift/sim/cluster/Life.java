@@ -43,8 +43,13 @@ final class Life implements Node.Listener {
             hosts.add(new SimHost(this, process.newLoop()));
         }
         String name = machine.name();
-        NodeSettings settings =
-                new NodeSettings(name, machine.hardware.zone(), name, "http://" + name, machine.hardware.memoryBytes());
+        NodeSettings settings = new NodeSettings(
+                name,
+                machine.hardware.zone(),
+                name,
+                "http://" + name,
+                machine.hardware.memoryBytes(),
+                machine.replacesLostDisk);
         this.node = new Node(
                 settings, machine.disk().open(process, machine.clock, this::escaped), hosts, machine.dice::uuid, this);
         node.start();

@@ -1,5 +1,7 @@
 package io.streamlift.sim.cluster;
 
+import io.streamlift.node.log.Point;
+import io.streamlift.node.log.RecoveryPlan;
 import io.streamlift.node.log.Salvage;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
@@ -22,11 +24,16 @@ public final class OldDisk {
     /**
      * What it holds of one stream.
      *
+     * @param summary what a recovery's choice goes by
      * @param committedEnd up to here the events must be those that clients were shown
      */
-    public record Copy(List<Part> parts, long committedEnd) {
+    public record Copy(RecoveryPlan.Copy<OldDisk> summary, List<Part> parts, long committedEnd) implements CopyHolder {
+        RecoveryPlan.Copy<CopyHolder> candidate() {
+            return new RecoveryPlan.Copy<>(this, summary.epoch(), summary.floor(), summary.last(), summary.intact());
+        }
+
         long first() {
-            return parts.getFirst().firstPosition;
+            return summary.floor();
         }
 
         List<UUID> ids() {
@@ -47,7 +54,7 @@ public final class OldDisk {
         this.hardware = hardware;
     }
 
-    /** Null if none of its events can be read. No fewer can be than a node would find, if one could start on the disk. */
+    /** Null if it has no log of the stream. No fewer events can be read than a node would find, if one could start on the disk. */
     public @Nullable Copy copyOf(SimStream stream, int partBytes) {
         Copy copy = read(stream, partBytes);
         long end = copy == null ? 0 : copy.first() + copy.ids().size();
@@ -64,11 +71,11 @@ public final class OldDisk {
         return copy;
     }
 
-    /** Gives a part to a node of a healed cluster, as often as that refuses it. */
-    public static void send(SimStream stream, Part part, SimNode heir) {
+    /** Gives a part of the copy of that rank to a node of a healed cluster, as often as that refuses it. */
+    public static void send(SimStream stream, byte[] rank, Part part, SimNode heir) {
         Response answer = null;
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-            answer = heir.cluster.await(heir.door().restore(stream, part.firstPosition, part.events));
+            answer = heir.cluster.await(heir.door().restore(stream, rank, part));
             if (answer instanceof Response.Inspected) {
                 return;
             }
@@ -86,9 +93,10 @@ public final class OldDisk {
             Salvage salvage = new Salvage(files.states()::load, files::readHistory);
             files.replay(salvage::replay);
             List<Part> parts = new ArrayList<>();
-            long end = salvage.read(stream.name(), partBytes, (first, events) -> parts.add(new Part(first, events)));
-            long committed = salvage.logOf(stream.name()).committed().position();
-            return parts.isEmpty() ? null : new Copy(parts, Math.min(end, committed));
+            Point end = salvage.read(stream.name(), partBytes, (first, events) -> parts.add(new Part(first, events)));
+            RecoveryPlan.Copy<OldDisk> summary = salvage.copyOf(stream.name(), this);
+            long committed = Math.min(end.position(), salvage.committedEnd(stream.name()));
+            return summary.last().equals(Point.START) ? null : new Copy(summary, parts, committed);
         } catch (DamagedException unreadable) {
             return null;
         }

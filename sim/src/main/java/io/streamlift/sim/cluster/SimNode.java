@@ -8,11 +8,8 @@ import io.streamlift.sim.world.Network;
 import io.streamlift.sim.world.World;
 import io.streamlift.storage.memory.MemoryDisk;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * for in any state, and does nothing where it makes no sense. As a service manager would, the machine restarts a node
  * that exits by itself.
  */
-public final class SimNode {
+public final class SimNode implements CopyHolder {
     private static final Duration RESTART_DELAY = Duration.ofMillis(200);
     private static final Duration STOP_PATIENCE = Duration.ofSeconds(10);
 
@@ -28,12 +25,14 @@ public final class SimNode {
     final Hardware hardware;
     final Clock clock;
     final Dice dice;
+
+    /** As in a local cluster, unless a scenario has given the machine a volume to mount. */
+    boolean replacesLostDisk = true;
+
     private final World world;
     private final String name;
     private final Network.Endpoint endpoint;
     private final SimDisk disk;
-    private final List<MemoryDisk> setAsideBefore = new ArrayList<>();
-    private final Map<Integer, OldDisk> oldDisks = new HashMap<>();
     private @Nullable Life life;
     private boolean powered = true;
     private boolean wanted;
@@ -173,6 +172,24 @@ public final class SimNode {
         disk.replaceWith(new MemoryDisk());
     }
 
+    /**
+     * Cuts the power, and leaves an empty directory where the disk was, with the server's default options.
+     *
+     * @return cuts the power again, and mounts the disk, which nothing has harmed
+     */
+    public Runnable unmount() {
+        crash();
+        world.note(this, "has its volume unmounted");
+        Backup volume = disk.backUp();
+        replacesLostDisk = false;
+        disk.replaceWith(new MemoryDisk());
+        return () -> {
+            crash();
+            world.note(this, "has its volume mounted");
+            disk.replaceWith(volume.image);
+        };
+    }
+
     /** Cuts the power, and flips a bit somewhere in that part of the disk, or in a file if that part is empty. */
     public void flipBit(SimDisk.Part part) {
         crash();
@@ -222,18 +239,12 @@ public final class SimNode {
     }
 
     void wasGivenId(int given) {
-        if (given > id) {
-            List<MemoryDisk> fresh = new ArrayList<>(disk.setAside());
-            fresh.removeAll(setAsideBefore);
-            fresh.stream().findFirst().ifPresent(old -> oldDisks.put(id, new OldDisk(old, hardware)));
-            setAsideBefore.addAll(fresh);
-            id = given;
-        }
+        id = Math.max(id, given);
     }
 
-    /** What it held under an earlier id, unless that disk was wiped. */
-    Optional<OldDisk> oldDiskOf(int earlierId) {
-        return Optional.ofNullable(oldDisks.get(earlierId));
+    /** What its present disk has set aside, oldest first. */
+    List<OldDisk> oldDisks() {
+        return disk.setAside().stream().map(old -> new OldDisk(old, hardware)).toList();
     }
 
     void exited(Life exiting, String how) {

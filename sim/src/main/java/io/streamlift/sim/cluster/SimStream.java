@@ -2,14 +2,15 @@ package io.streamlift.sim.cluster;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.streamlift.client.core.RetentionChange;
+import io.streamlift.node.log.RecoveryPlan;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.StreamRecord;
-import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.check.Append;
@@ -17,6 +18,7 @@ import io.streamlift.sim.check.StreamHistory;
 import io.streamlift.sim.world.Dice;
 import io.streamlift.sim.world.Violation;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -89,37 +91,62 @@ public final class SimStream {
         cluster.runUntil(() -> isSettledOn(nodes));
     }
 
-    /** The operator's {@code stream recover --accept-data-loss}, onto that machine's copy. No call may be open. */
+    /** A forced recovery onto that machine's copy, whether or not it is the best. No call may be open. */
     public void recoverOn(String node) {
-        recover(node, Long.MAX_VALUE);
+        SimNode machine = cluster.node(node);
+        byte[] rank = machine.disk().autopsy().last(name).rank();
+        recover(RecoveryPlan.of(record, List.of(RecoveryPlan.Copy.live(machine, record.epoch(), rank))), machine);
     }
 
-    /** The same with {@code --from-dir}, onto a machine that the record does not list. It must then have the whole copy. */
-    public void salvageOnto(String node, OldDisk.Copy copy) {
-        SimNode heir = cluster.node(node);
-        copy.parts().forEach(part -> OldDisk.send(this, part, heir));
-        if (!heir.disk().autopsy().ids(name, copy.first(), Long.MAX_VALUE).equals(copy.ids())) {
-            throw new Violation("P1", name + ": " + heir + " has not durably stored the salvaged copy");
+    /** The choice of {@code stream recover}, among the copies of the record's nodes and those from old disks. */
+    public RecoveryPlan<CopyHolder> planRecovery(List<OldDisk.Copy> salvaged) {
+        List<RecoveryPlan.Copy<CopyHolder>> copies = new ArrayList<>();
+        for (int id : record.nodes().stream().toArray()) {
+            if (!cluster.registry().view().isRetired(id)) {
+                SimNode machine = cluster.machineOf(id);
+                Response.Inspected copy = inspectOn(machine.name());
+                copies.add(RecoveryPlan.Copy.live(machine, copy.record().epoch(), copy.rank()));
+            }
         }
-        cluster.count("salvages");
-        recover(node, copy.committedEnd());
+        salvaged.forEach(copy -> copies.add(copy.candidate()));
+        return RecoveryPlan.of(record, copies);
     }
 
-    /** What the retired members of its quorum have set aside. */
-    public List<OldDisk> oldDisks() {
-        return record.quorum().stream()
-                .boxed()
-                .flatMap(id -> cluster.machineOf(id).oldDiskOf(id).stream())
-                .toList();
+    /** The operator's {@code stream recover --accept-data-loss --from-dir}, with that machine as the heir if one is needed. */
+    public void salvageOnto(String node, OldDisk.Copy... copies) {
+        recover(planRecovery(List.of(copies)), cluster.node(node));
     }
 
-    private void recover(String node, long certainEnd) {
-        cluster.excuses().recovering(this, cluster.node(node), certainEnd);
+    /** Carries the plan out. The heir is used unless the best copy is a running node's; the record must not list it. */
+    public void recover(RecoveryPlan<CopyHolder> plan, SimNode heir) {
+        CopyHolder holder = plan.best() == null ? null : plan.best().holder();
+        SimNode target = holder instanceof SimNode survivor ? survivor : heir;
+        long certainEnd = Long.MAX_VALUE;
+        if (holder instanceof OldDisk.Copy copy && plan.keepsEvents()) {
+            copy.parts().forEach(part -> OldDisk.send(this, plan.rank(), part, heir));
+            if (!heir.disk().autopsy().ids(name, copy.first(), Long.MAX_VALUE).equals(copy.ids())) {
+                throw new Violation("P1", name + ": " + heir + " has not durably stored the salvaged copy");
+            }
+            cluster.count("salvages");
+            certainEnd = copy.committedEnd();
+        } else if (!(holder instanceof SimNode)) {
+            OldDisk.send(this, plan.rank(), new OldDisk.Part(0, EventBlock.EMPTY), heir);
+        }
+        boolean skipsDamage = plan.best() != null && plan.best().intact().position() < plan.firstPosition();
+        history.keeping().recovering(plan.firstPosition(), skipsDamage);
+        cluster.excuses().recovering(this, target, certainEnd);
         cluster.count("forced_recoveries");
-        RegistryReply reply = cluster.registry().administer(new AdminRequest.Recover(name, record.epoch(), node));
-        if (!isSettledOn(node)) {
+        RegistryReply reply = cluster.registry().administer(plan.request(name, target.name()));
+        if (!isSettledOn(target.name())) {
             throw new Violation("progress", name + ": a forced recovery was answered " + reply);
         }
+    }
+
+    /** Every disk that any machine has set aside, whatever it holds of this stream. */
+    public List<OldDisk> oldDisks() {
+        return cluster.nodes().stream()
+                .flatMap(machine -> machine.oldDisks().stream())
+                .toList();
     }
 
     /** An event for each text, not yet sent. */

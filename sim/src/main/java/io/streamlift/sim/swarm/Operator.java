@@ -1,10 +1,13 @@
 package io.streamlift.sim.swarm;
 
+import io.streamlift.node.log.RecoveryPlan;
+import io.streamlift.node.log.Salvage;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
+import io.streamlift.sim.cluster.CopyHolder;
 import io.streamlift.sim.cluster.OldDisk;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
@@ -12,12 +15,11 @@ import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Dice;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps streams moving: grows, moves, shrinks, drains and rebalances, and changes its mind. Asks only what can be done. */
 final class Operator {
-    private static final int MAX_PART_BYTES = 512 << 10;
-
     private final SimulatedCluster cluster;
     private final Mix mix;
     private final Dice dice;
@@ -55,35 +57,44 @@ final class Operator {
         waves.clear();
     }
 
-    /** Recovers some of the lost streams of a cluster at rest, each onto any sound node, and says whether it did. */
+    /** Recovers some of the lost streams of a cluster at rest, and says whether it tried. */
     boolean recoverSome() {
-        List<SimNode> sound =
-                cluster.nodes().stream().filter(node -> !node.isHarmed()).toList();
         List<SimStream> chosen = cluster.streams().stream()
                 .filter(stream -> stream.isLost() && dice.chance(0.5))
                 .toList();
-        chosen.forEach(stream -> recover(stream, dice.pick(sound)));
+        chosen.forEach(this::recover);
         return !chosen.isEmpty();
     }
 
-    /** From what was set aside if it can, and then half the time after a first try that the heir did not survive. */
-    private void recover(SimStream stream, SimNode heir) {
-        OldDisk.Copy copy = stream.oldDisks().isEmpty() || stream.record().lists(heir.id()) || dice.chance(0.2)
-                ? null
-                : dice.pick(stream.oldDisks()).copyOf(stream, (int) dice.spread(1, MAX_PART_BYTES));
-        if (copy == null) {
-            stream.recoverOn(heir.name());
+    /** Offers most of what was ever set aside, half the time after a first try with any copy that the heir did not survive. */
+    private void recover(SimStream stream) {
+        List<OldDisk.Copy> copies = stream.oldDisks().stream()
+                .filter(_ -> dice.chance(0.8))
+                .map(disk -> disk.copyOf(stream, (int) dice.spread(1, Salvage.PART_BYTES)))
+                .filter(Objects::nonNull)
+                .toList();
+        RecoveryPlan<CopyHolder> plan = stream.planRecovery(copies);
+        List<SimNode> heirs = plan.best() != null && plan.best().holder() instanceof SimNode survivor
+                ? List.of(survivor)
+                : cluster.nodes().stream()
+                        .filter(node -> !stream.record().lists(node.id()))
+                        .toList();
+        List<SimNode> sound = heirs.stream().filter(node -> !node.isHarmed()).toList();
+        if (sound.isEmpty()) {
             return;
         }
-        if (dice.chance(0.5)) {
-            copy.parts().stream()
-                    .limit(dice.between(1, copy.parts().size()))
-                    .forEach(part -> OldDisk.send(stream, part, heir));
+        SimNode heir = dice.pick(sound);
+        if (!copies.isEmpty() && !stream.record().lists(heir.id()) && dice.chance(0.5)) {
+            OldDisk.Copy first = dice.pick(copies);
+            first.parts().stream()
+                    .limit(dice.between(1, Math.max(1, first.parts().size())))
+                    .forEach(part ->
+                            OldDisk.send(stream, first.summary().intact().rank(), part, heir));
             heir.crash();
             heir.start();
             cluster.runUntil(heir::isServing);
         }
-        stream.salvageOnto(heir.name(), copy);
+        stream.recover(dice.chance(0.5) ? plan : plan.keepingPositions(), heir);
     }
 
     private void startSomething() {

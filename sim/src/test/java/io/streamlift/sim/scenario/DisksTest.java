@@ -9,6 +9,8 @@ import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** P5: disks that come back empty, old or damaged. */
@@ -39,6 +41,37 @@ class DisksTest {
         cluster.healAndVerify();
         assertThat(stream.isSettledOn("a", "b", "c")).isTrue();
         assertThat(stream.readAll()).contains("only on a and b");
+    }
+
+    @Test
+    void aMajorityThatStartsOnUnmountedVolumesLosesNothing() {
+        growToAll();
+        a.crash();
+        stream.appendAndAwaitAck("only on b and c");
+        cluster.runFor(ofSeconds(6));
+
+        startUnmountedAndThenMount(b, c);
+
+        assertThat(stream.readAll()).contains("only on b and c");
+    }
+
+    @Test
+    void anOnlyCopySurvivesAStartOnAnUnmountedVolume() {
+        stream.appendAndAwaitAck("the only copy");
+
+        startUnmountedAndThenMount(a);
+
+        assertThat(stream.readAll()).contains("the only copy");
+    }
+
+    /** The checks allow no id to be retired, since no disk is harmed. */
+    private void startUnmountedAndThenMount(SimNode... nodes) {
+        List<Runnable> mounts = Stream.of(nodes).map(SimNode::unmount).toList();
+        Stream.of(nodes).forEach(SimNode::start);
+        cluster.runFor(ofSeconds(10));
+        assertThat(nodes).noneMatch(SimNode::isServing);
+        mounts.forEach(Runnable::run);
+        cluster.healAndVerify();
     }
 
     @Test

@@ -32,7 +32,7 @@ class RecoveryTest {
 
         var reply = cluster.registry()
                 .administer(
-                        new AdminRequest.Recover(stream.name(), stream.record().epoch(), "b"));
+                        new AdminRequest.Recover(stream.name(), stream.record().epoch(), "b", 0, 0));
 
         assertThat(reply).isInstanceOf(RegistryReply.Rejected.class);
         cluster.healAndVerify();

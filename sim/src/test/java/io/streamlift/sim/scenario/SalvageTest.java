@@ -6,13 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.sim.check.Append;
 import io.streamlift.sim.cluster.Backup;
+import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.OldDisk;
 import io.streamlift.sim.cluster.SimClient;
+import io.streamlift.sim.cluster.SimDisk;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** {@code stream recover --from-dir}: a lost stream comes back from the disk that its node has set aside. */
@@ -46,7 +50,7 @@ class SalvageTest {
         OldDisk.Copy copy = loseAllThatFollows(() -> {});
         assertThat(copy.parts()).hasSize(2);
 
-        OldDisk.send(stream, copy.parts().getFirst(), b);
+        OldDisk.send(stream, copy.summary().intact().rank(), copy.parts().getFirst(), b);
         b.crash();
         b.start();
         cluster.runUntil(b::isServing);
@@ -65,6 +69,121 @@ class SalvageTest {
 
         assertThat(stream.readAll()).containsExactly("kept");
         cluster.healAndVerify();
+    }
+
+    @Test
+    void aStreamWhoseEventsHaveAllExpiredGoesOnAtItsEnd() {
+        stream.appendAndAwaitAck("one", "two", "three");
+        stream.retainAndAwait(new RetentionChange(0, new RetentionChange.Limits(5_000, Retention.UNLIMITED), false));
+        cluster.runFor(ofSeconds(240));
+        OldDisk.Copy copy = setAside(a);
+        assertThat(copy.parts()).isEmpty();
+
+        stream.salvageOnto("b", copy);
+
+        assertThat(cluster.await(stream.send(stream.prepare(3, "four")))).isEqualTo(SimClient.Outcome.STORED);
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aDamagedCopyTellsWhereTheStreamEnded() {
+        stream.appendAndAwaitAck(LONG, "one");
+        stream.appendAndAwaitAck(LONG, "two");
+        cluster.runFor(ofSeconds(20));
+        a.flipBit(SimDisk.Part.HISTORY);
+        var plan = stream.planRecovery(List.of(setAside(a)));
+        assertThat(plan.reusesPositions()).isTrue();
+
+        stream.recover(plan.keepingPositions(), b);
+
+        assertThat(cluster.await(stream.send(stream.prepare(4, "three")))).isEqualTo(SimClient.Outcome.STORED);
+        assertThat(stream.readAll()).containsExactly("three");
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aHistoryThatAnEarlierRecoveryGaveUpDoesNotComeBack() {
+        stream.appendAndAwaitAck("given", "up");
+        OldDisk.Copy abandoned = setAside(a);
+        stream.salvageOnto("b");
+        stream.appendAndAwaitAck("instead");
+        OldDisk.Copy present = setAside(b);
+
+        assertThat(stream.planRecovery(List.of(abandoned)).best()).isNull();
+        stream.salvageOnto("a", abandoned, present);
+
+        assertThat(stream.readAll()).containsExactly("instead");
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void theCopyThatARecoveryChoseCanBeSalvagedAgain() {
+        stream.appendAndAwaitAck("first");
+        OldDisk.Copy copy = setAside(a);
+        stream.salvageOnto("b", copy);
+        stream.appendAndAwaitAck("lost");
+        b.wipeDisk();
+        cluster.healAndVerify();
+
+        stream.salvageOnto("a", copy);
+
+        assertThat(stream.readAll()).containsExactly("first");
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void acknowledgedEventsOutrankTheLongerTailOfADeposedLeader() {
+        List<OldDisk.Copy> copies = loseAStreamWithAStaleTailOnA();
+
+        stream.salvageOnto("b", copies.getFirst(), copies.getLast());
+
+        assertThat(stream.readAll()).containsExactly("base", "acknowledged");
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aSalvageThatBreaksOffLeavesNothingInTheNextOneFromAnotherCopy() {
+        List<OldDisk.Copy> copies = loseAStreamWithAStaleTailOnA();
+        OldDisk.Copy stale = copies.getFirst();
+        stale.parts()
+                .forEach(part -> OldDisk.send(stream, stale.summary().intact().rank(), part, b));
+
+        stream.salvageOnto("b", copies.getLast());
+
+        assertThat(stream.readAll()).containsExactly("base", "acknowledged");
+        cluster.healAndVerify();
+    }
+
+    /** Returns the copies of a and b. That of c, which is as good as b's, is gone. */
+    private List<OldDisk.Copy> loseAStreamWithAStaleTailOnA() {
+        SimNode c = cluster.addNode("c", Hardware.ordinary("c", 1));
+        c.start();
+        cluster.runUntil(c::isServing);
+        stream.moveAndAwaitSettled("a", "b", "c");
+        stream.appendAndAwaitAck("base");
+        cluster.runFor(ofSeconds(1));
+        cluster.isolate("a");
+        a.door().append(stream, stream.prepare(Request.ANY_POSITION, "never", "acknowledged", "at all"), true);
+        cluster.runFor(ofSeconds(1));
+        a.crash();
+        stream.appendAndAwaitAck("acknowledged");
+        c.wipeDisk();
+        b.crash();
+        List.of(a, b, c).forEach(SimNode::retire);
+        cluster.healAndVerify();
+        List<OldDisk.Copy> copies = stream.oldDisks().stream()
+                .map(disk -> requireNonNull(disk.copyOf(stream, 1)))
+                .toList();
+        assertThat(copies).extracting(copy -> copy.summary().last().position()).containsExactly(4L, 2L);
+        return copies;
+    }
+
+    /** Retires the node, which then sets its disk aside. No machine after it may have done so before. */
+    private OldDisk.Copy setAside(SimNode node) {
+        node.crash();
+        node.retire();
+        cluster.healAndVerify();
+        return requireNonNull(stream.oldDisks().getLast().copyOf(stream, 1));
     }
 
     /** Rolls the only disk back to now, so far that it is set aside, and reads it in the smallest parts. */

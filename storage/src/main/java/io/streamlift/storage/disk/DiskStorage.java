@@ -26,6 +26,9 @@ import java.util.function.UnaryOperator;
 
 /** A node's storage in a directory, with the threads that serve it. */
 public final class DiskStorage implements AutoCloseable {
+    /** The name of a file in the data directory that is the server's, and that storage leaves alone. */
+    public static final String REGISTRY_MEMBERS = "registry-members";
+
     private static final long MEASURE_EVERY_MILLIS = 2_000;
 
     /** Each flush costs 4 KiB and about 0.1 ms of processor, whatever it carries. See journal/waves-under-load.md. */

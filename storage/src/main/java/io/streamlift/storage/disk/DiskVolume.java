@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * <pre>
  * node.lock
+ * registry-members
  * node/          identity, and the files of the journal and the store
  * set-aside-1/   what node/ once was
  * </pre>
@@ -112,6 +113,7 @@ final class DiskVolume implements Volume, AutoCloseable {
         for (String name : names) {
             if (!(name.equals(LOCK)
                     || name.startsWith(SET_ASIDE)
+                    || name.startsWith(DiskStorage.REGISTRY_MEMBERS)
                     || name.startsWith(".")
                     || name.equals("lost+found"))) {
                 throw new IOException(root + " holds '" + name + "', so it is not a node's data directory. Is it a"

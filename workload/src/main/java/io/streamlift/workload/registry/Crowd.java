@@ -38,7 +38,7 @@ final class Crowd implements AutoCloseable {
             IntStream.range(0, nodes)
                     .forEach(number -> tasks.run(() -> {
                         PretendNode node = new PretendNode(
-                                new RegistryLink(registry, null, threads),
+                                new RegistryLink(registry, threads),
                                 "pretend-" + number,
                                 "zone-" + number % ZONES,
                                 ledger);

@@ -68,7 +68,7 @@ final class PretendNode implements AutoCloseable {
         this.link = link;
         Booted booted = insist(
                 new NodeRequest.Boot(
-                        UUID.randomUUID(), UUID.randomUUID(), null, name, zone, name + ":1", "", 0, 0, false, 0),
+                        UUID.randomUUID(), UUID.randomUUID(), null, name, zone, name + ":1", "", 0, 0, false, 0, false),
                 Booted.class);
         id = booted.node();
         boot = booted.boot();
