@@ -40,4 +40,5 @@ Each failed a seed in which the system had done right.
 It now lifts the cap itself, as the random runs' operator does. Its assertions and limits are the same.
 
 **A second forced recovery** (seed 1021551 at `1dc18a0`). The checker took every chosen copy for a prefix of the present history. A disk that was set aside can hold one that an earlier
-recovery gave up, and the node then keeps exactly that, as documented. For a stream that has been recovered before, and only then, the loss now begins where the two differ.
+recovery gave up, and the node then keeps exactly that, as documented. For a stream that has been recovered before, and only then, the loss was made to begin where the two differ.
+That excused a real fault. [The system has since been fixed](bugs/salvage-of-an-abandoned-history.md), and the excuse is gone.

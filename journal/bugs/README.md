@@ -32,7 +32,10 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A change of retention that the replicas never heard of](retention-nobody-hears-of.md)
 - [A leader retired before it had proven itself](retired-before-it-was-proven.md)
 - [Retries kept a cluster down, and spread one node's trouble to all](retries-keep-a-cluster-down.md)
-- [A salvage can bring back a history that an earlier recovery gave up](salvage-of-an-abandoned-history.md) (not fixed)
+- [A salvage could bring back a history that an earlier recovery gave up](salvage-of-an-abandoned-history.md)
+- [A recovery preferred an unacknowledged tail, and used positions again](recovery-chose-badly.md)
+- [Two starts on unmounted volumes lost replicated streams](unmounted-volume-retires-its-node.md)
+- [A restarted node waited for registry members that had been replaced](restart-forgets-the-registry.md)
 - [A busy node's HTTP answer looked like the end of the stream](short-answer-in-a-crowd.md)
 - [A shrink could keep the one damaged copy](shrinking-onto-damage.md)
 - [Readers over HTTP or gRPC could run a node out of memory](slow-tails-exhaust-the-heap.md)

@@ -75,6 +75,36 @@ class SalvageTest {
         }
     }
 
+    @Test
+    void aDirectoryFromBeforeAnEarlierRecoveryIsNotUsedThoughItsCopyIsLonger() throws Exception {
+        try (TestCluster cluster = new TestCluster("salvage-twice", 1)) {
+            LocalProcess node = cluster.local.process("node-1");
+            cluster.appendToEach(List.of("s", "s", "s"));
+            setAside(cluster, node);
+            cluster.cli("stream recover s --empty-on node-1 --accept-data-loss").succeeded();
+            cluster.appendToEach(List.of("s"));
+            List<String> present = contents(cluster, List.of("s"));
+            setAside(cluster, node);
+
+            String fromFirst = "stream recover s --accept-data-loss --from-dir "
+                    + node.dataDir().resolve("set-aside-1");
+            cluster.cli(fromFirst).failedSaying("a history that an earlier recovery gave up");
+            cluster.cli(fromFirst + " --from-dir " + node.dataDir().resolve("set-aside-2"))
+                    .succeeded();
+
+            assertThat(contents(cluster, List.of("s"))).hasSize(1).isEqualTo(present);
+            assertThat(node.dataDir().resolve("registry-members")).isNotEmptyFile();
+        }
+    }
+
+    /** Damages the identity of the only node, so that it sets its disk aside and joins as a new node. */
+    private static void setAside(TestCluster cluster, LocalProcess node) throws Exception {
+        node.kill();
+        Files.writeString(node.dataDir().resolve("node/identity"), "rot");
+        node.start();
+        eventually("the stream is lost", () -> cluster.status().lost() == 1);
+    }
+
     private static List<String> contents(TestCluster cluster, List<String> streams) {
         return streams.stream()
                 .flatMap(stream -> cluster.readAll(stream).stream()

@@ -107,12 +107,11 @@ class SalvageTest {
         OldDisk.Copy abandoned = setAside(a);
         stream.salvageOnto("b");
         stream.appendAndAwaitAck("instead");
-        OldDisk.Copy present = setAside(b);
+        setAside(b);
 
-        assertThat(stream.planRecovery(List.of(abandoned)).best()).isNull();
-        stream.salvageOnto("a", abandoned, present);
+        stream.salvageOnto("a", abandoned);
 
-        assertThat(stream.readAll()).containsExactly("instead");
+        assertThat(stream.readAll()).isEmpty();
         cluster.healAndVerify();
     }
 
