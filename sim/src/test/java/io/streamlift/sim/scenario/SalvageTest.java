@@ -1,5 +1,6 @@
 package io.streamlift.sim.scenario;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -75,7 +76,7 @@ class SalvageTest {
     void aStreamWhoseEventsHaveAllExpiredGoesOnAtItsEnd() {
         stream.appendAndAwaitAck("one", "two", "three");
         stream.retainAndAwait(new RetentionChange(0, new RetentionChange.Limits(5_000, Retention.UNLIMITED), false));
-        cluster.runFor(ofSeconds(240));
+        cluster.runFor(ofMinutes(4));
         OldDisk.Copy copy = setAside(a);
         assertThat(copy.parts()).isEmpty();
 
@@ -104,6 +105,8 @@ class SalvageTest {
     @Test
     void aHistoryThatAnEarlierRecoveryGaveUpDoesNotComeBack() {
         stream.appendAndAwaitAck("given", "up");
+        // Once sealed, the copy knows them to be committed.
+        cluster.runFor(ofSeconds(20));
         OldDisk.Copy abandoned = setAside(a);
         stream.salvageOnto("b");
         stream.appendAndAwaitAck("instead");
@@ -111,8 +114,8 @@ class SalvageTest {
 
         stream.salvageOnto("a", abandoned);
 
-        assertThat(stream.readAll()).isEmpty();
         cluster.healAndVerify();
+        assertThat(stream.readAll()).containsExactly("healed");
     }
 
     @Test
@@ -162,7 +165,7 @@ class SalvageTest {
         stream.appendAndAwaitAck("base");
         cluster.runFor(ofSeconds(1));
         cluster.isolate("a");
-        a.door().append(stream, stream.prepare(Request.ANY_POSITION, "never", "acknowledged", "at all"), true);
+        var _ = a.door().append(stream, stream.prepare(Request.ANY_POSITION, "never", "acknowledged", "at all"), true);
         cluster.runFor(ofSeconds(1));
         a.crash();
         stream.appendAndAwaitAck("acknowledged");
