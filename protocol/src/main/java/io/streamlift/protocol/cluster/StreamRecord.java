@@ -44,7 +44,7 @@ public record StreamRecord(int epoch, NodeList quorum, NodeList next, Retention 
     public void write(WireWriter out) {
         out.varint(epoch);
         boolean everything = retention.keepsEverything();
-        boolean recovered = recovery.epoch() != 0;
+        boolean recovered = !recovery.equals(ForcedRecovery.NONE);
         out.u8(quorum.size() | (everything ? 0 : HAS_RETENTION) | (recovered ? HAS_RECOVERY : 0));
         quorum.writeIds(out);
         next.write(out);
