@@ -130,6 +130,7 @@ final class NodeRequestCodec {
                 NodeList.read(in),
                 in.bool(),
                 in.bool(),
+                NodeHealth.read(in),
                 in.varlong(),
                 in.varlong(),
                 in.varlong(),
@@ -143,7 +144,8 @@ final class NodeRequestCodec {
         out.varint(beat.sequence());
         beat.shunned().write(out);
         out.bool(beat.farewell());
-        out.bool(beat.proven());
+        out.bool(beat.compared());
+        beat.health().write(out);
         out.varint(beat.viewVersion());
         out.varint(beat.registryPosition());
         out.varint(beat.usedBytes());
