@@ -7,13 +7,12 @@ import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
-import io.streamlift.protocol.registry.RegistryCodec;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RequestLimits;
 import io.streamlift.protocol.registry.Timeline;
 import io.streamlift.protocol.registry.WaveEstimate;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
-import io.streamlift.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -118,11 +117,15 @@ public final class Admin {
 
     /** Sends any request, and completes with the kind of reply that its documentation names. */
     public <R extends RegistryReply> CompletableFuture<R> send(AdminRequest request, Class<R> replyType) {
+        String problem;
         try {
-            RegistryCodec.writeRequest(request, new WireWriter());
+            problem = RequestLimits.problemWith(request);
         } catch (IllegalArgumentException e) {
             // Found here, it fails this request. Found while a batch is being encoded, it would stop the client.
-            return CompletableFuture.failedFuture(new StreamliftException(ErrorCode.INVALID, "cannot send " + request));
+            problem = "cannot send " + request;
+        }
+        if (problem != null) {
+            return CompletableFuture.failedFuture(new StreamliftException(ErrorCode.INVALID, problem));
         }
         return client.call(
                 (core, timeout, to) -> core.administer(request, timeout, to),

@@ -14,7 +14,7 @@ public record Traffic(int appendsPerSecond, List<Hot> hottest) {
     public static final Traffic NONE = new Traffic(0, List.of());
 
     /** The rest are so many, and so alike, that chance spreads them evenly. */
-    private static final int MAX_HOT = 8;
+    static final int MAX_HOT = 8;
 
     public record Hot(int slot, int appendsPerSecond) {}
 

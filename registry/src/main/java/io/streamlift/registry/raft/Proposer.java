@@ -5,6 +5,7 @@ import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.registry.RequestLimits;
 import io.streamlift.protocol.registry.Witness;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,7 +25,16 @@ import org.jspecify.annotations.Nullable;
  * A command costs every member a flush and about a millisecond of processor, so those that are not full are spaced out.
  */
 final class Proposer {
-    /** Keeps one apply to a few milliseconds. */
+    /**
+     * A record change weighs one, and is smaller than this. Any other request weighs its size in these units, so that the
+     * limits on weight also limit bytes.
+     */
+    private static final int BYTES_PER_WEIGHT = 1024;
+
+    /**
+     * Keeps one apply to a few milliseconds. The last request of a command may overshoot by as much again, so a command
+     * has about 2 MiB at most: half of {@link RaftTuning#MAX_ENTRY_BYTES}.
+     */
     private static final int COMMAND_WEIGHT = 1024;
 
     /** About a second of work. */
@@ -62,6 +72,7 @@ final class Proposer {
 
     private final Deque<Entry> changes = new ArrayDeque<>();
     private int queuedWeight;
+    private int urgentWeight;
     private int inFlight;
     private long restedNanos = System.nanoTime();
     private long sentNanos = System.nanoTime() - IDLE_SPACING_NANOS;
@@ -84,7 +95,7 @@ final class Proposer {
         this.thread = thread;
     }
 
-    /** Completes exceptionally if this member does not lead, or stops leading. */
+    /** Takes a request within {@link RequestLimits}. Completes exceptionally if this member does not lead, or stops leading. */
     CompletableFuture<RegistryReply> propose(RegistryRequest request) {
         List<Entry> parts = split(request);
         int weight = parts.stream().mapToInt(Entry::weight).sum();
@@ -101,6 +112,7 @@ final class Proposer {
             wake = queuedWeight == 0 || hastens || fills;
             awaited |= hastens;
             queuedWeight += weight;
+            urgentWeight += bulk ? 0 : weight;
             (creates ? creations : bulk ? changes : urgent).addAll(parts);
         }
         if (wake) {
@@ -115,7 +127,7 @@ final class Proposer {
     /** A wave alone cannot take the room of creations. */
     private boolean isFull(boolean bulk, boolean creates) {
         if (!bulk) {
-            return urgent.size() > QUEUED_WEIGHT / 8;
+            return urgentWeight > QUEUED_WEIGHT / 8;
         }
         Entry oldest = (creates ? creations : changes).peek();
         return (oldest != null && System.nanoTime() - oldest.queuedNanos() > LONGEST_WAIT_NANOS)
@@ -125,7 +137,7 @@ final class Proposer {
     /** Each change stands alone, so a long list may be spread over several commands. */
     private static List<Entry> split(RegistryRequest request) {
         if (!(request instanceof NodeRequest.Change(Witness sender, List<RecordChange> all)) || all.isEmpty()) {
-            return List.of(new Entry(request, 1));
+            return List.of(new Entry(request, Math.ceilDiv(RequestLimits.sizeBytes(request), BYTES_PER_WEIGHT)));
         }
         List<Entry> parts = new ArrayList<>();
         for (int from = 0; from < all.size(); from += COMMAND_WEIGHT) {
@@ -169,6 +181,7 @@ final class Proposer {
         }
         List<Entry> batch = new ArrayList<>();
         int weight = fill(batch, urgent, 0, COMMAND_WEIGHT);
+        urgentWeight -= weight;
         // Half is left for the wave, which a flood of creations must not stop either.
         weight = fill(batch, creations, weight, COMMAND_WEIGHT / 2);
         weight = fill(batch, changes, weight, COMMAND_WEIGHT);

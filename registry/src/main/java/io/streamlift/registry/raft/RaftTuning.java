@@ -15,6 +15,9 @@ import org.apache.ratis.util.TimeDuration;
 final class RaftTuning {
     static final int SNAPSHOT_CHUNK_BYTES = 2 << 20;
 
+    /** A leader that is given a larger entry for its log steps down. {@link Proposer} stays below it. */
+    static final int MAX_ENTRY_BYTES = 4 << 20;
+
     private RaftTuning() {}
 
     /** {@code slowness} multiplies the timeouts by which members give up on each other. */
@@ -38,6 +41,7 @@ final class RaftTuning {
 
         // The transport already hands over one message at a time.
         Log.setAppendEntriesComposeEnabled(properties, false);
+        Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MAX_ENTRY_BYTES));
         Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(SNAPSHOT_CHUNK_BYTES));
         RaftServerConfigKeys.setStagingCatchupGap(properties, 256);
         RaftServerConfigKeys.setStagingTimeout(properties, millis(3000L * slowness));

@@ -5,6 +5,7 @@ import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.registry.RequestLimits;
 import io.streamlift.protocol.wire.Hello;
 import io.streamlift.registry.state.Registry;
 import io.streamlift.registry.wire.Answer;
@@ -66,6 +67,10 @@ final class Service {
     }
 
     private static CompletableFuture<RegistryReply> ask(Member.Run run, RegistryRequest request) {
+        String problem = RequestLimits.problemWith(request);
+        if (problem != null) {
+            return CompletableFuture.completedFuture(new RegistryReply.Rejected(problem));
+        }
         if (request instanceof AdminRequest.RemoveMember remove) {
             return run.changes().remove(remove);
         }

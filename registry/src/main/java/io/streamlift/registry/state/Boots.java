@@ -16,7 +16,6 @@ import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.work.JobBoard;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -28,8 +27,6 @@ final class Boots {
 
     /** A node's report of its traffic covers half a minute, so one in this many is enough to add up. */
     private static final int GROWTH_BEATS = 60;
-
-    private static final int MAX_LABEL_CHARS = 255;
 
     private final Tables tables;
     private final NodeTable nodes;
@@ -50,11 +47,6 @@ final class Boots {
                 "the data directory belongs to cluster " + boot.cluster() + ", but this registry is that of "
                         + cluster);
         require(!boot.name().isBlank(), "a node needs a name");
-        for (String label : List.of(boot.name(), boot.zone(), boot.address(), boot.http())) {
-            require(
-                    label.length() <= MAX_LABEL_CHARS,
-                    "a node's name, zone and addresses may have " + MAX_LABEL_CHARS + " characters each");
-        }
         NodeEntry node = nodes.withToken(boot.token());
         return node == null ? join(boot) : restart(node, boot);
     }

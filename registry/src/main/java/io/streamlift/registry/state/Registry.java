@@ -41,6 +41,7 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Records;
 import io.streamlift.protocol.registry.RegistryReply.Unavailable;
 import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.registry.RequestLimits;
 import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.activity.ActivityLog;
@@ -54,7 +55,7 @@ import io.streamlift.registry.work.WorkFinder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -179,7 +180,7 @@ public final class Registry {
         List<RegistryReply> replies = new ArrayList<>(command.requests().size());
         for (RegistryRequest request : command.requests()) {
             noticeLostCommands(request);
-            replies.add(failure != null ? new Unavailable(failure) : answer(() -> execute(request)));
+            replies.add(failure != null ? new Unavailable(failure) : answer(request, this::execute));
         }
         waves.save();
         tables.commit();
@@ -188,12 +189,14 @@ public final class Registry {
 
     public RegistryReply query(RegistryRequest request) {
         String reason = failure;
-        return reason != null ? new Unavailable(reason) : answer(() -> read(request));
+        return reason != null ? new Unavailable(reason) : answer(request, this::read);
     }
 
-    private static RegistryReply answer(Supplier<RegistryReply> handler) {
+    /** Limits are checked here too, since a log may hold requests from before they were checked at the port. */
+    private static RegistryReply answer(RegistryRequest request, Function<RegistryRequest, RegistryReply> handler) {
+        String problem = RequestLimits.problemWith(request);
         try {
-            return handler.get();
+            return problem != null ? new RegistryReply.Rejected(problem) : handler.apply(request);
         } catch (Rejection rejection) {
             return rejection.reply();
         }

@@ -13,10 +13,8 @@ import java.util.List;
 
 /** Making, listing and revoking tokens. A revoked one stays listed until its room is needed. */
 final class TokenCommands {
-    /** Every node fetches the whole table after each change, and these keep it within one frame. */
+    /** Every node fetches the whole table after each change, and this keeps it within one frame. */
     static final int MAX_TOKENS = 1_000;
-
-    private static final int MAX_GRANTS = 32;
 
     private final Tables tables;
     private final TokenTable tokens;
@@ -31,9 +29,7 @@ final class TokenCommands {
                 request.name().matches("[\\w.@/-]{1,64}"),
                 "a token's name is 1 to 64 letters, digits and any of _.@/-");
         require(request.digest().matches("[0-9a-f]{64}"), "a token's digest is a SHA-256 in hexadecimal");
-        require(
-                !request.grants().isEmpty() && request.grants().size() <= MAX_GRANTS,
-                "a token needs 1 to " + MAX_GRANTS + " grants");
+        require(!request.grants().isEmpty(), "a token needs one or more grants");
         request.grants().forEach(grant -> requirePrefix(grant.prefix()));
         TokenInfo token = tokens.all().stream()
                 .filter(earlier -> earlier.digest().equals(request.digest()))

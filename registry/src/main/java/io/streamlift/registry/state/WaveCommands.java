@@ -2,7 +2,6 @@ package io.streamlift.registry.state;
 
 import static io.streamlift.registry.state.Rejection.require;
 
-import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest.Drain;
 import io.streamlift.protocol.registry.AdminRequest.DryRun;
@@ -23,7 +22,6 @@ import io.streamlift.registry.work.StreamReports;
 import io.streamlift.registry.work.Wave;
 import io.streamlift.registry.work.WaveReports;
 import io.streamlift.registry.work.Waves;
-import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.UUID;
@@ -33,9 +31,6 @@ import java.util.function.Supplier;
 
 /** An operator's requests about waves, checked and carried out. */
 final class WaveCommands {
-    /** Each costs a random read. */
-    private static final int MAX_EXPLAINED = 1024;
-
     private final Tables tables;
     private final NodeTable nodes;
     private final Waves waves;
@@ -51,7 +46,7 @@ final class WaveCommands {
     }
 
     RegistryReply start(StartWave request) {
-        return once(request.token(), () -> {
+        return once(request.token(), Kind.UPGRADE, () -> {
             WaveSpec spec = request.spec();
             validate(spec);
             if (!spec.onto().isEmpty()) {
@@ -63,7 +58,7 @@ final class WaveCommands {
     }
 
     RegistryReply drain(Drain request) {
-        return once(request.token(), () -> {
+        return once(request.token(), Kind.DRAIN, () -> {
             requireCap(request.capBytesPerSecond());
             NodeEntry node = Rejection.requireUnretiredNode(nodes, request.node());
             requireNoActive(wave -> wave.drained() == node.id(), "is already draining that node");
@@ -85,7 +80,7 @@ final class WaveCommands {
     }
 
     RegistryReply rebalance(Rebalance request) {
-        return once(request.token(), () -> {
+        return once(request.token(), Kind.REBALANCE, () -> {
             requireCap(request.capBytesPerSecond());
             requireNoActive(wave -> wave.kind() == Kind.REBALANCE, "is already rebalancing");
             requireNoActive(
@@ -137,7 +132,6 @@ final class WaveCommands {
     }
 
     RegistryReply explain(Explain request) {
-        require(request.streams().size() <= MAX_EXPLAINED, "ask about at most " + MAX_EXPLAINED + " streams at a time");
         return new StreamReports(tables, waves).explain(request.streams());
     }
 
@@ -146,10 +140,12 @@ final class WaveCommands {
         return reports.estimate(request.spec(), request.after());
     }
 
-    private RegistryReply once(UUID token, Supplier<Wave> start) {
+    private RegistryReply once(UUID token, Kind kind, Supplier<Wave> start) {
         Wave wave = waves.withToken(token);
         if (wave == null) {
-            require(waves.hasRoom(), "there are too many waves at once; let the oldest end, or cancel it");
+            require(
+                    waves.hasRoom(kind),
+                    "there are too many waves at once; let the oldest end or cancel it, and try again in half a minute");
             wave = start.get();
         }
         return new RegistryReply.Wave(reports.status(wave));
@@ -167,9 +163,6 @@ final class WaveCommands {
     private void validate(WaveSpec spec) {
         requireCap(spec.capBytesPerSecond());
         Selection selection = spec.selection();
-        require(
-                selection.prefix().getBytes(StandardCharsets.UTF_8).length <= Limits.MAX_NAME_BYTES,
-                "the prefix is longer than any stream name");
         require(!NameRange.of(selection).isEmpty(), "no name can be in that range");
         if (selection.node() != null) {
             Rejection.requireNode(nodes, selection.node());

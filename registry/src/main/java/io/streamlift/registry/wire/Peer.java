@@ -1,5 +1,7 @@
 package io.streamlift.registry.wire;
 
+import io.streamlift.protocol.registry.RequestLimits;
+import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.UUID;
@@ -19,7 +21,12 @@ public record Peer(String id, String address) {
     }
 
     static Peer read(WireReader in) {
-        return new Peer(in.string(), in.string());
+        Peer peer = new Peer(in.string(), in.string());
+        // A member that joins is written to the log, as part of the Raft configuration.
+        if (Math.max(peer.id.length(), peer.address.length()) > RequestLimits.MAX_LABEL_CHARS) {
+            throw new MalformedException("a registry member's id or address is too long");
+        }
+        return peer;
     }
 
     void write(WireWriter out) {

@@ -36,6 +36,9 @@ public final class Waves {
     private static final int MAX_ACTIVE = 64;
     private static final int MAX_REMEMBERED = 1000;
 
+    /** Ended waves are forgotten one a tick, and can be started faster. The list of this many fits in one frame. */
+    private static final int MAX_KEPT = 1400;
+
     /** How long after an upgrade has ended a plan for one that it overruled may still be on its way. */
     private static final long STALE_PLAN_MILLIS = 30_000;
 
@@ -84,8 +87,11 @@ public final class Waves {
                 .orElse(null);
     }
 
-    public boolean hasRoom() {
-        return active.size() < MAX_ACTIVE && contenders.size() < MAX_CONTENDERS;
+    /** Each kind has its own room, so the upgrades of one prefix's admin cannot keep an operator from draining a node. */
+    public boolean hasRoom(Kind kind) {
+        return all.size() < MAX_KEPT
+                && active.stream().filter(wave -> wave.kind == kind).count() < MAX_ACTIVE
+                && (kind != Kind.UPGRADE || contenders.size() < MAX_CONTENDERS);
     }
 
     public boolean isCounting() {

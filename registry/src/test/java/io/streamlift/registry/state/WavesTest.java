@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.CancelWave;
 import io.streamlift.protocol.registry.AdminRequest.Drain;
 import io.streamlift.protocol.registry.AdminRequest.DryRun;
@@ -46,6 +47,31 @@ class WavesTest {
         WaveStatus status = scene.wave(id);
         assertThat(List.of(status.state(), status.selected(), status.upgraded()))
                 .containsExactly(State.DONE, streams, streams);
+    }
+
+    @Test
+    void upgradesAreLimitedAndLeaveRoomForADrain() {
+        IntStream.range(0, 64).forEach(number -> scene.startWave(to("p" + number, 3)));
+
+        assertThat(scene.rejection(new AdminRequest.StartWave(scene.token(), to("more", 3))))
+                .contains("too many waves");
+        assertThat(scene.idOf(new AdminRequest.Drain(
+                        scene.token(), scene.view().nodes().getFirst().name(), 0)))
+                .isEqualTo(65);
+    }
+
+    @Test
+    void wavesCannotBeStartedAndCancelledFasterThanTheyAreForgotten() {
+        String node = scene.view().nodes().getFirst().name();
+        for (int i = 0; i < 1_400; i++) {
+            scene.ask(new AdminRequest.CancelWave(scene.idOf(new AdminRequest.Drain(scene.token(), node, 0))));
+        }
+        assertThat(scene.rejection(new AdminRequest.Rebalance(scene.token(), 0)))
+                .contains("too many waves");
+
+        scene.pass(30_000);
+
+        assertThat(scene.idOf(new AdminRequest.Rebalance(scene.token(), 0))).isEqualTo(1_401);
     }
 
     @Test
