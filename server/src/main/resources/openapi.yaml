@@ -5,7 +5,8 @@ info:
   summary: An event stream store whose streams grow, live, from one node into a replicated quorum.
   description: >-
     Any node answers for any stream. A request about a stream is answered within 2 s, and one about waves or the
-    cluster within 8. An unknown field in a request is an error; answers may gain fields.
+    cluster within 8. An unknown or repeated field or query parameter is an error, and so is a body where none is
+    described. Answers may gain fields.
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 security:
   - token: []

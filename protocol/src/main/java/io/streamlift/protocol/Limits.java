@@ -15,6 +15,9 @@ public final class Limits {
     /** One frame on any connection. */
     public static final int MAX_FRAME_BYTES = 16 << 20;
 
+    /** The highest position that a caller may expect. The number above it stands for "the stream exists". */
+    public static final long MAX_POSITION = Long.MAX_VALUE - 1;
+
     public static final int MAX_READ_EVENTS = 10_000;
 
     /** A page ends early once it holds this much, but always holds at least one event. */

@@ -18,6 +18,8 @@ import java.util.concurrent.Executor;
  * @param thread the connection's worker, on which to read and write JSON, so as to hold up neither sockets nor the client
  */
 record ApiRequest(HttpRequest head, byte[] body, Executor thread, Traffic traffic) {
+    private static final byte[] EMPTY_OBJECT = {'{', '}'};
+
     /** The bearer token, or empty. Nothing that a browser would add by itself is taken for one. */
     String token() {
         String authorization = header("authorization");
@@ -40,17 +42,16 @@ record ApiRequest(HttpRequest head, byte[] body, Executor thread, Traffic traffi
         return parameters().getOrDefault(name, List.of("")).getFirst();
     }
 
-    /** For a request that would do harm if a misspelt or empty condition were passed over. */
-    void allowOnly(List<String> names) {
-        parameters().forEach((name, values) -> {
-            if (!names.contains(name) || values.size() > 1 || values.getFirst().isEmpty()) {
-                throw ApiException.malformed(
-                        "the query may have " + names + ", each with one value, but has '" + name + "' as " + values);
-            }
-        });
+    /** Some HTTP libraries send {@code {}} when they have nothing to say, so that counts as empty too. */
+    boolean hasEmptyBody() {
+        return body.length == 0 || Arrays.equals(body, EMPTY_OBJECT);
     }
 
-    private Map<String, List<String>> parameters() {
+    Map<String, List<String>> parameters() {
+        // The decoder would drop it and all that follows.
+        if (head.uri().indexOf('#') >= 0) {
+            throw ApiException.malformed("a # in a path or query is written %23");
+        }
         try {
             return new QueryStringDecoder(head.uri()).parameters();
         } catch (IllegalArgumentException e) {

@@ -86,7 +86,7 @@ final class EventJson {
 
     private static byte[] once(String name, byte @Nullable [] earlier, byte[] value) {
         if (earlier != null) {
-            throw ApiException.malformed("an event has " + name + " or " + name + "_base64, once");
+            throw ApiException.malformed("an event has " + name + " or " + name + "_base64, not both");
         }
         return value;
     }

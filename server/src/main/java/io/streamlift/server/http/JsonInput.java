@@ -2,7 +2,9 @@ package io.streamlift.server.http;
 
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
@@ -10,17 +12,29 @@ import tools.jackson.core.JsonToken;
 
 /** A parser that stands on a value, and throws an {@link ApiException} that names the field if it is the wrong kind. */
 record JsonInput(JsonParser parser) {
+    /** The names met so far in one object. The parser keeps it with that object's context. */
+    private record FieldsSeen(Set<String> names) {}
+
     void beginObject(String what) {
         if (parser.currentToken() != JsonToken.START_OBJECT) {
             throw ApiException.malformed(what + " must be a JSON object");
         }
     }
 
-    /** Moves to the next field's value and returns its name, or null at the end of the object. */
+    /**
+     * Moves to the next field's value and returns its name, or null at the end of the object. A field that is repeated
+     * is refused, since one of its values would be lost.
+     */
     @Nullable
     String nextField() {
         String name = parser.nextName();
         if (name != null) {
+            if (parser.currentValue() == null) {
+                parser.assignCurrentValue(new FieldsSeen(new HashSet<>()));
+            }
+            if (!((FieldsSeen) parser.currentValue()).names().add(name)) {
+                throw ApiException.malformed("the field '" + name + "' is given twice");
+            }
             parser.nextToken();
         }
         return name;
@@ -62,7 +76,10 @@ record JsonInput(JsonParser parser) {
         return items;
     }
 
-    /** Any value, as UTF-8 with no space between its tokens, and with every number spelt as it was. */
+    /**
+     * Any value, as UTF-8 with no space between its tokens, and with every number spelt as it was. The value is opaque,
+     * so a key that is repeated inside it is copied like any other.
+     */
     byte[] anyValue() {
         return Json.write(out -> {
             int depth = 0;

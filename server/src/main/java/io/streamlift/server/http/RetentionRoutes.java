@@ -4,6 +4,7 @@ import io.streamlift.client.Keeper;
 import io.streamlift.client.Kept;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.server.access.Caller;
@@ -18,13 +19,13 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
-/** Deleting from one stream, and limiting what it keeps. A field that is not known is an error, never ignored. */
+/** Deleting from one stream, and limiting what it keeps. */
 record RetentionRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
     /** A change waits for the registry and an election. */
     private static final Duration DEADLINE = Duration.ofSeconds(10);
 
-    private static final String EXPECTED = "expected_position";
-    private static final String FOR_GOOD = "for_good";
+    static final String EXPECTED = "expected_position";
+    static final String FOR_GOOD = "for_good";
     private static final String BEFORE = "before";
     private static final String MAX_AGE = "max_age_seconds";
     private static final String MAX_COUNT = "max_count";
@@ -58,13 +59,12 @@ record RetentionRoutes(StreamliftClient client, ApiRequest request, Caller calle
 
     CompletableFuture<Reply> delete(String stream) {
         caller.require(Right.ADMIN, stream);
-        request.allowOnly(List.of(EXPECTED, FOR_GOOD));
         boolean forGood = switch (request.parameter(FOR_GOOD)) {
             case "", "false" -> false;
             case "true" -> true;
             default -> throw ApiException.malformed(FOR_GOOD + " must be true or false");
         };
-        long expected = request.number(EXPECTED, 0, Long.MAX_VALUE, StreamliftClient.ANY_POSITION);
+        long expected = request.number(EXPECTED, 0, Limits.MAX_POSITION, StreamliftClient.ANY_POSITION);
         return change(stream, expected, forGood ? Keeper::deleteForGood : Keeper::delete);
     }
 
@@ -81,7 +81,6 @@ record RetentionRoutes(StreamliftClient client, ApiRequest request, Caller calle
     }
 
     private Map<String, Long> numbers(List<String> fields) {
-        request.allowOnly(List.of());
         return Json.parse(request.body(), in -> {
             Map<String, Long> numbers = new HashMap<>();
             in.beginObject("the body");

@@ -36,23 +36,28 @@ final class Routes {
             get("/healthz", open(_ -> health())),
             get("/metrics", (request, _) -> asCaller(request, _ -> completedFuture(nodeMetrics()))),
             get("/metrics/cluster", cluster((routes, _) -> routes.metrics())),
-            post("/v1/streams/{name}/events", streams(StreamRoutes::append)),
-            get("/v1/streams/{name}/events", streams(StreamRoutes::read)),
+            post("/v1/streams/{name}/events", streams(StreamRoutes::append)).withBody(),
+            get("/v1/streams/{name}/events", streams(StreamRoutes::read)).withParameters("from", "limit", "direction"),
             get("/v1/streams/{name}", streams(StreamRoutes::describe)),
-            delete("/v1/streams/{name}", retention(RetentionRoutes::delete)),
-            post("/v1/streams/{name}/truncate", retention(RetentionRoutes::truncate)),
+            delete("/v1/streams/{name}", retention(RetentionRoutes::delete))
+                    .withParameters(RetentionRoutes.EXPECTED, RetentionRoutes.FOR_GOOD),
+            post("/v1/streams/{name}/truncate", retention(RetentionRoutes::truncate))
+                    .withBody(),
             get("/v1/streams/{name}/retention", retention(RetentionRoutes::show)),
-            put("/v1/streams/{name}/retention", retention(RetentionRoutes::limit)),
+            put("/v1/streams/{name}/retention", retention(RetentionRoutes::limit))
+                    .withBody(),
             get("/v1/streams/{name}/replicas", diagnosis(DiagnosisRoutes::replicas)),
-            get("/v1/streams", diagnosis((routes, _) -> routes.list())),
+            get("/v1/streams", diagnosis((routes, _) -> routes.list()))
+                    .withParameters("condition", "wave", "after", "limit"),
             get("/v1/waves", cluster((routes, _) -> routes.listWaves())),
-            post("/v1/waves", cluster((routes, _) -> routes.startWave())),
+            post("/v1/waves", cluster((routes, _) -> routes.startWave())).withBody(),
             get("/v1/waves/{id}", wave(Admin::wave)),
             post("/v1/waves/{id}/pause", wave(Admin::pauseWave)),
             post("/v1/waves/{id}/resume", wave(Admin::resumeWave)),
             post("/v1/waves/{id}/cancel", wave(Admin::cancelWave)),
             get("/v1/cluster", cluster((routes, _) -> routes.status())),
-            get("/v1/cluster/activity", cluster((routes, _) -> routes.activity())));
+            get("/v1/cluster/activity", cluster((routes, _) -> routes.activity()))
+                    .withParameters("seconds"));
 
     private interface Operation<R> {
         CompletableFuture<Reply> answer(R routes, String subject);
@@ -78,6 +83,7 @@ final class Routes {
         for (Route route : table) {
             Optional<String> subject = route.match(path);
             if (subject.isPresent() && route.method().equals(wanted)) {
+                route.requireOnlyKnownInput(request);
                 return route.handler().answer(request, subject.get());
             }
             subject.ifPresent(_ -> allowed.add(route.method()));

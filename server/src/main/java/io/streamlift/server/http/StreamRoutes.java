@@ -7,7 +7,6 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.server.access.Caller;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Appending to, reading and describing one stream. */
@@ -20,8 +19,6 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
 
     CompletableFuture<Reply> append(String stream) {
         caller.require(Right.APPEND, stream);
-        // Deleting takes its condition in the query. Given there and passed over, it would make this unconditional.
-        request.allowOnly(List.of());
         AppendBody body = AppendBody.parse(request.body());
         return client.withDeadline(DEADLINE)
                 .append(stream, body.expected(), body.events())
@@ -99,9 +96,13 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
         if (backward) {
             throw ApiException.malformed("a tail runs forward");
         }
+        if (!request.parameter("limit").isEmpty()) {
+            throw ApiException.malformed("a tail takes no limit; close it when you have enough");
+        }
+        long start = from(0);
         String lastSeen = request.header("last-event-id");
         long from =
-                lastSeen.isEmpty() ? from(0) : 1 + ApiRequest.number("Last-Event-ID", lastSeen, -1, Long.MAX_VALUE - 1);
+                lastSeen.isEmpty() ? start : 1 + ApiRequest.number("Last-Event-ID", lastSeen, -1, Long.MAX_VALUE - 1);
         return new Reply.Tail(client.withDeadline(TAIL_DEADLINE), caller, stream, from);
     }
 

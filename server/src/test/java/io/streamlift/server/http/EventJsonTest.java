@@ -19,6 +19,7 @@ class EventJsonTest {
     @ValueSource(
             strings = {
                 "null",
+                "{\"a\":1,\"a\":2}",
                 "\"grüße \\\" \\n 😀\"",
                 "12345678901234567890123.10",
                 "[-0.0,1e400,{\"a\":{\"b\":[]},\"c\":true}]"

@@ -90,7 +90,8 @@ class EveryRouteIsGuardedTest {
                 route.template().replaceAll("\\{\\w+}", "1"));
         head.headers().set("authorization", "Bearer " + token);
         byte[] wave = "{\"prefix\": \"\", \"factor\": 1}".getBytes(StandardCharsets.UTF_8);
-        CompletableFuture<?> answer = routes.answer(new ApiRequest(head, wave, Runnable::run, new Traffic()));
+        CompletableFuture<?> answer = routes.answer(
+                new ApiRequest(head, route.readsBody() ? wave : new byte[0], Runnable::run, new Traffic()));
         return answer.isCompletedExceptionally() && answer.exceptionNow() instanceof Denial denial
                 ? denial.kind()
                 : null;

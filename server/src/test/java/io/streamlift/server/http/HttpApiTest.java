@@ -1,5 +1,6 @@
 package io.streamlift.server.http;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.StreamliftClient;
@@ -148,6 +149,10 @@ class HttpApiTest {
                 "{\"events\": [{\"data\": 1, \"data_base64\": \"\"}]}",
                 "{\"events\": [{\"data_base64\": \"?\"}]}",
                 "{\"events\": [{\"data\": 1, \"id\": \"1-2-3-4-5\"}]}",
+                "{\"events\": [{\"data\": 1}], \"events\": [{\"data\": 2}]}",
+                "{\"expected_position\": 1, \"events\": [{\"data\": 1}], \"expected_position\": null}",
+                "{\"events\": [{\"type\": \"a\", \"data\": {}, \"type\": \"b\"}]}",
+                "{\"events\": [{\"data\": 1}], \"expected_position\": 9223372036854775807}",
                 "{\"events\": [{\"data\": 1}], \"expected_position\": -1}",
                 "{\"events\": [{\"data\": 1}], \"expected_position\": 1.5}",
                 "{\"events\": [{\"data\": 1}], \"expected_postion\": 1}"
@@ -161,6 +166,63 @@ class HttpApiTest {
         assertThat(post("/v1/streams/a/events?expected_position=0", "{\"events\": [{\"data\": 1}]}"))
                 .startsWith("400")
                 .contains("expected_position");
+    }
+
+    @Test
+    void aConditionInADeletionsBodyIsNotPassedOver() throws Exception {
+        assertThat(send("DELETE", "/v1/streams/a?for_good=true", "{\"expected_position\": 1}"))
+                .startsWith("400")
+                .contains("does not take a body", "expected_position");
+    }
+
+    /** Walks the table of routes, so it covers those that are added later. */
+    @Test
+    void noRouteIgnoresAnyInput() throws Exception {
+        Map<String, String> bodies = Map.of(
+                "/v1/streams/1/events", "\"events\": [{\"data\": 1}, {\"data\": 2}]",
+                "/v1/streams/1/truncate", "\"before\": 1",
+                "/v1/streams/1/retention", "\"max_count\": 1",
+                "/v1/waves", "\"prefix\": \"\", \"factor\": 1");
+        for (Route route : new Routes(Gate.open(), () -> client, () -> true, NodeMetrics::none).table) {
+            String method = route.method();
+            String path = route.template().replaceAll("\\{\\w+}", "1");
+            String fields = route.readsBody() ? requireNonNull(bodies.get(path)) : "";
+            String body = "{" + fields + "}";
+            String query = path.equals("/v1/streams") ? "?condition=lost&" : "?";
+            assertThat(send(method, path + query, body))
+                    .as("%s %s", method, path)
+                    .doesNotStartWith("400");
+
+            List<String> answers = new ArrayList<>();
+            answers.add(send(method, path + query + "unknown=1", body));
+            answers.add(send(method, path + query, body + " {}"));
+            answers.add(send(method, path + query, "{\"unknown\": 1" + (fields.isEmpty() ? "" : ", " + fields) + "}"));
+            if (route.readsBody()) {
+                answers.add(send(method, path, "{" + fields + ", " + fields + "}"));
+            }
+            for (String name : route.parameters()) {
+                assertThat(send(method, path + "?" + name + "=1&" + name + "=2", body))
+                        .contains("exactly one value");
+            }
+            if (!method.equals("GET")) {
+                answers.add(send(request(path)
+                        .method(method, HttpRequest.BodyPublishers.ofString(body))
+                        .header("If-Match", "\"1\"")));
+            }
+            assertThat(answers).as("%s %s", method, path).allMatch(answer -> answer.startsWith("400"));
+        }
+        assertThat(send("DELETE", "/v1/streams/a?expected_position=", "")).startsWith("400");
+        assertThat(raw("DELETE /v1/streams/a#?expected_position=1", "Host: localhost"))
+                .startsWith("HTTP/1.1 400");
+        assertThat(send(request("/v1/streams/a/events?limit=1").header("Accept", "text/event-stream")))
+                .startsWith("400");
+    }
+
+    @Test
+    void anOversizedWaveIsRefusedBeforeItIsSentAnywhere() throws Exception {
+        assertThat(post("/v1/waves", "{\"factor\": 3, \"prefix\": \"" + "p".repeat(4_300_000) + "\"}"))
+                .startsWith("400")
+                .contains("at most 255 bytes in a prefix");
     }
 
     @Test
@@ -227,7 +289,11 @@ class HttpApiTest {
     }
 
     private String post(String path, String body) throws Exception {
-        return send(request(path).POST(HttpRequest.BodyPublishers.ofString(body)));
+        return send("POST", path, body);
+    }
+
+    private String send(String method, String path, String body) throws Exception {
+        return send(request(path).method(method, HttpRequest.BodyPublishers.ofString(body)));
     }
 
     private HttpRequest.Builder request(String path) {

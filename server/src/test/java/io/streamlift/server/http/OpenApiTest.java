@@ -22,13 +22,28 @@ class OpenApiTest {
                 .get("paths")
                 .forEachEntry((path, item) -> item.propertyNames().stream()
                         .filter(name -> !name.equals("parameters"))
-                        .forEach(method -> described.add(method.toUpperCase(Locale.ROOT) + " " + path)));
+                        .forEach(method -> described.add(
+                                method.toUpperCase(Locale.ROOT) + " " + path + inputsOf(item.get(method)))));
 
         Routes routes = new Routes(Gate.open(), StreamliftClient::connect, () -> false, NodeMetrics::none);
 
         assertThat(routes.table)
                 .as("the routes, which src/main/resources/openapi.yaml must describe")
-                .map(route -> route.method() + " " + route.template())
+                .map(route -> route.method() + " " + route.template() + inputs(route.parameters(), route.readsBody()))
                 .containsExactlyInAnyOrderElementsOf(described);
+    }
+
+    private static String inputsOf(JsonNode operation) {
+        List<String> parameters = operation
+                .path("parameters")
+                .valueStream()
+                .filter(parameter -> parameter.path("in").asString("").equals("query"))
+                .map(parameter -> parameter.get("name").asString())
+                .toList();
+        return inputs(parameters, operation.has("requestBody"));
+    }
+
+    private static String inputs(List<String> parameters, boolean body) {
+        return " " + parameters.stream().sorted().toList() + (body ? " with a body" : "");
     }
 }
