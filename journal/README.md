@@ -46,6 +46,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Remembering where moved streams are](route-cache.md)
 - [The process around the core](node-process.md)
 - [TLS and tokens](security.md)
+- [Tails that may not create their stream](waiting-tails.md)
 - [Serving stock KurrentDB clients](grpc.md)
 - [The console: where the cluster's append p99 comes from](console.md)
 

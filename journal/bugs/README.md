@@ -9,6 +9,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Events that were both damaged and gone blocked their stream](damaged-and-gone.md)
 - [A conditional deletion took appends that were acknowledged after its check](deletion-takes-later-appends.md)
 - [With TLS, no peer could connect](early-frames-decrypted-twice.md)
+- [gRPC's "stream exists" was checked, and then the write was unconditional](exists-checked-before-the-write.md)
 - [Expired events were shown from above damaged history](expired-above-damage.md)
 - [What the first 10,000 seeds found in the core](first-simulator-runs.md)
 - [The gRPC server wrote frames inside a frame](frames-inside-a-frame.md)
@@ -16,6 +17,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Half of an append was stored](half-an-append.md)
 - [After a restart of everything, the cluster said that it was healthy before it was fast](healthy-before-it-is-fast.md)
 - [A new sole owner forgot a vote while former members still competed](heir-forgets-its-vote.md)
+- [HTTP ignored a deletion's condition, and the first of two keys](input-that-was-ignored.md)
 - [An append to a settled stream was answered after 9 s while the registry was down](late-answer-without-registry.md)
 - [A lone owner could forget what it had synced](lone-owner-forgets-its-sync.md)
 - [Streams lost in mid-move counted as moving for ever](lost-streams-count-as-moving.md)
@@ -28,6 +30,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A restarted registry member never got back in](registry-member-deaf-after-cold-start.md)
 - [A linearizable read could stop a registry member for ever](registry-read-barrier-deadlock.md)
 - [A node that was restarted under load stayed down](restarted-into-a-crowd.md) (not fixed)
+- [One oversized admin request unseated every registry leader in turn](request-larger-than-a-log-entry.md)
 - [Two replicas disagreed about an event's time](restamped-in-place.md)
 - [A change of retention that the replicas never heard of](retention-nobody-hears-of.md)
 - [A leader retired before it had proven itself](retired-before-it-was-proven.md)

@@ -30,6 +30,38 @@ test("a deleted stream is not found, and can be written again at the next revisi
   assert.deepEqual(revisions(heard.events), [3]);
 });
 
+test("writers that expect a stream to exist do not fail each other, and none brings a deleted stream back", async () => {
+  const EXISTS = { streamState: STREAM_EXISTS };
+  for (const round of range(0, 10)) {
+    const stream = `raced-${round}`;
+    await client.appendToStream(stream, numbered(0, 1));
+    await Promise.all(range(0, 6).map((n) => [client, other][n % 2].appendToStream(stream, numbered(0, 1), EXISTS)));
+    let deleted = false;
+    const writeUntilRefused = async (n) => {
+      for (let last = false; !last; ) {
+        last = deleted;
+        await [client, other][n % 2].appendToStream(stream, numbered(0, 1), { ...EXISTS, ...METHODS.Append });
+      }
+    };
+    const writers = Promise.all(range(0, 6).map((n) => assert.rejects(writeUntilRefused(n), CONFLICT)));
+
+    await client.deleteStream(stream).finally(() => (deleted = true));
+
+    await writers;
+    await assert.rejects(kept(stream), { type: "stream-not-found" });
+  }
+});
+
+test("an append that expected the stream to exist gets its first answer when it is retried after a deletion", async () => {
+  await client.appendToStream("retried", numbered(0, 1));
+  const events = numbered(1, 2);
+  const append = async () => (await client.appendToStream("retried", events, { streamState: STREAM_EXISTS })).nextExpectedRevision;
+  assert.equal(await append(), 1n);
+  await client.deleteStream("retried");
+  assert.equal(await append(), 1n);
+  await assert.rejects(kept("retried"), { type: "stream-not-found" });
+});
+
 test("a tombstoned stream says so to everything, and its metadata goes with it", async () => {
   const DELETED = { type: "stream-deleted", streamName: "hard" };
   await client.appendToStream("hard", numbered(0, 2));

@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { KurrentDBClient } from "@kurrent/kurrentdb-client";
 import { eventually, follow, nodes, numbered, read } from "./cluster.js";
 
-const { AUTHORITY, TOKEN, WRONG_TOKEN } = process.env;
+const { ADMIN_TOKEN, AUTHORITY, TOKEN, WRONG_TOKEN } = process.env;
 const DENIED = /denied|unauthenticated|no \w+ right|valid token/i;
 
 async function as(token, use) {
@@ -32,6 +32,17 @@ test("a token is good for its own streams, over TLS", () =>
     await client.appendToStream("grpc/1", numbered(1, 2), byAppend(TOKEN));
     assert.equal((await read(client, "grpc/1")).length, 2);
     await eventually("both events are heard", () => heard.events.length === 2);
+    await heard.stop();
+  }));
+
+test("a subscriber that may only read creates no stream, and hears the first event all the same", () =>
+  as(TOKEN, async (client) => {
+    const heard = await follow(client, "chat/later");
+    await eventually("it has caught up", () => heard.caughtUp.length);
+    const headers = { authorization: `Bearer ${TOKEN}` };
+    assert.equal((await fetch(`${nodes[0].http}/v1/streams/chat%2Flater`, { headers })).status, 404);
+    await as(ADMIN_TOKEN, (writer) => writer.appendToStream("chat/later", numbered(0, 1)));
+    await eventually("the event is heard", () => heard.events.length === 1);
     await heard.stop();
   }));
 

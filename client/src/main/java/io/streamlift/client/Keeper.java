@@ -29,7 +29,10 @@ public final class Keeper {
         this.expected = expected;
     }
 
-    /** The same operations, failing with {@link StreamliftException.WrongPosition} unless the stream ends there. */
+    /**
+     * The same operations, failing with {@link StreamliftException.WrongPosition} unless the stream ends there. The two
+     * deletions also take {@link StreamliftClient#STREAM_EXISTS}, and then spare no append that races with them.
+     */
     public Keeper expecting(long nextPosition) {
         return new Keeper(client, stream, nextPosition);
     }
@@ -73,6 +76,9 @@ public final class Keeper {
     }
 
     private CompletableFuture<Kept> change(RetentionChange change) {
+        if (expected == StreamliftClient.STREAM_EXISTS && change.before() != StreamliftClient.END) {
+            return invalid("only a deletion can expect that the stream exists");
+        }
         return expected < StreamliftClient.ANY_POSITION
                 ? invalid("positions count from 0")
                 : client.retain(stream, expected, change);

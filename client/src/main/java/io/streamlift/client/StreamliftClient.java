@@ -43,6 +43,9 @@ public final class StreamliftClient implements AutoCloseable {
     /** As an expected position: append wherever the stream ends. */
     public static final long ANY_POSITION = Request.ANY_POSITION;
 
+    /** As an expected position: wherever the stream ends, unless it has no events or all have been deleted. */
+    public static final long STREAM_EXISTS = Request.STREAM_EXISTS;
+
     /** As the start of a backward read or of a subscription: wherever the stream ends. */
     public static final long END = Request.END;
 
@@ -126,17 +129,23 @@ public final class StreamliftClient implements AutoCloseable {
     }
 
     /**
-     * Follows a stream from a position or from its {@link #END}, creating it if need be.
+     * Follows a stream from a position or from its {@link #END}. If there is no such stream, it is created when the
+     * client may append to it, and otherwise waited for.
      *
      * @throws StreamliftException if the name or the position is invalid; all else is told to the listener
      */
     public Subscription subscribe(String stream, long from, SubscriptionListener listener) {
+        return subscribe(stream, from, true, listener);
+    }
+
+    /** The same, but with {@code create} false the subscription waits for the stream whatever the client's rights. */
+    public Subscription subscribe(String stream, long from, boolean create, SubscriptionListener listener) {
         StreamName name = nameOf(stream);
         if (from < END) {
             throw new StreamliftException(ErrorCode.INVALID, "a subscription cannot start at " + from);
         }
         Subscription subscription = new Subscription(laneOf(name).loop, listener);
-        subscription.start(name, from, options.subscriptionWindowBytes(), timeoutMillis);
+        subscription.start(name, from, create, options.subscriptionWindowBytes(), timeoutMillis);
         return subscription;
     }
 

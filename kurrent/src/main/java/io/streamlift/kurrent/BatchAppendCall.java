@@ -10,6 +10,7 @@ import io.streamlift.kurrent.schema.Name;
 import io.streamlift.kurrent.schema.Target;
 import io.streamlift.kurrent.schema.Time;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -28,9 +30,6 @@ final class BatchAppendCall implements Receiver {
     /** The caller is held back while appends of this size together are whole and unanswered. */
     private static final long MAX_OWED_BYTES = 4 << 20;
 
-    /** A deadline by the caller's clock may seem past already, when it is only that the clocks differ. */
-    private static final long MIN_PATIENCE_BY_CLOCK_MILLIS = 2_000;
-
     private record Whole(Id id, Draft draft, long deadlineNanos) {}
 
     private final Call call;
@@ -40,12 +39,20 @@ final class BatchAppendCall implements Receiver {
     /** The first of each queue is under way. */
     private final Map<Name, Queue<Whole>> queues = new HashMap<>();
 
+    /** For each append that waits behind another, the timer that answers it at its deadline. */
+    private final Map<Draft, Future<?>> timers = new HashMap<>();
+
+    /** When the whole call's own timeout ends, if it has one. */
+    private final Optional<Long> callDeadlineNanos;
+
     private long owedBytes;
     private boolean sentAll;
 
     BatchAppendCall(Call call, Streams streams) {
         this.call = call;
         this.streams = streams;
+        callDeadlineNanos = call.timeout().map(timeout -> System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout));
+        call.whenGone(() -> timers.values().forEach(timer -> timer.cancel(false)));
     }
 
     @Override
@@ -56,8 +63,11 @@ final class BatchAppendCall implements Receiver {
         part.getEventsList().forEach(draft::add);
         if (part.getLast()) {
             arriving.remove(id);
-            long patienceNanos = TimeUnit.MILLISECONDS.toNanos(patienceMillis(draft.target()));
-            enqueue(new Whole(part.getAppend(), draft, System.nanoTime() + patienceNanos));
+            long now = System.nanoTime();
+            long patienceNanos = Math.min(
+                    TimeUnit.MILLISECONDS.toNanos(patienceMillis(draft.target())),
+                    callDeadlineNanos.map(deadline -> deadline - now).orElse(Long.MAX_VALUE));
+            enqueue(new Whole(part.getAppend(), draft, now + patienceNanos));
         }
     }
 
@@ -73,18 +83,32 @@ final class BatchAppendCall implements Receiver {
         queue.add(append);
         if (queue.size() == 1) {
             submitFirst(queue);
+        } else if (!call.hasEnded()) {
+            long leftNanos = append.deadlineNanos() - System.nanoTime();
+            timers.put(
+                    append.draft(),
+                    call.thread().schedule(() -> expire(append, queue), leftNanos, TimeUnit.NANOSECONDS));
         }
+    }
+
+    private void expire(Whole append, Queue<Whole> queue) {
+        timers.remove(append.draft());
+        queue.remove(append);
+        send(append, answerTo(append).setProblem(tooLate().asBatchAnswer()));
     }
 
     private void submitFirst(Queue<Whole> queue) {
         Whole append = queue.element();
+        Future<?> timer = timers.remove(append.draft());
+        if (timer != null) {
+            timer.cancel(false);
+        }
         Duration left = Duration.ofNanos(append.deadlineNanos() - System.nanoTime());
         CompletableFuture<Streams.Outcome> outcome = left.isPositive()
                 ? append.draft().submit(streams.within(Optional.of(left)))
-                : CompletableFuture.failedFuture(Problem.refused("earlier appends to the stream used up its time"));
+                : CompletableFuture.failedFuture(tooLate());
         Target target = append.draft().target();
-        BatchAnswer.Builder answer =
-                BatchAnswer.newBuilder().setAppend(append.id()).setStream(target.getStream());
+        BatchAnswer.Builder answer = answerTo(append);
         CompletableFuture<BatchAnswer.Builder> filled = outcome.thenApply(result -> {
                     if (!result.accepted()) {
                         throw Problem.conflict(
@@ -94,20 +118,36 @@ final class BatchAppendCall implements Receiver {
                 })
                 .exceptionally(
                         failure -> answer.setProblem(Problem.from(failure).asBatchAnswer()));
-        Problem.orElse(call, filled, _ -> answerFirst(queue, answer.build()));
+        Problem.orElse(call, filled, _ -> answerFirst(queue, answer));
     }
 
-    private void answerFirst(Queue<Whole> queue, BatchAnswer answer) {
-        long bytes = queue.remove().draft().heldBytes();
+    private void answerFirst(Queue<Whole> queue, BatchAnswer.Builder answer) {
+        Whole append = queue.remove();
         if (queue.isEmpty()) {
             queues.remove(answer.getStream());
         } else if (!call.hasEnded()) {
             submitFirst(queue);
         }
-        call.send(List.of(answer), () -> {
+        send(append, answer);
+    }
+
+    private void send(Whole append, BatchAnswer.Builder answer) {
+        long bytes = append.draft().heldBytes();
+        call.send(List.of(answer.build()), () -> {
             call.release(bytes);
             owe(-bytes);
         });
+    }
+
+    private static BatchAnswer.Builder answerTo(Whole append) {
+        return BatchAnswer.newBuilder()
+                .setAppend(append.id())
+                .setStream(append.draft().target().getStream());
+    }
+
+    private static Problem tooLate() {
+        return Problem.refused(
+                "its deadline passed before it could be started; this node's clock says " + Instant.now());
     }
 
     private void owe(long moreBytes) {
@@ -122,13 +162,11 @@ final class BatchAppendCall implements Receiver {
     private static long patienceMillis(Target target) {
         long most = Streams.MAX_PATIENCE.toMillis();
         return switch (target.getDeadlineCase()) {
-            case ANSWER_BY ->
-                Math.clamp(
-                        millis(target.getAnswerBy()) - System.currentTimeMillis(), MIN_PATIENCE_BY_CLOCK_MILLIS, most);
+            case ANSWER_BY -> Math.clamp(millis(target.getAnswerBy()) - System.currentTimeMillis(), 0, most);
             // .NET's "infinite" is -1 ms.
             case ANSWER_WITHIN -> {
                 long within = millis(target.getAnswerWithin());
-                yield within <= 0 ? most : Math.min(within, most);
+                yield within < 0 ? most : Math.min(within, most);
             }
             case DEADLINE_NOT_SET -> most;
         };

@@ -5,6 +5,8 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.kurrent.schema.AppendAnswer;
 import io.streamlift.kurrent.schema.BatchAnswer;
 import io.streamlift.kurrent.schema.Target;
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.Request;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -12,33 +14,34 @@ import java.util.TreeMap;
  * The state in which a writer expects a stream. KurrentDB names the position of the last event, where Streamlift names
  * the next, and this is the one place that adds or takes the 1.
  *
- * @param nextPosition as {@link StreamliftClient#append} takes it: 0 for no stream, or "any"
- * @param someEvent whether the stream must exist
+ * @param nextPosition as {@link StreamliftClient#append} takes it: 0 for no stream, "any" or "exists"
  */
-record Expectation(long nextPosition, boolean someEvent) {
+record Expectation(long nextPosition) {
     static Expectation of(Target target) {
         return switch (target.getExpectedCase()) {
             case LAST_POSITION -> after(target.getLastPosition());
-            case NO_STREAM -> new Expectation(0, false);
-            case ANYTHING -> new Expectation(StreamliftClient.ANY_POSITION, false);
-            case SOME_EVENT -> new Expectation(StreamliftClient.ANY_POSITION, true);
+            case NO_STREAM -> new Expectation(0);
+            case ANYTHING -> new Expectation(StreamliftClient.ANY_POSITION);
+            case SOME_EVENT -> new Expectation(StreamliftClient.STREAM_EXISTS);
             case EXPECTED_NOT_SET -> throw Problem.malformed("a write must say what it expects of the stream");
         };
     }
 
     /** Clients give an empty stream the last position -1, and send that back. No other negative may pass for "any". */
     private static Expectation after(long lastPosition) {
-        if (lastPosition < -1 || lastPosition == Long.MAX_VALUE) {
+        if (lastPosition < -1 || lastPosition >= Limits.MAX_POSITION) {
             throw Problem.malformed("no stream can end at " + Long.toUnsignedString(lastPosition));
         }
-        return new Expectation(lastPosition + 1, false);
+        return new Expectation(lastPosition + 1);
+    }
+
+    boolean someEvent() {
+        return nextPosition == StreamliftClient.STREAM_EXISTS;
     }
 
     boolean isMetBy(Kept kept) {
-        if (nextPosition == StreamliftClient.ANY_POSITION) {
-            return !someEvent || Streams.exists(kept);
-        }
-        return nextPosition == kept.nextPosition() || (nextPosition == 0 && !Streams.exists(kept));
+        return Request.isAsExpected(nextPosition, kept.retention(), kept.nextPosition())
+                || (nextPosition == 0 && !Streams.exists(kept));
     }
 
     /** Here to expect no stream is -1, and some event -4. */
@@ -49,7 +52,7 @@ record Expectation(long nextPosition, boolean someEvent) {
                 "stream-name",
                 stream,
                 "expected-version",
-                Long.toString(someEvent ? -4 : nextPosition - 1)));
+                Long.toString(someEvent() ? -4 : nextPosition - 1)));
         if (actualNext > 0) {
             trailers.put("actual-version", Long.toString(actualNext - 1));
         }
@@ -63,7 +66,7 @@ record Expectation(long nextPosition, boolean someEvent) {
         } else {
             conflict.setLastPosition(actualNext - 1);
         }
-        if (someEvent) {
+        if (someEvent()) {
             conflict.setExpectedSomeEvent(Wire.NOTHING);
         } else if (nextPosition == 0) {
             conflict.setExpectedNoStream(Wire.NOTHING);
@@ -81,7 +84,7 @@ record Expectation(long nextPosition, boolean someEvent) {
         } else {
             conflict.setLastPosition(actualNext - 1);
         }
-        if (someEvent) {
+        if (someEvent()) {
             conflict.setExpectedSomeEvent(Wire.NOTHING);
         } else if (nextPosition == 0) {
             conflict.setExpectedNoStream(Wire.NOTHING);

@@ -8,6 +8,7 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.time.Duration;
@@ -28,7 +29,7 @@ record Streams(StreamliftClient client, Pass pass) {
     record Outcome(boolean accepted, long nextPosition) {}
 
     static boolean exists(Kept kept) {
-        return kept.retention().firstPosition() < kept.nextPosition();
+        return Request.isAsExpected(Request.STREAM_EXISTS, kept.retention(), kept.nextPosition());
     }
 
     /**
@@ -51,11 +52,8 @@ record Streams(StreamliftClient client, Pass pass) {
 
     CompletableFuture<Outcome> append(String stream, Expectation expected, List<Event> events) {
         require(Right.APPEND, stream);
-        if (events.isEmpty() || expected.someEvent()) {
-            return kept(stream)
-                    .thenCompose(kept -> events.isEmpty() || !expected.isMetBy(kept)
-                            ? completedFuture(outcome(expected.isMetBy(kept), kept))
-                            : write(stream, expected.nextPosition(), events));
+        if (events.isEmpty()) {
+            return kept(stream).thenApply(kept -> outcome(expected.isMetBy(kept), kept));
         }
         return write(stream, expected.nextPosition(), events)
                 .thenCompose(first -> first.accepted() || expected.nextPosition() != 0
@@ -65,21 +63,21 @@ record Streams(StreamliftClient client, Pass pass) {
 
     CompletableFuture<Outcome> delete(String stream, Expectation expected, boolean forGood) {
         require(Right.ADMIN, stream);
-        return kept(stream).thenCompose(kept -> {
-            if (!expected.isMetBy(kept)) {
-                return completedFuture(outcome(false, kept));
-            }
-            boolean anywhere = expected.nextPosition() == StreamliftClient.ANY_POSITION;
-            var keeper = client.retention(stream).expecting(anywhere ? expected.nextPosition() : kept.nextPosition());
-            return (forGood ? keeper.deleteForGood() : keeper.delete())
-                    .thenApply(left -> outcome(true, left))
-                    .exceptionally(failure -> {
-                        if (Problem.cause(failure) instanceof StreamliftException.WrongPosition wrong) {
-                            return new Outcome(false, wrong.nextPosition());
-                        }
-                        throw Problem.about(stream, failure);
-                    });
-        });
+        if (expected.nextPosition() == StreamliftClient.ANY_POSITION && !forGood) {
+            // A plain deletion spares the appends that race with it, and one of those may expect the stream to exist.
+            // If the stream does not exist, there is nothing to delete.
+            return deleteAt(stream, StreamliftClient.STREAM_EXISTS, false)
+                    .thenApply(outcome -> new Outcome(true, outcome.nextPosition()));
+        }
+        // The leader checks the condition again. "No stream" goes as the end that was seen: only an append could undo
+        // it.
+        return kept(stream)
+                .thenCompose(kept -> expected.isMetBy(kept)
+                        ? deleteAt(
+                                stream,
+                                expected.nextPosition() == 0 ? kept.nextPosition() : expected.nextPosition(),
+                                forGood)
+                        : completedFuture(outcome(false, kept)));
     }
 
     CompletableFuture<Kept> kept(String stream) {
@@ -108,10 +106,22 @@ record Streams(StreamliftClient client, Pass pass) {
                         : write(stream, kept.nextPosition(), events));
     }
 
+    private CompletableFuture<Outcome> deleteAt(String stream, long expected, boolean forGood) {
+        var keeper = client.retention(stream).expecting(expected);
+        return (forGood ? keeper.deleteForGood() : keeper.delete())
+                .thenApply(left -> outcome(true, left))
+                .exceptionally(failure -> {
+                    if (Problem.cause(failure) instanceof StreamliftException.WrongPosition wrong) {
+                        return conflict(expected, wrong.nextPosition());
+                    }
+                    throw Problem.about(stream, failure);
+                });
+    }
+
     private CompletableFuture<Outcome> write(String stream, long expected, List<Event> events) {
         return client.append(stream, expected, events).thenApply(result -> switch (result) {
             case AppendResult.Appended(long _, long next) -> new Outcome(true, next);
-            case AppendResult.WrongPosition(long next) -> new Outcome(false, next);
+            case AppendResult.WrongPosition(long next) -> conflict(expected, next);
             case AppendResult.Refused(String reason) -> throw Problem.refused(reason);
             case AppendResult.Unknown(String reason) -> throw Problem.unknown(reason);
             case AppendResult.Denied(String reason) -> throw Problem.forbidden(reason);
@@ -120,6 +130,10 @@ record Streams(StreamliftClient client, Pass pass) {
             case AppendResult.Invalid(String reason, boolean tooLarge) ->
                 throw tooLarge ? Problem.tooLarge(reason) : Problem.malformed(reason);
         });
+    }
+
+    private static Outcome conflict(long expected, long nextPosition) {
+        return new Outcome(false, expected == StreamliftClient.STREAM_EXISTS ? 0 : nextPosition);
     }
 
     private static Outcome outcome(boolean accepted, Kept kept) {

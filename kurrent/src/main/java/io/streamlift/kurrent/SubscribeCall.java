@@ -7,6 +7,7 @@ import io.streamlift.client.SubscriptionListener;
 import io.streamlift.kurrent.grpc.Call;
 import io.streamlift.kurrent.schema.ReadAnswer;
 import io.streamlift.kurrent.schema.ReadRequest;
+import io.streamlift.protocol.access.Right;
 import java.time.Instant;
 import java.util.UUID;
 
@@ -41,8 +42,9 @@ final class SubscribeCall implements SubscriptionListener {
             case FROM_NOT_SET -> throw Problem.malformed("a subscription must say where it starts");
         };
         fromEnd = from == StreamliftClient.END;
+        boolean create = streams.pass().allows(Right.APPEND, source.stream());
         try {
-            call.whenGone(streams.client().subscribe(source.stream(), from, this)::close);
+            call.whenGone(streams.client().subscribe(source.stream(), from, create, this)::close);
         } catch (StreamliftException invalid) {
             throw Problem.from(invalid);
         }

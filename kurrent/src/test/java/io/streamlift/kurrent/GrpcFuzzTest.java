@@ -25,6 +25,7 @@ import io.streamlift.protocol.access.Right;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -35,7 +36,7 @@ class GrpcFuzzTest {
     private static final String BUG = "the node met a bug, and has logged it";
 
     private static final List<String> METHODS = List.of("Append", "BatchAppend", "Read", "Delete", "Tombstone");
-    private static final StreamliftClient CLIENT = closedClient();
+    static final StreamliftClient CLIENT = closedClient();
     private static final int DATA = 0;
     private static final int HEADERS = 1;
     private static final int SETTINGS = 4;
@@ -104,7 +105,32 @@ class GrpcFuzzTest {
         }
     }
 
+    @Test
+    void metadataWithARepeatedKeyIsRefused() {
+        Target target = Target.newBuilder()
+                .setStream(name("$$a"))
+                .setAnything(Wire.NOTHING)
+                .build();
+        NewEvent event = NewEvent.newBuilder()
+                .setId(Wire.id(new UUID(1, 2), true))
+                .setData(ByteString.copyFromUtf8("{\"$maxCount\":100,\"$maxCount\":1}"))
+                .build();
+        byte[] body = body(BatchPart.newBuilder()
+                .setAppend(event.getId())
+                .setTarget(target)
+                .addEvents(event)
+                .setLast(true)
+                .build());
+
+        assertThat(answerTo(call("BatchAppend", body), () -> true)).contains("Duplicate");
+    }
+
     private static String answerTo(byte[] frames, BooleanSupplier allowed) {
+        return answerTo(frames, allowed, CLIENT);
+    }
+
+    /** All that is sent back within a second, by the channel's own clock. */
+    static String answerTo(byte[] frames, BooleanSupplier allowed, StreamliftClient client) {
         Pass pass = new Pass() {
             @Override
             public boolean allows(Right right, String stream) {
@@ -117,7 +143,7 @@ class GrpcFuzzTest {
             }
         };
         KurrentApi api =
-                new KurrentApi("http://a:1", _ -> completedFuture(Optional.of(pass)), () -> CLIENT, () -> true);
+                new KurrentApi("http://a:1", _ -> completedFuture(Optional.of(pass)), () -> client, () -> true);
         // Netty tells a server from a client by the parent.
         EmbeddedChannel channel =
                 new EmbeddedChannel(new LocalServerChannel(), DefaultChannelId.newInstance(), true, false);
@@ -126,6 +152,9 @@ class GrpcFuzzTest {
         sent.writeCharSequence("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", ISO_8859_1);
         frame(sent, SETTINGS, 0, new byte[0]);
         channel.writeInbound(sent.writeBytes(frames));
+        channel.runPendingTasks();
+        channel.advanceTimeBy(1, TimeUnit.SECONDS);
+        channel.runScheduledPendingTasks();
         channel.runPendingTasks();
         StringBuilder answer = new StringBuilder();
         for (ByteBuf part; (part = channel.readOutbound()) != null; part.release()) {
@@ -137,7 +166,7 @@ class GrpcFuzzTest {
         return answer.toString();
     }
 
-    private static byte[] call(String method, byte[] body) {
+    static byte[] call(String method, byte[] body) {
         ByteBuf headers = Unpooled.buffer();
         header(headers, ":method", "POST");
         header(headers, ":scheme", "http");
@@ -165,7 +194,7 @@ class GrpcFuzzTest {
                 .writeBytes(payload);
     }
 
-    private static byte[] body(MessageLite... messages) {
+    static byte[] body(MessageLite... messages) {
         ByteBuf out = Unpooled.buffer();
         for (MessageLite message : messages) {
             out.writeByte(0).writeInt(message.getSerializedSize()).writeBytes(message.toByteArray());
@@ -173,7 +202,7 @@ class GrpcFuzzTest {
         return ByteBufUtil.getBytes(out);
     }
 
-    private static Name name(String stream) {
+    static Name name(String stream) {
         return Name.newBuilder().setUtf8(ByteString.copyFromUtf8(stream)).build();
     }
 

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.EventCursor;
+import io.streamlift.client.Keeper;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.StreamliftException;
 import io.streamlift.local.LocalProcess;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
@@ -105,6 +108,21 @@ class RetentionTest {
             assertThatThrownBy(() -> tail.poll(TestCluster.PATIENCE)).hasMessageContaining("deleted");
         }
         cluster.cli("read room").failedSaying("deleted");
+    }
+
+    @Test
+    @Order(2)
+    void aDeletionCanExpectThatTheStreamExists() {
+        Keeper ifExists = cluster.client.retention("maybe").expecting(StreamliftClient.STREAM_EXISTS);
+        assertThatThrownBy(ifExists.deleteForGood()::join).hasCauseInstanceOf(StreamliftException.WrongPosition.class);
+        cluster.blocking.append("maybe", TestCluster.oneEvent());
+        assertThatThrownBy(ifExists.truncateBefore(0)::join).hasMessageContaining("only a deletion");
+
+        assertThat(ifExists.delete().join().isEmpty()).isTrue();
+
+        assertThatThrownBy(ifExists.deleteForGood()::join).hasCauseInstanceOf(StreamliftException.WrongPosition.class);
+        assertThat(cluster.blocking.append("maybe", TestCluster.oneEvent())).isEqualTo(new AppendResult.Appended(1, 2));
+        assertThat(ifExists.deleteForGood().join().retention().deleted()).isTrue();
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.streamlift.client.AppendResult;
 import io.streamlift.client.BlockingClient;
 import io.streamlift.client.Credentials;
 import io.streamlift.client.EventBatch;
+import io.streamlift.client.EventCursor;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.client.SubscriptionListener;
@@ -235,6 +236,10 @@ class TokenTest {
                         secured.certs("ca.pem").toString(),
                         "TOKEN",
                         token.text(),
+                        "ADMIN_TOKEN",
+                        secured.token(Grant.EVERYTHING).text(),
+                        "NODE_EXTRA_CA_CERTS",
+                        secured.certs("ca.pem").toString(),
                         "JAVA",
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "CLASSPATH",
@@ -325,6 +330,27 @@ class TokenTest {
             secured.local.start(secured.local.processes());
         }
         check.run();
+    }
+
+    @Test
+    void aReadOnlyTokensTailsCreateNothingAndHearTheFirstEvent() throws Exception {
+        Token reader = secured.token(new Grant(READ, "later/"));
+        List<String> streams = List.of("later/native", "later/sse");
+        try (StreamliftClient client = secured.connect(reader);
+                EventCursor tail = client.blocking().subscribe("later/native", StreamliftClient.END);
+                Stream<String> events = secured.tail("later/sse", reader)) {
+            for (String stream : streams) {
+                assertThat(secured.status("GET /v1/streams/" + stream.replace("/", "%2F"), reader))
+                        .as(stream)
+                        .isEqualTo(404);
+            }
+
+            cluster.appendToEach(streams);
+
+            assertThat(tail.poll(TestCluster.PATIENCE)).hasSize(1);
+            assertThat(events.filter(line -> line.startsWith("id:")).findFirst())
+                    .contains("id: 0");
+        }
     }
 
     private static WaveSpec wave(String prefix) {

@@ -75,10 +75,12 @@ public final class ClientCore {
      * Where events have gone before they could be delivered, another {@code Subscribed} says where it goes on.
      * Deliveries stop while {@code windowBytes} of them have not been passed to {@link Tail#consumed}.
      *
+     * @param create see {@link Request.Subscribe}
      * @param timeoutMillis how long the tail may be without a node that serves it, each time
      */
-    public Tail subscribe(StreamName stream, long from, int windowBytes, long timeoutMillis, Consumer<Response> to) {
-        Tail tail = new Tail(stream, from, windowBytes, deadline(timeoutMillis), timeoutMillis, to);
+    public Tail subscribe(
+            StreamName stream, long from, boolean create, int windowBytes, long timeoutMillis, Consumer<Response> to) {
+        Tail tail = new Tail(stream, from, create, windowBytes, deadline(timeoutMillis), timeoutMillis, to);
         dispatcher.dispatch(tail);
         return tail;
     }

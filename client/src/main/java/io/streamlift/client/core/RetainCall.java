@@ -97,7 +97,7 @@ final class RetainCall extends StreamCall {
 
     /** Ends the call if the stream does not end where the caller expects. */
     private boolean holds(Response.Retained now) {
-        if (expected == Request.ANY_POSITION || expected == now.nextPosition()) {
+        if (Request.isAsExpected(expected, now.record().retention(), now.nextPosition())) {
             return true;
         }
         if (inDoubt) {

@@ -19,6 +19,7 @@ public final class Tail extends StreamCall {
     /** A tail that is ended sooner than this after opening keeps its setbacks, so that flapping slows down. */
     private static final long STEADY_MILLIS = 1_000;
 
+    private final boolean create;
     private final int windowBytes;
     private final long timeoutMillis;
     private long nextPosition;
@@ -37,12 +38,14 @@ public final class Tail extends StreamCall {
     Tail(
             StreamName stream,
             long from,
+            boolean create,
             int windowBytes,
             long deadlineMillis,
             long timeoutMillis,
             Consumer<Response> caller) {
         super(stream, deadlineMillis, caller);
         this.nextPosition = from;
+        this.create = create;
         this.windowBytes = windowBytes;
         this.timeoutMillis = timeoutMillis;
     }
@@ -64,7 +67,7 @@ public final class Tail extends StreamCall {
         link = on;
         id = attemptId;
         creditBytes = Math.max(0, windowBytes - heldBytes);
-        return new Request.Subscribe(id, stream, route.epoch(), insist, nextPosition, (int) creditBytes);
+        return new Request.Subscribe(id, stream, route.epoch(), insist, nextPosition, (int) creditBytes, create);
     }
 
     @Override

@@ -180,7 +180,7 @@ class TailTest {
 
     private Tail subscribe(long from) {
         Tail tail = cluster.client.subscribe(
-                ScriptedCluster.STREAM, from, WINDOW_BYTES, ScriptedCluster.TIMEOUT_MILLIS, this::hear);
+                ScriptedCluster.STREAM, from, true, WINDOW_BYTES, ScriptedCluster.TIMEOUT_MILLIS, this::hear);
         cluster.run(20);
         return tail;
     }

@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 
 /** One call, as the method that serves it sees it. Once it has ended, whatever is sent to it is dropped. */
@@ -46,7 +46,7 @@ public final class Call {
     }
 
     /** The call's thread. Others may use only this method and {@link #hold}. */
-    public Executor thread() {
+    public ScheduledExecutorService thread() {
         return stream.eventLoop();
     }
 

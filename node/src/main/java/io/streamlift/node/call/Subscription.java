@@ -38,6 +38,16 @@ public final class Subscription extends Call {
         caller.send(new Response.Subscribed(id(), next));
     }
 
+    public Caller caller() {
+        return caller;
+    }
+
+    /** The request that would continue this open subscription, under the same id and with the credit that it has. */
+    public Request.Subscribe continuation() {
+        int credit = Math.clamp(creditBytes, 0, Integer.MAX_VALUE);
+        return new Request.Subscribe(id(), request().stream(), 0, false, next, credit, false);
+    }
+
     /** Passes over events that are gone, and tells the client. */
     public void skipTo(long firstKept) {
         if (firstKept > next) {

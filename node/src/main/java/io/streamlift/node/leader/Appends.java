@@ -92,7 +92,7 @@ final class Appends {
             } else {
                 written.add(new Written(call, first, end, 0));
             }
-        } else if (append.expected() != Request.ANY_POSITION && append.expected() != end) {
+        } else if (!Request.isAsExpected(append.expected(), replica.record().retention(), end)) {
             shard.stats.count(Stat.APPENDS_CONFLICTED);
             reads.addConflict(call, term, end);
         } else {

@@ -126,9 +126,12 @@ final class Keeper {
         StreamLog log = replica.log();
         long end = log.committed().position();
         boolean conditional = request.expected() != Request.ANY_POSITION;
+        boolean deletesAll = request.expected() == Request.STREAM_EXISTS;
+        // An append that is in flight will move the end, but cannot make the stream cease to exist.
+        boolean endIsMoving = conditional && !deletesAll && log.last().position() != end;
         if (request.ifEpoch() != record.epoch()) {
             call.answer(new Response.Retained(call.id(), record, firstKept(), end));
-        } else if (conditional && (request.expected() != end || log.last().position() != end)) {
+        } else if (endIsMoving || !Request.isAsExpected(request.expected(), record.retention(), end)) {
             call.answer(new Response.Retained(call.id(), record, firstKept(), end));
             if (replica.state().isClosed()) {
                 shard.proposals.fence(replica);
@@ -144,7 +147,7 @@ final class Keeper {
             call.fail(ErrorCode.REFUSED, "the node is overloaded");
         } else if (replica.state().isClosed() || !(conditional || loosensCount(request))) {
             // What the old limits have taken must stay gone under the new.
-            change(call, request.wanted().from(firstKept()));
+            change(call, request.wanted().from(deletesAll ? end : firstKept()));
         } else if (record.isMoving()) {
             // In this epoch a joint ballot belongs to the move. The client asks again in the next.
             change(call, record.retention());

@@ -13,6 +13,7 @@ import io.streamlift.node.peer.Sender;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.stats.SlotMeter;
 import io.streamlift.node.stats.Stats;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Witness;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.ShardStorage;
@@ -93,6 +94,12 @@ public final class ShardContext {
 
     public int self() {
         return membership.self();
+    }
+
+    /** The node to which clients take a stream that they know nothing of, and which creates it. */
+    public int homeOf(StreamName stream) {
+        NodeList slot = membership.view().slotOf(stream);
+        return slot.isEmpty() ? self() : slot.get(0);
     }
 
     public long nowMillis() {

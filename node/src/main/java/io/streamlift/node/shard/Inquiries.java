@@ -2,6 +2,7 @@ package io.streamlift.node.shard;
 
 import io.streamlift.node.batch.Registrar;
 import io.streamlift.node.call.Call;
+import io.streamlift.node.call.Subscription;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
@@ -59,14 +60,16 @@ final class Inquiries {
 
     private final ShardContext shard;
     private final BiConsumer<Call, Replica> route;
+    private final WaitingTails waitingTails;
 
     /** The longest waiting first. */
     private final LinkedHashMap<StreamName, Inquiry> open = new LinkedHashMap<>();
 
     /** {@code route} takes a call on once its stream is known, as well as it is going to be. */
-    Inquiries(ShardContext shard, BiConsumer<Call, Replica> route) {
+    Inquiries(ShardContext shard, BiConsumer<Call, Replica> route, WaitingTails waitingTails) {
         this.shard = shard;
         this.route = route;
+        this.waitingTails = waitingTails;
     }
 
     void add(Call call, Replica replica) {
@@ -156,8 +159,12 @@ final class Inquiries {
         Request.Routed request = call.request();
         if (createsStream(request) && request.insist() && question == Question.CREATE) {
             call.fail(ErrorCode.REFUSED, "the cluster has fewer nodes than the default factor");
-        } else if (createsStream(request)) {
-            call.redirect(StreamRecord.NONE, homeOf(request.stream()));
+        } else if (call instanceof Subscription tail
+                && !createsStream(request)
+                && (request.insist() || isHome(request.stream()))) {
+            waitingTails.add(tail);
+        } else if (createsStream(request) || call instanceof Subscription) {
+            call.redirect(StreamRecord.NONE, shard.homeOf(request.stream()));
         } else if (request instanceof Request.Append) {
             call.answer(new Response.WrongPosition(call.id(), 0));
         } else {
@@ -185,7 +192,7 @@ final class Inquiries {
     }
 
     private static boolean createsStream(Request.Routed request) {
-        return request instanceof Request.Subscribe
+        return (request instanceof Request.Subscribe subscribe && subscribe.create())
                 || (request instanceof Request.Retain retain && !retain.onlyAsks())
                 || (request instanceof Request.Append append && append.expected() <= 0);
     }
@@ -195,11 +202,6 @@ final class Inquiries {
     }
 
     private boolean isHome(StreamName stream) {
-        return homeOf(stream) == shard.self();
-    }
-
-    private int homeOf(StreamName stream) {
-        NodeList slot = shard.membership.view().slotOf(stream);
-        return slot.isEmpty() ? shard.self() : slot.get(0);
+        return shard.homeOf(stream) == shard.self();
     }
 }

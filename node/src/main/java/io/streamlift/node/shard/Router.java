@@ -18,13 +18,15 @@ final class Router {
     private final ShardContext shard;
     private final Leaders leaders;
     private final Intake intake;
+    private final WaitingTails waitingTails;
     private final Inquiries inquiries;
 
     Router(ShardContext shard, Leaders leaders, Intake intake) {
         this.shard = shard;
         this.leaders = leaders;
         this.intake = intake;
-        this.inquiries = new Inquiries(shard, this::route);
+        this.waitingTails = new WaitingTails(shard, this::accept);
+        this.inquiries = new Inquiries(shard, this::route, waitingTails);
     }
 
     void accept(Caller caller, Request.Routed request) {
@@ -65,6 +67,11 @@ final class Router {
 
     void tick() {
         inquiries.tick();
+        waitingTails.tick();
+    }
+
+    void recordChanged(Replica replica) {
+        waitingTails.created(replica.stream());
     }
 
     private void route(Call call, Replica replica) {

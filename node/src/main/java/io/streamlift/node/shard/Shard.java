@@ -50,6 +50,7 @@ public final class Shard {
             if (replica.record().isMoving()) {
                 context.strain.observeMove();
             }
+            router.recordChanged(replica);
             mover.recordChanged(replica);
             trimmer.recordChanged(replica.record());
         });

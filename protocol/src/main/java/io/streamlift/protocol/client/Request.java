@@ -1,5 +1,6 @@
 package io.streamlift.protocol.client;
 
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.EventBlock;
@@ -10,10 +11,22 @@ public sealed interface Request {
     /** As an expected position: append wherever the stream ends. */
     long ANY_POSITION = -1;
 
+    /**
+     * As an expected position: wherever the stream ends, provided that it has an event that no deletion or truncation has
+     * taken. It is a position that no stream reaches, so a node that does not know it answers with a conflict.
+     */
+    long STREAM_EXISTS = Limits.MAX_POSITION + 1;
+
     /** As the start of a backward read or of a subscription: the stream's end when the request is served. */
     long END = -1;
 
     long id();
+
+    /** Whether a stream with this retention and this end is as a request expects. */
+    static boolean isAsExpected(long expected, Retention retention, long end) {
+        return expected == ANY_POSITION
+                || (expected == STREAM_EXISTS ? retention.firstPosition() < end : expected == end);
+    }
 
     /** A request that the stream's own shard serves. */
     sealed interface ForStream extends Request {
@@ -32,7 +45,10 @@ public sealed interface Request {
         boolean insist();
     }
 
-    /** Stores the events atomically. {@code expected} is the position the first must get, or {@link #ANY_POSITION}. */
+    /**
+     * Stores the events atomically. {@code expected} is the position the first must get, {@link #ANY_POSITION} or
+     * {@link #STREAM_EXISTS}.
+     */
     record Append(long id, StreamName stream, int epoch, boolean insist, long expected, EventBlock events)
             implements Routed {}
 
@@ -41,18 +57,25 @@ public sealed interface Request {
             implements Routed {}
 
     /**
-     * Opens a tail, creating the stream if need be. It is answered by {@code Subscribed}, then by deliveries for as
-     * long as it has credit, until a redirect or a failure ends it. A delivery may overdraw the credit.
+     * Opens a tail. It is answered by {@code Subscribed}, then by deliveries for as long as it has credit, until a
+     * redirect or a failure ends it. A delivery may overdraw the credit.
+     *
+     * @param create whether a stream that does not exist is created; if not, the tail opens all the same, and waits for it
      */
-    record Subscribe(long id, StreamName stream, int epoch, boolean insist, long from, int creditBytes)
-            implements Routed {}
+    record Subscribe(long id, StreamName stream, int epoch, boolean insist, long from, int creditBytes, boolean create)
+            implements Routed {
+        public Subscribe withoutCreating() {
+            return new Subscribe(id, stream, epoch, insist, from, creditBytes, false);
+        }
+    }
 
     /**
      * Asks what the stream keeps, or changes that. It is answered by {@code Retained}, as of a moment after it arrived
      * and any change was in force, whether or not it made one.
      *
      * @param ifEpoch the change is made only to the record of this epoch, creating the stream if need be
-     * @param expected and only if the stream's committed end is this, unless it is {@link #ANY_POSITION}
+     * @param expected and only if the stream's committed end is this, unless it is {@link #ANY_POSITION}. With
+     *     {@link #STREAM_EXISTS}, the change also deletes every event that the stream has when it is made
      * @param wanted its first position must not be beyond the end; the leader raises it past whatever has gone already
      */
     record Retain(long id, StreamName stream, int epoch, boolean insist, int ifEpoch, long expected, Retention wanted)

@@ -2,7 +2,9 @@ package io.streamlift.protocol.client;
 
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryCodec;
+import io.streamlift.protocol.registry.RequestLimits;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
@@ -27,6 +29,7 @@ final class RequestCodec {
     private static final int INSIST = 1;
     private static final int HAS_POSITION = 2;
     private static final int BACKWARD = 4;
+    private static final int NO_CREATE = 8;
 
     /** A request was read to its end, and breaks a rule. */
     static final class Rejection extends RuntimeException {
@@ -54,7 +57,7 @@ final class RequestCodec {
             writeRouted(READ, read, read.backward() ? BACKWARD : 0, read.from(), out);
             out.varint(read.limit());
         } else if (request instanceof Request.Subscribe subscribe) {
-            writeRouted(SUBSCRIBE, subscribe, 0, subscribe.from(), out);
+            writeRouted(SUBSCRIBE, subscribe, subscribe.create() ? 0 : NO_CREATE, subscribe.from(), out);
             out.varint(subscribe.creditBytes());
         } else if (request instanceof Request.Retain retain) {
             writeRouted(RETAIN, retain, 0, retain.expected(), out);
@@ -93,9 +96,18 @@ final class RequestCodec {
             case RESTORE -> readRestore(id, in);
             case PING -> new Request.Ping(id);
             case FETCH_VIEW -> new Request.FetchView(id);
-            case ADMINISTER -> new Request.Administer(id, RegistryCodec.readAdminRequest(in));
+            case ADMINISTER -> readAdminister(id, in);
             default -> throw new MalformedException("unknown kind of request " + kind);
         };
+    }
+
+    private static Request readAdminister(long id, WireReader in) {
+        AdminRequest request = RegistryCodec.readAdminRequest(in);
+        String problem = RequestLimits.problemWith(request);
+        if (problem != null) {
+            throw new Rejection(id, ErrorCode.INVALID, problem);
+        }
+        return new Request.Administer(id, request);
     }
 
     private static Request readRestore(long id, WireReader in) {
@@ -139,7 +151,7 @@ final class RequestCodec {
             return new Request.Retain(id, name(id, name), epoch, insist, amount, position, wanted);
         }
         if (kind == SUBSCRIBE) {
-            return new Request.Subscribe(id, name(id, name), epoch, insist, position, amount);
+            return new Request.Subscribe(id, name(id, name), epoch, insist, position, amount, (flags & NO_CREATE) == 0);
         }
         boolean backward = (flags & BACKWARD) != 0;
         if (amount < 1 || amount > Limits.MAX_READ_EVENTS) {

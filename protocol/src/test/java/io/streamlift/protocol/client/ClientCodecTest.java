@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
@@ -62,6 +63,11 @@ class ClientCodecTest {
         }
 
         assertThat(requests).extracting(Request::id).containsExactly(0L, 1L, 2L, 3L, 4L, 5L, 6L);
+    }
+
+    @Test
+    void anOversizedAdminRequestFailsAlone() {
+        assertFailsAlone(new Request.Administer(1, new AdminRequest.Retire("n".repeat(256), false)), ErrorCode.INVALID);
     }
 
     @Test

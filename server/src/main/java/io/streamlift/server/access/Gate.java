@@ -95,7 +95,7 @@ public final class Gate {
 
     /**
      * Returns the requests of the native protocol that the core may serve. The rest are answered through the
-     * consumer, on any thread.
+     * consumer, on any thread. A subscription creates its stream only if the caller could have done so by appending.
      */
     public List<Request> screen(Caller caller, List<Request> requests, Consumer<List<Response>> answers) {
         if (caller.isClusterAdmin()) {
@@ -112,7 +112,8 @@ public final class Gate {
             } else {
                 StreamName stream = request instanceof Request.ForStream about ? about.stream() : null;
                 if (stream != null && caller.may(needed, stream)) {
-                    allowed.add(request);
+                    boolean mustNotCreate = request instanceof Request.Subscribe && !caller.may(Right.APPEND, stream);
+                    allowed.add(mustNotCreate ? ((Request.Subscribe) request).withoutCreating() : request);
                 } else {
                     String reason =
                             caller.lacks(needed, Objects.toString(stream, "")).reason();

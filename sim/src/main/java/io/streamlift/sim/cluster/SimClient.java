@@ -154,7 +154,12 @@ public final class SimClient {
     }
 
     public SimTail subscribe(SimStream stream, long from) {
-        SimTail tail = new SimTail(this, stream, from, dice.fork());
+        return subscribe(stream, from, true);
+    }
+
+    /** With {@code create} false, it is the subscriber whose token may only read. */
+    public SimTail subscribe(SimStream stream, long from, boolean create) {
+        SimTail tail = new SimTail(this, stream, from, create, dice.fork());
         tails.add(tail);
         return tail;
     }
@@ -182,8 +187,8 @@ public final class SimClient {
         return counters;
     }
 
-    Tail openTail(SimStream stream, long from, int windowBytes, Consumer<Response> to) {
-        return core.subscribe(stream.name(), from, windowBytes, timeoutMillis, to);
+    Tail openTail(SimStream stream, long from, boolean create, int windowBytes, Consumer<Response> to) {
+        return core.subscribe(stream.name(), from, create, windowBytes, timeoutMillis, to);
     }
 
     /** Runs something on the client's thread, and then lets the core send. */

@@ -19,6 +19,7 @@ public final class SimTail {
     private final SimClient client;
     private final World world;
     private final SimStream stream;
+    private final boolean create;
     private final Dice dice;
     private final int windowBytes;
     private @Nullable Tail tail;
@@ -27,10 +28,11 @@ public final class SimTail {
     private boolean closed;
     private boolean toldLost;
 
-    SimTail(SimClient client, SimStream stream, long from, Dice dice) {
+    SimTail(SimClient client, SimStream stream, long from, boolean create, Dice dice) {
         this.client = client;
         this.world = client.world();
         this.stream = stream;
+        this.create = create;
         this.dice = dice;
         this.windowBytes = dice.pick(List.of(100, 10_000, 1 << 20));
         this.next = from;
@@ -75,7 +77,7 @@ public final class SimTail {
         client.execute(() -> {
             if (!closed) {
                 world.note(client, stream, "subscribes from " + next);
-                tail = client.openTail(stream, next, windowBytes, response -> take(response, outset));
+                tail = client.openTail(stream, next, create, windowBytes, response -> take(response, outset));
             }
         });
     }

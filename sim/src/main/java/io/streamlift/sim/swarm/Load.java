@@ -60,7 +60,14 @@ final class Load {
             write(busy.getFirst(), PRELOAD_BATCH, Math.min(mix.maxEventBytes(), 1_000), Request.ANY_POSITION);
             world.runFor(Duration.ofMillis(2));
         }
-        busy.stream().filter(_ -> dice.chance(0.5)).forEach(this::append);
+        for (SimStream stream : busy) {
+            if (dice.chance(0.5)) {
+                append(stream);
+            } else if (dice.chance(0.3)) {
+                // A tail that may not create its stream waits, into the storm, for a writer to do so.
+                dice.pick(cluster.clients()).subscribe(stream, dice.chance(0.5) ? Request.END : 0, false);
+            }
+        }
         world.runFor(Duration.ofMillis(100));
     }
 
@@ -164,7 +171,8 @@ final class Load {
         if (tails.size() == MAX_TAILS || (!tails.isEmpty() && dice.chance(0.2))) {
             tails.remove(dice.between(0, tails.size() - 1)).close();
         }
-        tails.add(dice.pick(cluster.clients()).subscribe(stream, dice.chance(0.3) ? Request.END : somewhereIn(stream)));
+        long from = dice.chance(0.3) ? Request.END : somewhereIn(stream);
+        tails.add(dice.pick(cluster.clients()).subscribe(stream, from, dice.chance(0.7)));
     }
 
     /** Mostly about the end, where a stale answer would show. */
