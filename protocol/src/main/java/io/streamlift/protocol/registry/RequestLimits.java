@@ -78,6 +78,8 @@ public final class RequestLimits {
             checkLabel(drain.node());
         } else if (request instanceof AdminRequest.Retire retire) {
             checkLabel(retire.node());
+        } else if (request instanceof AdminRequest.ProbePeers probe) {
+            checkLabel(probe.node());
         } else if (request instanceof AdminRequest.CheckRestart restart) {
             checkLabel(restart.node());
         } else if (request instanceof AdminRequest.Recover recover) {

@@ -8,6 +8,7 @@ import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Activity;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -69,7 +70,8 @@ class OversizedRequestsTest {
                 new AdminRequest.CreateToken("app", List.of(new Grant(Right.READ, text)), ""),
                 new AdminRequest.CreateToken("app", nCopies(MANY / 200, new Grant(Right.READ, "p".repeat(200))), ""),
                 new NodeRequest.Boot(ID, ID, null, "n", text, "", "", 0, 0, false, 0),
-                new NodeRequest.Heartbeat(node, 1, nodes, false, true, 0, 0, 0, 0, Traffic.NONE, Activity.NONE),
+                new NodeRequest.Heartbeat(
+                        node, 1, nodes, false, true, NodeHealth.FINE, 0, 0, 0, 0, Traffic.NONE, Activity.NONE),
                 new NodeRequest.Change(node, List.of(new RecordChange.Plan(STREAM, 1, nodes))),
                 new NodeRequest.Change(node, List.of(new RecordChange.Promote(STREAM, 1, nCopies(MANY / 3, node)))));
     }

@@ -11,6 +11,7 @@ import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimTail;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import io.streamlift.sim.world.Trace;
 import io.streamlift.sim.world.World;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -107,7 +108,7 @@ class WaitingTailsTest {
 
     @Test
     void tailsBeyondTheLimitAreRefusedUntilThereIsRoom() {
-        SimulatedCluster single = new SimulatedCluster(new World(1));
+        SimulatedCluster single = new SimulatedCluster(new World(1, Trace.OFF));
         single.addNode("a", Hardware.ordinary("zone", 1));
         single.startAll();
         List<SimTail> tails = IntStream.rangeClosed(0, 12_000)
