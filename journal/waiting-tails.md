@@ -23,4 +23,7 @@ every second, in batches. The first version looked up a fixed 512 every 2 s, to 
 reported a tail silent for over 10 s, against P7. So now the delay is fixed, and the load is bounded by a limit of 12,000 names for each loop.
 A tail is sent home when the view changes and its home is up. It is sent away if its lookup fails, since a node that is cut off from the registry would stay silent.
 
+Random seeds found one slip: the time of the last poll began at 0, and a monotonic clock can be negative, so a tail that came before a
+node's first tick was never looked up.
+
 A caller that may append still creates the stream by subscribing. It could do so by appending anyway, and its tail then outlasts an outage of the registry.

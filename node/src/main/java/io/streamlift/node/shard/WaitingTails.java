@@ -49,6 +49,7 @@ final class WaitingTails implements Subscription.Source {
     WaitingTails(ShardContext shard, BiConsumer<Caller, Request.Routed> accept) {
         this.shard = shard;
         this.accept = accept;
+        this.polledMillis = shard.nowMillis();
     }
 
     /** Opens the tail as on an empty stream. The registry must have said, since it arrived, that there is no stream. */
