@@ -144,7 +144,8 @@ class BadInputTest {
                             .limit(eventsInAnAppend)
                             .toList());
         }
-        byte[] request = ("GET /v1/streams/" + stream + "/events?limit=10000 HTTP/1.1\r\nAccept: " + accepted
+        String query = accepted.equals("application/json") ? "?limit=10000" : "";
+        byte[] request = ("GET /v1/streams/" + stream + "/events" + query + " HTTP/1.1\r\nAccept: " + accepted
                         + "\r\n\r\n")
                 .getBytes(StandardCharsets.US_ASCII);
         List<Socket> readers = new ArrayList<>();

@@ -50,7 +50,7 @@ class HttpFuzzTest {
         }
         Stream.of(
                         "GET /v1/streams/a%2Fb/events?from=1&limit=2&direction=backward",
-                        "GET /v1/streams/a/events?follow=true HTTP/1.1\r\nAccept: text/event-stream\r\nLast-Event-ID: 4\r\nX:",
+                        "GET /v1/streams/a/events?from=0 HTTP/1.1\r\nAccept: text/event-stream\r\nLast-Event-ID: 4\r\nX:",
                         "DELETE /v1/streams/a?for_good=true&expected_position=1",
                         "GET /v1/streams/a/replicas",
                         "GET /v1/streams?condition=lost&after=a&limit=1",
