@@ -47,6 +47,7 @@ class WaitingTailsTest {
         createAwayFromHome();
         cluster.runFor(ofSeconds(3));
         long heard = tail.nextPosition();
+        cluster.runFor(ofSeconds(10));
 
         cluster.healAndVerify();
         assertThat(heard).isEqualTo(1);
