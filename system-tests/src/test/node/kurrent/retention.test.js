@@ -50,6 +50,15 @@ test("a tombstoned stream says so to everything, and its metadata goes with it",
   assert.equal(heard.errors[0].type, "stream-deleted");
 });
 
+test("metadata that was stored is never answered with an error that says it was not", async () => {
+  await client.appendToStream("raced", numbered(0, 1));
+  const racers = await Promise.allSettled(
+    range(1, 20).map((n) => [client, other][n % 2].setStreamMetadata("raced", { maxCount: n }, METHODS.Append)),
+  );
+
+  for (const { reason } of racers) if (reason) assert.equal(reason.type, "deadline-exceeded", reason.message);
+});
+
 test("metadata comes back as it was set, and its limits are in force when the call returns", async () => {
   assert.equal((await client.getStreamMetadata("limited")).metadata, undefined);
   const metadata = { maxCount: 3, cacheControl: 60, room: { topic: "tea" } };

@@ -20,7 +20,7 @@ public sealed interface AppendResult {
     /** No majority of the stream's replicas survives. Only an operator can bring it back. */
     record Lost(String reason) implements AppendResult {}
 
-    /** The stream has been deleted for good. If the events were stored before that, they have gone with it. */
+    /** Nothing was stored: the stream has been deleted for good. */
     record Deleted(String reason) implements AppendResult {}
 
     /** The request breaks a rule, and would again. {@code tooLarge} says that the rule is a limit on size. */

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.Kept;
 import io.streamlift.client.StreamliftClient;
-import io.streamlift.kurrent.grpc.Status;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.cluster.Retention;
@@ -106,10 +105,9 @@ record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
                         : keeper.truncateBefore(truncateBefore).thenApply(_ -> true))
                 .handle((settled, failure) -> {
                     if (failure != null) {
-                        Problem problem = Problem.about(stream, failure);
-                        throw problem.status() == Status.ABORTED
-                                ? Problem.unknown("the metadata is stored, but its limits are not yet in force")
-                                : problem;
+                        // Any other error would say that the call had no effect.
+                        throw Problem.unknown("the metadata is stored, but its limits may not be in force: "
+                                + Problem.about(stream, failure).getMessage());
                     }
                     if (!settled) {
                         throw Problem.raced("the metadata was set by two at once, and the limits in force may be"

@@ -104,8 +104,9 @@ final class Problem extends CallException {
         return new Problem(Status.FAILED_PRECONDITION, reason, OWN);
     }
 
+    /** An unknown outcome that repeating the same request would not settle, so clients must show the message. */
     static Problem raced(String message) {
-        return new Problem(Status.FAILED_PRECONDITION, message, OWN);
+        return new Problem(Status.DEADLINE_EXCEEDED, message, OWN);
     }
 
     static Problem from(Throwable thrown) {

@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 
 /**
  * One operation, over all its attempts. Until it is done it is in exactly one place: on a {@link Link}, pausing
- * before a retry, waiting for its {@link Rations ration}, or parked for want of any node to ask.
+ * before a retry, waiting for its {@link Rations ration} or its turn to {@linkplain Searches search}, or parked for want of any node to ask.
  */
 abstract class Call {
     /** Nodes answer within 2 s, so an attempt this old has been forgotten. */
@@ -87,12 +87,9 @@ abstract class Call {
         }
     }
 
-    /** Ends the call. Refused, lost and denied all tell the caller that nothing was stored, so doubt overrides them. */
+    /** Ends the call. Every error but "unknown" tells the caller that it had no effect, so doubt overrides them all. */
     final void fail(ErrorCode code, String message) {
-        boolean unknown = inDoubt
-                && hasEffect()
-                && (code == ErrorCode.REFUSED || code == ErrorCode.LOST || code == ErrorCode.DENIED);
-        finish(new Response.Failure(0, unknown ? ErrorCode.UNKNOWN : code, message));
+        finish(new Response.Failure(0, inDoubt && hasEffect() ? ErrorCode.UNKNOWN : code, message));
     }
 
     /** Ends the call on an answer that makes no sense for it. */

@@ -23,6 +23,9 @@ final class RetainCall extends StreamCall {
     /** How the stream stood for the current proposal, or null before the first. */
     private Response.@Nullable Retained basis;
 
+    /** Whether the limits may have been set by this call, and replaced by another before this one saw them. */
+    private boolean mayHaveBeenReplaced;
+
     RetainCall(
             StreamName stream, long expected, RetentionChange change, long deadlineMillis, Consumer<Response> caller) {
         super(stream, deadlineMillis, caller);
@@ -53,7 +56,8 @@ final class RetainCall extends StreamCall {
             finish(now);
         } else {
             // Limits can be set and set back, so if epochs have gone by unseen, ours may have been among them.
-            inDoubt |= change.limits() != null && epochOf(now) > epochOf(basis) + 1;
+            mayHaveBeenReplaced |= change.limits() != null && epochOf(now) > epochOf(basis) + 1;
+            inDoubt |= mayHaveBeenReplaced;
             if (holds(now)) {
                 basis = now;
                 dispatcher.retry(this, "the stream's record kept changing");
@@ -95,12 +99,16 @@ final class RetainCall extends StreamCall {
         }
     }
 
-    /** Ends the call if the stream does not end where the caller expects. */
+    /**
+     * Ends the call if the stream does not end where the caller expects. A stream that has grown past that position
+     * shuts out every attempt: a conditional change is proposed only while the stream is closed to appends, and only a
+     * new epoch opens it again. So an attempt that the record does not show by now has failed.
+     */
     private boolean holds(Response.Retained now) {
         if (expected == Request.ANY_POSITION || expected == now.nextPosition()) {
             return true;
         }
-        if (inDoubt) {
+        if (mayHaveBeenReplaced || (inDoubt && now.nextPosition() < expected)) {
             fail(
                     ErrorCode.UNKNOWN,
                     "the stream ends at " + now.nextPosition() + ", but an earlier attempt may have taken effect");

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** What an append is finally told, after attempts that went wrong in each way. */
 class OutcomeTest {
@@ -87,6 +89,12 @@ class OutcomeTest {
 
         cluster.node(1).saysNothing();
         assertThat(codeOf(afterOneLostAttempt(0, () -> {}))).isEqualTo(ErrorCode.UNKNOWN);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void noErrorSaysThatALostAttemptStoredNothing(ErrorCode code) {
+        assertThat(codeOf(afterOneLostAttempt(0, () -> allNodesFail(code)))).isEqualTo(ErrorCode.UNKNOWN);
     }
 
     @Test

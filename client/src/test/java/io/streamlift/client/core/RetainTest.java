@@ -69,6 +69,14 @@ class RetainTest {
     }
 
     @Test
+    void limitsThatMayHaveBeenInForceAreNotAnsweredDeleted() {
+        loseAnAnswerAnd(() -> record = record.retaining(new Retention(10, 0, 3, true)));
+
+        assertThat(((Response.Failure) run(Request.ANY_POSITION, keep(3))).code())
+                .isEqualTo(ErrorCode.UNKNOWN);
+    }
+
+    @Test
     void aChangeThatIsOvertakenIsMadeOnTopOfTheOther() {
         afterAsking = () -> record = record.retaining(Retention.EVERYTHING.from(4));
 

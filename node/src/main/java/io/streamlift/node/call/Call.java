@@ -41,7 +41,7 @@ public sealed class Call permits Subscription {
         return caller.client.isWritable();
     }
 
-    /** Notes that the append is in a log, so that no failure can be called a refusal from now on. */
+    /** Notes that the append is in a log, or the change has been proposed. From now on every failure is "unknown". */
     public void markWritten() {
         maybeStored = true;
     }
@@ -81,8 +81,12 @@ public sealed class Call permits Subscription {
         answer(new Response.Failure(id(), maybeStored ? ErrorCode.UNKNOWN : code, message));
     }
 
+    /** To a request that asked for the deletion this is success, so it is told even if it may have been the cause. */
     public void failAsDeleted() {
-        answer(new Response.Failure(id(), ErrorCode.DELETED, "the stream " + request.stream() + " has been deleted"));
+        if (request instanceof Request.Retain retain && retain.wanted().deleted()) {
+            maybeStored = false;
+        }
+        fail(ErrorCode.DELETED, "the stream " + request.stream() + " has been deleted");
     }
 
     /** Says why committed events could not be read. */

@@ -1,6 +1,6 @@
 package io.streamlift.protocol.client;
 
-/** Why a request failed. The ordinal is the wire code, so new ones go last. */
+/** Why a request failed. Every code but {@link #UNKNOWN} means that it had no effect. The ordinal is the wire code, so new ones go last. */
 public enum ErrorCode {
     /** The request breaks a rule, and would again. */
     INVALID,
@@ -14,6 +14,6 @@ public enum ErrorCode {
     UNKNOWN,
     /** The caller has no valid token, or none that grants this. */
     DENIED,
-    /** The stream has been deleted for good, with whatever any attempt stored in it. */
+    /** The stream has been deleted for good. To a request for that very deletion, it may have been the cause. */
     DELETED
 }

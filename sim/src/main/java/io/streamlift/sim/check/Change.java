@@ -2,6 +2,8 @@ package io.streamlift.sim.check;
 
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
+import java.util.ArrayList;
+import java.util.List;
 
 /** One call that asks to change a stream's retention, for as long as it may still be what changes the record. */
 public final class Change {
@@ -12,8 +14,8 @@ public final class Change {
     final Keeping.Outset outset;
     long endedNanos = OPEN;
 
-    /** Whether the record has changed in a way that nothing else can account for. */
-    boolean tookEffect;
+    /** For each change of the record that this call can have caused, all the calls that can have. The lists are shared. */
+    final List<List<Change>> possibleEffects = new ArrayList<>();
 
     Change(RetentionChange wanted, long expected, Keeping.Outset outset) {
         this.wanted = wanted;

@@ -68,15 +68,19 @@ public final class Keeping {
         return changes.getLast();
     }
 
-    /** The call has ended. Only if it ended unknown may it take effect later. */
+    /** The call has ended. Every error but "unknown" says that it had no effect, and never will. */
     public void ended(Change change, Response answer) {
         change.endedNanos = world.nowNanos();
         ErrorCode code = answer instanceof Response.Failure failure ? failure.code() : null;
         if (code != ErrorCode.UNKNOWN) {
             changes.remove(change);
         }
-        boolean denied = answer instanceof Response.WrongPosition || code == ErrorCode.REFUSED;
-        require(!denied || !change.tookEffect, change + " took effect, but was answered " + answer);
+        if (code != ErrorCode.UNKNOWN && !(answer instanceof Response.Retained)) {
+            for (List<Change> causes : change.possibleEffects) {
+                causes.remove(change);
+                require(!causes.isEmpty(), change + " took effect, but was answered " + answer);
+            }
+        }
     }
 
     /** The registry has made the record. That shuts nothing out: a change to a new stream names this first epoch. */
@@ -94,10 +98,10 @@ public final class Keeping {
 
     private void adopt(Retention next) {
         require(recorded.mayBecome(next), "its retention went from " + recorded + " to " + next);
-        List<Change> causes =
-                changes.stream().filter(change -> accountsFor(change, next)).toList();
+        List<Change> causes = new ArrayList<>(changes);
+        causes.removeIf(change -> !accountsFor(change, next));
         require(!causes.isEmpty(), "nobody asked for " + next + " after " + recorded + ", only for " + changes);
-        causes.getFirst().tookEffect |= causes.size() == 1;
+        causes.forEach(change -> change.possibleEffects.add(causes));
         if (next.deleted() && causes.stream().allMatch(Change::isConditional)) {
             deletedAtEnd =
                     causes.stream().mapToLong(change -> change.expected).max().orElseThrow();

@@ -70,7 +70,10 @@ public final class Door {
                 case Response.Redirect redirect when redirect.maybeStored() -> {}
                 case Response.Failure failure when failure.code() == ErrorCode.UNKNOWN -> {}
                 case Response.Failure failure
-                when failure.code() == ErrorCode.DELETED -> history.keeping().saidDeleted();
+                when failure.code() == ErrorCode.DELETED -> {
+                    history.keeping().saidDeleted();
+                    history.refused(append);
+                }
                 default -> history.refused(append);
             }
             answer.complete(response);

@@ -96,7 +96,7 @@ public final class SimClient {
                         }
                         default -> {
                             ErrorCode code = requireExcusable(stream, response);
-                            if (code != ErrorCode.UNKNOWN && code != ErrorCode.DELETED) {
+                            if (code != ErrorCode.UNKNOWN) {
                                 history.refused(append);
                             }
                             done.accept(Outcome.valueOf(code.name()));

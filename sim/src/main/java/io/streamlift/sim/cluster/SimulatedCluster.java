@@ -120,6 +120,12 @@ public final class SimulatedCluster {
         return clients.getLast();
     }
 
+    /** Adds a client that waits as long as {@link #client} does. */
+    public SimClient addPatientClient() {
+        clients.add(new SimClient(this, "client" + (clients.size() + 1), true));
+        return clients.getLast();
+    }
+
     public List<SimClient> clients() {
         return Collections.unmodifiableList(clients);
     }
@@ -270,7 +276,7 @@ public final class SimulatedCluster {
         addCounters(more, counters);
     }
 
-    void count(String event) {
+    public void count(String event) {
         counters.merge("sim_" + event + "_total", 1L, Long::sum);
     }
 

@@ -137,6 +137,16 @@ class KeepingTest {
     }
 
     @Test
+    void everyCallThatCanHaveMadeAChangeIsAnsweredWithAnError() {
+        Change one = keeping.called(limits(0, 6), Request.ANY_POSITION);
+        Change other = keeping.called(limits(0, 6), Request.ANY_POSITION);
+        keeping.recorded(new Retention(0, 0, 6, false));
+
+        keeping.ended(one, failure(ErrorCode.LOST));
+        breaks("took effect", () -> keeping.ended(other, failure(ErrorCode.DELETED)));
+    }
+
+    @Test
     void aChangeThatEndedUnknownOutlivesItsEpoch() {
         keeping.ended(keeping.called(new RetentionChange(4, null, false), END), failure(ErrorCode.UNKNOWN));
         keeping.ended(keeping.called(new RetentionChange(6, null, false), END), failure(ErrorCode.UNKNOWN));
