@@ -7,6 +7,7 @@ import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StoredEvent;
@@ -224,7 +225,7 @@ class SocketsTest {
             if (request instanceof Request.Subscribe subscribe) {
                 next = subscribe.from();
                 creditBytes = subscribe.creditBytes();
-                responses.add(new Response.Subscribed(request.id(), next));
+                responses.add(new Response.Subscribed(request.id(), next, StreamRecord.NONE));
             } else if (request instanceof Request.Credit credit) {
                 creditBytes += credit.bytes();
             }

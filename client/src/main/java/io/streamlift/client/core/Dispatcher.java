@@ -47,6 +47,7 @@ final class Dispatcher {
     private final Seeds seeds;
     private final Counters counters = new Counters();
     private final Rations rations = new Rations(this::dispatch);
+    private final Searches searches = new Searches(this::dispatch);
     private final Queue<Pause> paused =
             new PriorityQueue<>(Comparator.comparingLong(Pause::untilMillis).thenComparingLong(Pause::sequence));
 
@@ -75,13 +76,13 @@ final class Dispatcher {
     }
 
     /** Takes the matching calls out first, so that their callbacks cannot change the collection under us. */
-    static List<Call> removeAll(Collection<? extends Call> calls, Predicate<Call> test) {
-        List<Call> removed = new ArrayList<>();
+    static <C extends Call> List<C> removeAll(Collection<C> calls, Predicate<Call> test) {
+        List<C> removed = new ArrayList<>();
         calls.removeIf(call -> test.test(call) && removed.add(call));
         return removed;
     }
 
-    /** Gives the call to the best node's link, or parks it, or ends it. */
+    /** Gives the call to the best node's link, or has it wait, or ends it. */
     void dispatch(Call call) {
         dispatch(call, transport.nowMillis());
     }
@@ -99,7 +100,15 @@ final class Dispatcher {
             missDeadline(call);
             return;
         }
-        int node = holdingOff || awaitsItsLeader(call) ? NodeList.NOBODY : choose(call);
+        if (call instanceof StreamCall streamCall) {
+            router.recall(streamCall);
+        }
+        boolean held = holdingOff || awaitsItsLeader(call);
+        if (!held && call instanceof StreamCall streamCall && needsTurnToSearch(streamCall)) {
+            searches.enqueue(streamCall);
+            return;
+        }
+        int node = held ? NodeList.NOBODY : choose(call);
         if (node == NodeList.NOBODY) {
             parked.add(call);
         } else {
@@ -108,6 +117,7 @@ final class Dispatcher {
     }
 
     void answered(Call call, Response response, Link link) {
+        attemptEnded(call);
         if (response instanceof Response.Redirect redirect && call instanceof StreamCall streamCall) {
             detach(call);
             redirected(streamCall, redirect, link.node);
@@ -116,7 +126,7 @@ final class Dispatcher {
             failed(call, failure, link.node);
         } else {
             if (call instanceof StreamCall streamCall) {
-                router.served(streamCall, link.node);
+                router.served(streamCall, link.node, response);
                 rations.succeeded(streamCall);
             }
             call.answered(response, link, this);
@@ -125,6 +135,7 @@ final class Dispatcher {
 
     /** The node answers pings, so it is probably behind, and may still have this call in its queue. */
     void unanswered(Call call, int node) {
+        attemptEnded(call);
         counters.count(Counters.Of.UNANSWERED_ATTEMPTS);
         passOver(call, node);
         pause(call, links.nameOf(node) + " did not answer", true);
@@ -132,6 +143,7 @@ final class Dispatcher {
 
     /** Tries again: at once the first times, since the next node is usually the right one. */
     void retry(Call call, String problem) {
+        attemptEnded(call);
         if (call.setbacks < Router.TRUSTED_REDIRECTS || closed || holdingOff) {
             call.setbacks++;
             call.lastProblem = problem;
@@ -217,6 +229,7 @@ final class Dispatcher {
         links.cutAll("the client is closed");
         unpark();
         rations.dispatchAll();
+        searches.dispatchAll();
         while (!paused.isEmpty()) {
             dispatch(paused.remove().call());
         }
@@ -245,9 +258,21 @@ final class Dispatcher {
 
     private void resume(Pause pause) {
         if (pause.rationed() && pause.call() instanceof StreamCall call) {
-            rations.enqueue(call, router.quorumOf(call));
+            rations.enqueue(call, router.groupOf(call));
         } else {
             dispatch(pause.call());
+        }
+    }
+
+    private boolean needsTurnToSearch(StreamCall call) {
+        return call.searchingUnder == null
+                && router.seemsDown(call)
+                && links.anyUsable(0, node -> true) != NodeList.NOBODY;
+    }
+
+    private void attemptEnded(Call call) {
+        if (call instanceof StreamCall streamCall) {
+            searches.ended(streamCall);
         }
     }
 
@@ -286,6 +311,7 @@ final class Dispatcher {
         }
         links.tick(now);
         rations.tick(now);
+        searches.tick(now);
         removeAll(parked, call -> call.isDone() || now >= call.deadlineMillis).forEach(this::dispatch);
         ClusterView view = links.view();
         boolean cutOff = !parked.isEmpty() && links.anyUsable(0, node -> true) == NodeList.NOBODY;
@@ -302,6 +328,7 @@ final class Dispatcher {
         if (Router.isStale(call, redirect)) {
             counters.count(Counters.Of.STALE_REDIRECTS);
             Router.passOver(call, from);
+            noteAvailability(call);
             retry(call, links.nameOf(from) + " knows only an old epoch");
             return;
         }
@@ -309,11 +336,25 @@ final class Dispatcher {
         if (redirect.leader() > known || !redirect.record().quorum().all(node -> node <= known)) {
             refreshView(from);
         }
-        if (router.follow(call, from, redirect)) {
+        boolean onward = router.follow(call, from, redirect);
+        noteAvailability(call);
+        if (onward) {
             dispatch(call);
+        } else if (redirect.record().exists() && call.foundUnavailable && call.setbacks >= Router.TRUSTED_REDIRECTS) {
+            // Asking yet more nodes would only have each of them ask the registry.
+            pause(call, NO_LEADER, true);
         } else {
             retry(call, NO_LEADER);
         }
+    }
+
+    private void noteAvailability(StreamCall call) {
+        boolean down = router.seemsDown(call);
+        if (down && !call.foundUnavailable) {
+            // If it drew on a ration, that was one of calls that wait for an answer, and it has had one.
+            rations.succeeded(call);
+        }
+        call.foundUnavailable = down || call.route.quorum().isEmpty();
     }
 
     private void failed(Call call, Response.Failure failure, int node) {

@@ -8,8 +8,8 @@ import io.streamlift.protocol.stream.StreamName;
 
 /**
  * Decides which node a stream's call goes to next. In order: the leader last heard of, or else the slot's home; the
- * other members of the quorum, or else of the slot; one node from outside, which will ask the registry; and round
- * again. Any choice but the first insists. A leader that was passed over is asked again whenever another member names it.
+ * other members of the quorum, or else of the slot; one node from outside, which will ask the registry unless the stream
+ * has moved there; and round again. Any choice but the first insists. A leader that was passed over is asked again whenever another member names it.
  */
 final class Router {
     /** One redirect is usual, and a second follows a move. More look like a circle. */
@@ -25,7 +25,6 @@ final class Router {
 
     /** Returns {@link NodeList#NOBODY} only if no node at all is thought to be alive. */
     int choose(StreamCall call, ClusterView view) {
-        recall(call);
         int node = firstUntried(call, view);
         if (node == NodeList.NOBODY && !call.tried.isEmpty()) {
             call.tried = NodeList.EMPTY;
@@ -38,20 +37,21 @@ final class Router {
         return node;
     }
 
-    /** The leader last heard of, or else the slot's home. Nobody, if the quorum is known and its leader is not. */
-    int firstChoice(StreamCall call) {
-        recall(call);
-        return firstOn(call);
+    /** Whether, as far as the client knows, the nodes that it can reach are too few to serve the stream. */
+    boolean seemsDown(StreamCall call) {
+        return !links.isUsable(firstChoice(call)) && !call.route.quorum().majority(links::isUsable);
     }
 
-    private void recall(StreamCall call) {
+    /** Takes the cached route if it is newer than the call's own. */
+    void recall(StreamCall call) {
         Route cached = cache.get(call.stream);
         if (cached != null && (cached.epoch() > call.route.epoch() || call.route.equals(Route.NONE))) {
             call.route = cached;
         }
     }
 
-    private int firstOn(StreamCall call) {
+    /** The leader last heard of, or else the slot's home. Nobody, if the quorum is known and its leader is not. */
+    int firstChoice(StreamCall call) {
         Route route = call.route;
         boolean bySlot = route.leader() == NodeList.NOBODY && route.quorum().isEmpty();
         return bySlot ? links.homeOf(call.stream) : route.leader();
@@ -60,7 +60,7 @@ final class Router {
     private int firstUntried(StreamCall call, ClusterView view) {
         Route route = call.route;
         boolean bySlot = route.quorum().isEmpty();
-        int first = firstOn(call);
+        int first = firstChoice(call);
         boolean hasTurn = call.vouchedFor || !call.tried.contains(first);
         call.vouchedFor = false;
         if (hasTurn && links.isUsable(first)) {
@@ -72,7 +72,14 @@ final class Router {
         if (member != NodeList.NOBODY || !call.tried.all(members::contains)) {
             return member;
         }
-        int outsider = links.anyUsable(call.stream.slot() + call.detours++, node -> !members.contains(node));
+        // A stream that has moved is most likely where it was going, or else on its slot. Those nodes need no registry.
+        NodeList likely = route.next()
+                .union(view.slotOf(call.stream))
+                .filter(node -> !members.contains(node) && links.isUsable(node));
+        int outsider = call.detours < likely.size()
+                ? likely.get(call.detours)
+                : links.anyUsable(call.stream.slot() + call.detours, node -> !members.contains(node));
+        call.detours++;
         if (outsider != NodeList.NOBODY) {
             // It gets one attempt, whatever it answers: an outsider can do nothing without the registry.
             passOver(call, outsider);
@@ -87,7 +94,7 @@ final class Router {
         boolean onward = redirect.leader() != from && links.isUsable(redirect.leader());
         // Only a fresh voice can send the call back, so two nodes that name each other cannot hold it for ever.
         boolean secondOpinion = from != call.route.leader() && !call.tried.contains(from);
-        call.route = new Route(record.epoch(), redirect.leader(), record.quorum());
+        call.route = Route.of(record, redirect.leader());
         if (newer) {
             call.tried = NodeList.EMPTY;
         }
@@ -101,10 +108,10 @@ final class Router {
         return newer && onward;
     }
 
-    /** The nodes that the call depends on, as far as is known. */
-    NodeList quorumOf(StreamCall call) {
+    Rations.Group groupOf(StreamCall call) {
         NodeList quorum = call.route.quorum();
-        return quorum.isEmpty() ? NodeList.of(links.homeOf(call.stream)) : quorum;
+        NodeList nodes = quorum.isEmpty() ? NodeList.of(links.homeOf(call.stream)) : quorum;
+        return new Rations.Group(nodes, call.route.next(), call.foundUnavailable);
     }
 
     static boolean isStale(StreamCall call, Response.Redirect redirect) {
@@ -117,12 +124,17 @@ final class Router {
         call.insist = true;
     }
 
-    /** Notes who served a call that had to search, so that the next goes straight there and need not insist. */
-    void served(StreamCall call, int node) {
+    /** Notes where a tail's stream is, and who served a call that had to insist, so that the next goes straight there. */
+    void served(StreamCall call, int node, Response response) {
+        call.foundUnavailable = false;
+        if (response instanceof Response.Subscribed subscribed) {
+            call.route = Route.of(subscribed.record(), node);
+            call.detours = 0;
+        }
         if (call.insist) {
             call.insist = false;
             call.tried = NodeList.EMPTY;
-            call.route = new Route(call.route.epoch(), node, call.route.quorum());
+            call.route = call.route.ledBy(node);
             remember(call.stream, call.route);
         }
     }

@@ -61,6 +61,9 @@ final class SendWindow {
     }
 
     void sent(Call call) {
+        if (isSearch(call)) {
+            return;
+        }
         call.sentTick = tick;
         sentThisTick += call.weight();
         take(call, call.weight());
@@ -68,6 +71,9 @@ final class SendWindow {
     }
 
     void answered(Call call, Response response, long nowMillis) {
+        if (isSearch(call)) {
+            return;
+        }
         boolean refused = response instanceof Response.Failure failure && failure.code() == ErrorCode.REFUSED;
         takenByRefusals += refused ? call.weight() : 0;
         if (tick - call.sentTick < TICKS_OF_ROOM) {
@@ -119,6 +125,11 @@ final class SendWindow {
     void clear() {
         Arrays.fill(takenByTick, 0);
         taken = 0;
+    }
+
+    /** {@link Searches} bounds these. They wait for the registry, which says nothing about this node's load. */
+    private static boolean isSearch(Call call) {
+        return call instanceof StreamCall about && about.searchingUnder != null;
     }
 
     private void take(Call call, int room) {

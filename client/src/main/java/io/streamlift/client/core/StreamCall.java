@@ -4,6 +4,7 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A call that must reach a stream's leader, with what {@link Router} has learned on the way. */
 abstract class StreamCall extends Call {
@@ -16,8 +17,15 @@ abstract class StreamCall extends Call {
 
     boolean insist;
 
-    /** Whose {@link Rations ration} it last drew on, or empty. */
-    NodeList rationedUnder = NodeList.EMPTY;
+    /** Whose {@link Rations ration} it last drew on, if any. */
+    Rations.@Nullable Group rationedUnder;
+
+    /** Set while it waits to make a {@linkplain Searches search}, and while that attempt is out. */
+    @Nullable
+    Ration searchingUnder;
+
+    /** Whether the last node to answer knew nothing of the stream, or named a quorum that is down. */
+    boolean foundUnavailable;
 
     /** Whether the leader gets the next attempt though it has had its turn, because another member has named it since. */
     boolean vouchedFor;
@@ -28,5 +36,10 @@ abstract class StreamCall extends Call {
     StreamCall(StreamName stream, long deadlineMillis, Consumer<Response> caller) {
         super(deadlineMillis, caller);
         this.stream = stream;
+    }
+
+    /** Whether its route comes from a node's answer to this call, rather than from the cache or the slot table. */
+    boolean hasRecentRoute() {
+        return foundUnavailable;
     }
 }

@@ -101,6 +101,12 @@ public final class Tail extends StreamCall {
         open = false;
     }
 
+    /** The node that serves a tail tells it of every change to the record. */
+    @Override
+    boolean hasRecentRoute() {
+        return announced || super.hasRecentRoute();
+    }
+
     @Override
     long maxPauseMillis() {
         return setbacks < SETBACKS_OF_A_LONG_OUTAGE ? super.maxPauseMillis() : LONG_OUTAGE_PAUSE_MILLIS;

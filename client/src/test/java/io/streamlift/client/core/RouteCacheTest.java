@@ -50,6 +50,6 @@ class RouteCacheTest {
     }
 
     private static Route route(int epoch) {
-        return new Route(epoch, 2, NodeList.of(2, 3, 4));
+        return new Route(epoch, 2, NodeList.of(2, 3, 4), NodeList.EMPTY);
     }
 }

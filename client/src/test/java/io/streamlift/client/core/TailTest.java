@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.StreamRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,7 +25,8 @@ class TailTest {
         for (int id = 1; id <= 3; id++) {
             cluster.node(id).answers(request -> {
                 long from = ((Request.Subscribe) request).from();
-                return new Response.Subscribed(request.id(), from == Request.END ? STREAM_END : from);
+                return new Response.Subscribed(
+                        request.id(), from == Request.END ? STREAM_END : from, StreamRecord.NONE);
             });
         }
     }
@@ -71,9 +73,9 @@ class TailTest {
     void itSkipsEventsOnlyWhereANodeSaysThatTheyAreGone() {
         subscribe(0);
         deliver(1, 0, 2);
-        cluster.node(1).push(new Response.Subscribed(attempt().id(), 5));
+        cluster.node(1).push(new Response.Subscribed(attempt().id(), 5, StreamRecord.NONE));
         deliver(1, 5, 1);
-        cluster.node(2).answers(request -> new Response.Subscribed(request.id(), 9));
+        cluster.node(2).answers(request -> new Response.Subscribed(request.id(), 9, StreamRecord.NONE));
         cluster.node(1).kill();
         cluster.run(20);
         deliver(2, 9, 1);
@@ -142,7 +144,8 @@ class TailTest {
     void aTailThatIsEndedAsSoonAsItOpensSlowsDown() {
         for (int id = 1; id <= 3; id++) {
             cluster.node(id).script = request -> List.of(
-                    new Response.Subscribed(request.id(), 0), ScriptedCluster.redirect(request.id(), 1, 0, 1, 2, 3));
+                    new Response.Subscribed(request.id(), 0, StreamRecord.NONE),
+                    ScriptedCluster.redirect(request.id(), 1, 0, 1, 2, 3));
         }
         subscribe(0);
         cluster.run(10_000);

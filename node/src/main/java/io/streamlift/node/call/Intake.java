@@ -67,10 +67,14 @@ public final class Intake {
                 : new Call(caller, request, turn.nowNanos(), bytes);
     }
 
-    /** Says whether there is room for the call that was just accepted. The largest append always fits alone. */
-    public boolean admit() {
+    /**
+     * Says whether there is room for the call that was just accepted. The largest append always fits alone.
+     *
+     * @param idleCalls how many of the open calls are in nobody's way, and so count only by their memory
+     */
+    public boolean admit(int idleCalls) {
         boolean room = heldBytes <= limitBytes + Limits.MAX_APPEND_BYTES + CALL_OVERHEAD_BYTES
-                && openCalls <= Math.max(MIN_OPEN_CALLS, latelyAdmitted * WAIT_MILLIS / MEMORY_MILLIS);
+                && openCalls - idleCalls <= Math.max(MIN_OPEN_CALLS, latelyAdmitted * WAIT_MILLIS / MEMORY_MILLIS);
         latelyAdmitted += room ? 1 : 0;
         return room;
     }

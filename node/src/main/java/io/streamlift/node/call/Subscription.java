@@ -3,6 +3,7 @@ package io.streamlift.node.call;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
 import org.jspecify.annotations.Nullable;
 
@@ -31,18 +32,25 @@ public final class Subscription extends Call {
         caller.intake.countSubscriptions(1);
     }
 
-    public void open(Source by, long firstKept, long committedEnd) {
+    public void open(Source by, long firstKept, long committedEnd, StreamRecord record) {
         release();
         source = by;
         next = from == Request.END ? committedEnd : Math.max(from, firstKept);
-        caller.send(new Response.Subscribed(id(), next));
+        announce(record);
+    }
+
+    /** Tells the client where the tail goes on, and which nodes hold the stream. */
+    public void announce(StreamRecord record) {
+        if (!ended) {
+            caller.send(new Response.Subscribed(id(), next, record));
+        }
     }
 
     /** Passes over events that are gone, and tells the client. */
-    public void skipTo(long firstKept) {
+    public void skipTo(long firstKept, StreamRecord record) {
         if (firstKept > next) {
             next = firstKept;
-            caller.send(new Response.Subscribed(id(), next));
+            announce(record);
         }
     }
 

@@ -222,6 +222,9 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         if (keeper != null) {
             keeper.recordChanged(record.retention());
         }
+        if (tails != null) {
+            tails.recordChanged(record);
+        }
         leaders.patrol.include(this);
         int preferred = record.quorum().get(0);
         boolean wasJoint = replica.state().promised().joint();

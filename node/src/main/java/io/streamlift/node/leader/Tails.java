@@ -4,6 +4,7 @@ import io.streamlift.node.ballot.Term;
 import io.streamlift.node.call.Subscription;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.cluster.StreamRecord;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -31,7 +32,7 @@ final class Tails implements Subscription.Source {
         if (!subscription.isEnded()) {
             subscriptions.add(subscription);
             subscription.open(
-                    this, keeper.firstKept(), replica.log().committed().position());
+                    this, keeper.firstKept(), replica.log().committed().position(), replica.record());
             pump(subscription);
         }
     }
@@ -54,6 +55,11 @@ final class Tails implements Subscription.Source {
             pumpAll();
         }
         return blocked;
+    }
+
+    /** A client that knows the stream's nodes can fail over without the registry, and ahead of streams that cannot. */
+    void recordChanged(StreamRecord record) {
+        subscriptions.forEach(subscription -> subscription.announce(record));
     }
 
     void redirectAll(int leader) {
@@ -116,7 +122,7 @@ final class Tails implements Subscription.Source {
         if (!canTake(subscription)) {
             return;
         }
-        subscription.skipTo(keeper.firstKept());
+        subscription.skipTo(keeper.firstKept(), replica.record());
         if (subscription.next() >= committed) {
             return;
         }

@@ -36,6 +36,9 @@ final class Inquiries {
         final StreamName stream;
         final Question question;
 
+        /** Whether it began with a client's search for a stream whose own nodes did not serve it. */
+        final boolean search;
+
         /** The calls that preceded the question. The answer can speak only for these. */
         final List<Call> covered;
 
@@ -45,6 +48,7 @@ final class Inquiries {
         Inquiry(StreamName stream, Question question, List<Call> covered, long nowMillis) {
             this.stream = stream;
             this.question = question;
+            this.search = covered.getFirst().request().insist();
             this.covered = new ArrayList<>(covered);
             this.waitingSinceMillis = nowMillis;
         }
@@ -63,6 +67,8 @@ final class Inquiries {
     /** The longest waiting first. */
     private final LinkedHashMap<StreamName, Inquiry> open = new LinkedHashMap<>();
 
+    private int openSearches;
+
     /** {@code route} takes a call on once its stream is known, as well as it is going to be. */
     Inquiries(ShardContext shard, BiConsumer<Call, Replica> route) {
         this.shard = shard;
@@ -76,6 +82,11 @@ final class Inquiries {
         } else {
             inquiry.later.add(call);
         }
+    }
+
+    /** How many calls only wait to hear where a stream is. When another node dies, each of its streams may bring one. */
+    int openSearches() {
+        return openSearches;
     }
 
     void tick() {
@@ -108,6 +119,7 @@ final class Inquiries {
                 : isLost(replica) ? Question.LOOK_UP_FRESH : Question.LOOK_UP;
         Inquiry inquiry = new Inquiry(stream, question, calls, shard.nowMillis());
         open.put(stream, inquiry);
+        openSearches += inquiry.search ? 1 : 0;
         Registrar.Outcome outcome = record -> shard.cache.with(stream, loaded -> resolve(inquiry, loaded, record));
         switch (question) {
             case LOOK_UP -> shard.registrar.lookUp(stream, outcome);
@@ -126,6 +138,7 @@ final class Inquiries {
         if (!open.remove(inquiry.stream, inquiry)) {
             return;
         }
+        openSearches -= inquiry.search ? 1 : 0;
         if (replica.record().exists() && !isLost(replica)) {
             inquiry.endCalls(call -> route.accept(call, replica));
             return;
@@ -180,8 +193,9 @@ final class Inquiries {
     /** In an outage clients insist at every node, and whichever the registry heard first would keep the stream. */
     private boolean mayCreate(Call call) {
         Request.Routed request = call.request();
+        boolean mayBeNew = request.epoch() == 0;
         return createsStream(request)
-                && (isHome(request.stream()) || (request.insist() && !shard.registrar.isSilent()));
+                && (isHome(request.stream()) || (request.insist() && mayBeNew && !shard.registrar.isSilent()));
     }
 
     private static boolean createsStream(Request.Routed request) {

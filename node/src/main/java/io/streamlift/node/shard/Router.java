@@ -46,7 +46,7 @@ final class Router {
     private boolean isOverloaded(Request.Routed request) {
         return (request instanceof Request.Append && shard.isBehind())
                 || (request instanceof Request.Subscribe && intake.hasTooManySubscriptions())
-                || !intake.admit();
+                || !intake.admit(inquiries.openSearches());
     }
 
     private void consider(Call call, Replica replica) {

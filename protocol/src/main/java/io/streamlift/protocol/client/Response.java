@@ -24,8 +24,11 @@ public sealed interface Response {
     /**
      * The tail is open, and its next delivery will start at this position. That is beyond the one asked for only if the
      * events between are gone. It is sent again if the next events go before they can be delivered.
+     *
+     * @param record tells the client where else the stream is, should this node fail. So the response is also sent
+     *     again whenever the record changes.
      */
-    record Subscribed(long id, long from) implements Response {}
+    record Subscribed(long id, long from, StreamRecord record) implements Response {}
 
     record Delivery(long id, long firstPosition, EventBlock events) implements Response {}
 

@@ -48,6 +48,7 @@ final class ResponseCodec {
         } else if (response instanceof Response.Subscribed subscribed) {
             writeHead(SUBSCRIBED, response, out);
             out.varint(subscribed.from());
+            subscribed.record().write(out);
         } else if (response instanceof Response.Redirect redirect) {
             writeHead(REDIRECT, response, out);
             redirect.record().write(out);
@@ -90,7 +91,7 @@ final class ResponseCodec {
             case APPENDED -> new Response.Appended(id, in.varlong(), in.varlong());
             case WRONG_POSITION -> new Response.WrongPosition(id, in.varlong());
             case PAGE -> new Response.Page(id, in.varlong(), EventBlock.read(in));
-            case SUBSCRIBED -> new Response.Subscribed(id, in.varlong());
+            case SUBSCRIBED -> new Response.Subscribed(id, in.varlong(), StreamRecord.read(in));
             case DELIVERY -> new Response.Delivery(id, in.varlong(), EventBlock.read(in));
             case REDIRECT -> new Response.Redirect(id, StreamRecord.read(in), in.varint(), in.bool());
             case FAILURE -> new Response.Failure(id, in.oneOf(CODES), in.string());

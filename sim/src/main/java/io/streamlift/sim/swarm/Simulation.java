@@ -1,11 +1,14 @@
 package io.streamlift.sim.swarm;
 
+import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.sim.cluster.Hardware;
+import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Dice;
 import io.streamlift.sim.world.Trace;
 import io.streamlift.sim.world.World;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,8 @@ public final class Simulation {
             long steps,
             long fingerprint,
             Map<String, Long> counters) {}
+
+    private static final double SHARE_WITH_A_DRILL = 0.06;
 
     private Simulation() {}
 
@@ -73,6 +78,18 @@ public final class Simulation {
             if (operator.recoverSome() && storm == mix.storms()) {
                 cluster.healAndVerify();
             }
+        }
+        drillSometimes(cluster, mix, dice);
+    }
+
+    /** It comes last, because its many streams would slow the storms down. The nodes need room for all its tails. */
+    private static void drillSometimes(SimulatedCluster cluster, Mix mix, Dice dice) {
+        ClusterView view = cluster.registry().view();
+        List<SimNode> homes = cluster.nodes().stream()
+                .filter(node -> view.slots().stream().anyMatch(slot -> !slot.isEmpty() && slot.get(0) == node.id()))
+                .toList();
+        if (dice.chance(SHARE_WITH_A_DRILL) && homes.size() >= 3 && !mix.tinyMemory()) {
+            HalfUpgraded.draw(dice).play(cluster, dice.pick(homes));
         }
     }
 

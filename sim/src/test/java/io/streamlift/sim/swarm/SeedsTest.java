@@ -37,6 +37,7 @@ class SeedsTest {
                         "sim_retention_answers",
                         "sim_deletions_for_good",
                         "sim_space_checks",
+                        "sim_half_upgraded_drills",
                         "disks_set_aside"))
                 .allSatisfy(branch -> assertThat(summary.seedsReaching().get(branch + "_total"))
                         .as(branch)

@@ -1,0 +1,151 @@
+package io.streamlift.sim.swarm;
+
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.sim.cluster.SimClient;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimTail;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import io.streamlift.sim.world.Dice;
+import io.streamlift.sim.world.Violation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * A drill that checks P7 from end to end. Gateways tail many streams of one node, a wave takes a few of those to factor 3,
+ * and then the node is lost. On each upgraded stream an append, a read and the tail must all be served within the time
+ * of one failover, however many streams beside them are down.
+ *
+ * @param streams how many are tailed, of which one in {@value #ONE_IN} is upgraded
+ * @param gateways how many clients share them
+ * @param busy whether the gateways also append to every stream that is down, once the node has been lost
+ */
+public record HalfUpgraded(int streams, int gateways, Loss loss, boolean registryDown, boolean busy) {
+    private static final int ONE_IN = 20;
+    private static final int OPENED_AT_ONCE = 500;
+
+    /** How the node is lost, and how long a failover may then take. */
+    public enum Loss {
+        /** Its connections close, so nobody waits for a timeout. */
+        KILL(Duration.ofMillis(500)),
+
+        /** A client misses the node of an idle tail after 1.2 s. Members that were not watching it need 0.8 s more. */
+        PAUSE(Duration.ofMillis(2_500)),
+
+        CUT_OFF(Duration.ofMillis(2_500));
+
+        private final Duration limit;
+
+        Loss(Duration limit) {
+            this.limit = limit;
+        }
+    }
+
+    private record Watched(SimStream stream, SimClient gateway, SimTail tail) {}
+
+    private record Owed(SimStream stream, String what, BooleanSupplier served) {}
+
+    static HalfUpgraded draw(Dice dice) {
+        return new HalfUpgraded(
+                (int) dice.spread(100, 2_000),
+                dice.between(1, 3),
+                dice.pick(List.of(Loss.values())),
+                dice.chance(0.5),
+                dice.chance(0.3));
+    }
+
+    /** The cluster must be healthy, with three nodes or more, and the owner must be the home of some slots. */
+    public void play(SimulatedCluster cluster, SimNode owner) {
+        cluster.world().note("seed", this + " around " + owner);
+        cluster.registry().administer(new AdminRequest.SetDefaultFactor(1));
+        cluster.runFor(Duration.ofSeconds(2));
+        List<SimClient> clients = IntStream.range(0, gateways)
+                .mapToObj(_ -> cluster.addPatientClient())
+                .toList();
+        // The streams that will be down come first, and so are ahead in any queue that they share with the others.
+        List<Watched> others = watch(cluster, owner, clients, "half/rest/", streams - streams / ONE_IN);
+        List<Watched> upgraded = watch(cluster, owner, clients, "half/up/", streams / ONE_IN);
+        long wave = cluster.startWave(WaveSpec.of(Selection.ofPrefix("half/up/"), 3));
+        cluster.runUntil(() -> cluster.wave(wave).hasEnded());
+        cluster.runFor(Duration.ofSeconds(1));
+
+        if (registryDown) {
+            cluster.registry().stop();
+        }
+        lose(cluster, owner);
+        if (busy) {
+            others.forEach(
+                    each -> each.gateway().append(each.stream(), each.stream().prepare(0, "waits"), _ -> {}));
+        }
+        List<Owed> owed = upgraded.stream().flatMap(each -> use(each).stream()).toList();
+        cluster.runFor(loss.limit);
+
+        List<Owed> late =
+                owed.stream().filter(each -> !each.served().getAsBoolean()).toList();
+        if (!late.isEmpty()) {
+            throw new Violation(
+                    "P7",
+                    "%s: its %s, and %d more on streams with a healthy majority, had not been served %d ms after %s of %s"
+                            .formatted(
+                                    late.getFirst().stream(),
+                                    late.getFirst().what(),
+                                    late.size() - 1,
+                                    loss.limit.toMillis(),
+                                    loss,
+                                    owner));
+        }
+        cluster.count("half_upgraded_drills");
+    }
+
+    private static List<Watched> watch(
+            SimulatedCluster cluster, SimNode owner, List<SimClient> clients, String prefix, int count) {
+        List<Watched> all = new ArrayList<>();
+        for (int number = 0; all.size() < count; number++) {
+            StreamName name = StreamName.of(prefix + number);
+            if (cluster.registry().view().slotOf(name).get(0) == owner.id()) {
+                SimStream stream = cluster.stream(name);
+                SimClient gateway = clients.get(all.size() % clients.size());
+                SimTail tail = gateway.subscribe(stream, Request.END);
+                all.add(new Watched(stream, gateway, tail));
+                if (all.size() % OPENED_AT_ONCE == 0) {
+                    cluster.runUntil(() -> tail.nextPosition() == 0);
+                }
+            }
+        }
+        all.forEach(each -> cluster.runUntil(() -> each.tail().nextPosition() == 0));
+        return all;
+    }
+
+    private void lose(SimulatedCluster cluster, SimNode owner) {
+        switch (loss) {
+            case KILL -> owner.kill();
+            case PAUSE -> owner.pause();
+            case CUT_OFF ->
+                cluster.network().endpoints().stream()
+                        .filter(other -> !other.equals(owner.endpoint()))
+                        .forEach(other -> cluster.cut(owner.endpoint(), other));
+        }
+    }
+
+    /** The gateway has been told of the upgrade only for its tail. Its other calls know nothing of it. */
+    private static List<Owed> use(Watched watched) {
+        SimStream stream = watched.stream();
+        AtomicBoolean stored = new AtomicBoolean();
+        AtomicBoolean read = new AtomicBoolean();
+        watched.gateway()
+                .append(stream, stream.prepare(0, "news"), outcome -> stored.set(outcome == SimClient.Outcome.STORED));
+        watched.gateway().read(stream, 0, 1, false, page -> read.set(page.isPresent()));
+        return List.of(
+                new Owed(stream, "append", stored::get),
+                new Owed(stream, "read", read::get),
+                new Owed(stream, "tail", () -> watched.tail().nextPosition() == 1));
+    }
+}
