@@ -25,7 +25,7 @@ class ExtendedFaultRunTest {
     @Timeout(value = 15, unit = TimeUnit.MINUTES)
     void deletionsGrpcAndTokensKeepTheirPromisesUnderFaults() throws IOException, InterruptedException {
         RunOptions options =
-                new RunOptions(1, Duration.ZERO, 100, 100, List.of(Episode.PAUSE_REGISTRY_LEADER), false, true);
+                new RunOptions(1, Duration.ZERO, 100, 100, List.of(Episode.KILL_REGISTRY_LEADER), false, true);
 
         Verdict verdict = new FaultRun(options, dir, _ -> {}).onLocalCluster(4, true);
 

@@ -44,6 +44,12 @@ record RunFacts(
         return !span.calm() && episode != null && episode.getValue().contains("REGISTRY");
     }
 
+    /** Whether the span's fault was to the registry's leader, whom the other members replace. */
+    boolean harmsOnlyTheRegistrysLeader(Span span) {
+        Map.Entry<Long, String> episode = episodes.floorEntry(span.start());
+        return episode != null && episode.getValue().contains("REGISTRY_LEADER");
+    }
+
     Optional<Span> spanAt(long time) {
         return Optional.ofNullable(spans.floorEntry(time))
                 .map(Map.Entry::getValue)

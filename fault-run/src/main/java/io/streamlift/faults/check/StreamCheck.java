@@ -23,10 +23,7 @@ final class StreamCheck {
     private static final long PROMOTION_MICROS = 2_000_000;
 
     /** The documents say "about a second at worst" for the takeover; the client must also notice, and find it. */
-    private static final long FAILOVER_MICROS = 5_000_000;
-
-    /** A span starts just before its fault is dealt, which takes a moment on a busy machine. */
-    private static final long ONSET_MICROS = 1_000_000;
+    static final long FAILOVER_MICROS = 5_000_000;
 
     private static final Pattern CONFLICT_IN_DOUBT =
             Pattern.compile("the stream ends at (\\d+), but an earlier attempt");
@@ -160,30 +157,12 @@ final class StreamCheck {
         if (call instanceof Trim trim && trim.kind() != Change.Kind.LOOK && nodesAreUp) {
             return false;
         }
-        if (call instanceof Append && nodesAreUp && isClosedBy(fault)) {
+        if (call instanceof Append append && nodesAreUp && new HeldAppends(history, run, fault).excuses(append)) {
             return false;
         }
         // An HTTP or gRPC request goes to one node, which may be the very one that is down.
         boolean toOneNode = call.via().startsWith("http") || call.via().startsWith(Entry.GRPC);
         return !toOneNode || (nodesAreUp && run.extended());
-    }
-
-    /** Whether a change that holds appends was out just as the registry failed. One asked for later holds nothing. */
-    private boolean isClosedBy(Span fault) {
-        List<Trim> trims = history.all(Trim.class);
-        return trims.stream()
-                .filter(trim -> trim.start() < fault.start() + ONSET_MICROS && trim.end() > fault.start())
-                .anyMatch(trim -> trim.change().hasCondition() || trims.stream().anyMatch(old -> mayLoosen(trim, old)));
-    }
-
-    private static boolean mayLoosen(Trim trim, Trim old) {
-        long count = trim.change().amount();
-        long oldCount = old.change().amount();
-        return trim.kind() == Change.Kind.LIMIT
-                && old.kind() == Change.Kind.LIMIT
-                && old.start() < trim.end()
-                && oldCount != Change.UNLIMITED
-                && (count == Change.UNLIMITED || count > oldCount);
     }
 
     private void checkEnding() {

@@ -73,6 +73,38 @@ class DoctoredAccessTest {
     }
 
     @Test
+    void theyMayWaitOnlyUntilThatChangeIsSettled() {
+        Consumer<Story> append = story -> story.failed(4, 1, ANY, Outcome.REFUSED);
+        Consumer<Story> answered = story -> story.change(Change.truncate(0, 3), Outcome.OK);
+        Consumer<Story> open = story -> story.change(Change.truncate(0, 3), Outcome.UNKNOWN);
+        Consumer<Story> later = story -> story.pass(7 * SECOND);
+        Consumer<Story> taken = story -> story.acknowledged(1, 2, ANY, 1);
+        assertThat(during("KILL_REGISTRY", open.andThen(later).andThen(append))).isEmpty();
+        assertThat(during("KILL_REGISTRY_LEADER", open.andThen(append))).isEmpty();
+
+        assertThat(during("KILL_REGISTRY", append.andThen(open))).containsExactly(UNSERVED);
+        assertThat(during("KILL_REGISTRY", answered.andThen(append))).containsExactly(UNSERVED);
+        assertThat(during("KILL_REGISTRY", open.andThen(later).andThen(taken).andThen(append)))
+                .containsExactly(UNSERVED);
+        assertThat(during("KILL_REGISTRY_LEADER", open.andThen(later).andThen(append)))
+                .containsExactly(UNSERVED);
+    }
+
+    @Test
+    void andOnlyForAChangeThatCanHaveClosedTheStream() {
+        Consumer<Story> append = story -> story.failed(4, 1, ANY, Outcome.REFUSED);
+        Consumer<Story> tooLate = story -> story.change(Change.truncate(0, 2), Outcome.UNKNOWN);
+        Consumer<Story> five = story -> story.change(Change.limit(5, 0), Outcome.OK);
+        Consumer<Story> nine = story -> story.change(Change.limit(9, 0), Outcome.OK);
+        Consumer<Story> seven = story -> story.change(Change.limit(7, 0), Outcome.UNKNOWN);
+        assertThat(during("KILL_REGISTRY", five.andThen(seven).andThen(append))).isEmpty();
+
+        assertThat(during("KILL_REGISTRY", tooLate.andThen(append))).containsExactly(UNSERVED);
+        assertThat(during("KILL_REGISTRY", five.andThen(nine).andThen(seven).andThen(append)))
+                .containsExactly(UNSERVED);
+    }
+
+    @Test
     void aGrpcConnectionMayBreakButNotBeGarbled() {
         assertThat(brokenBy("UNAVAILABLE: io exception")).isEmpty();
         assertThat(brokenBy("INTERNAL: http2 exception"))
@@ -104,8 +136,8 @@ class DoctoredAccessTest {
     private List<String> during(String episode, Consumer<Story> request) {
         Story story = new Story(dir).add(new Entry.Extended(0));
         story.add(new Entry.Note(story.tick(), "episode", episode))
-                .add(new Entry.Span(story.tick(), 5 * SECOND, false));
+                .add(new Entry.Span(story.tick(), 9 * SECOND, false));
         request.accept(story);
-        return story.pass(5 * SECOND).endsWith(0, 1, 2).violations();
+        return story.pass(9 * SECOND).endsWith(0, 1, 2).violations();
     }
 }
