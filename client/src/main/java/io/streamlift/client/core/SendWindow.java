@@ -61,22 +61,22 @@ final class SendWindow {
     }
 
     void sent(Call call) {
+        call.sentTick = tick;
         if (isSearch(call)) {
             return;
         }
-        call.sentTick = tick;
         sentThisTick += call.weight();
         take(call, call.weight());
         mostTaken = Math.max(mostTaken, taken + takenByRefusals);
     }
 
     void answered(Call call, Response response, long nowMillis) {
-        if (isSearch(call)) {
+        boolean refused = response instanceof Response.Failure failure && failure.code() == ErrorCode.REFUSED;
+        if (isSearch(call) && !refused) {
             return;
         }
-        boolean refused = response instanceof Response.Failure failure && failure.code() == ErrorCode.REFUSED;
         takenByRefusals += refused ? call.weight() : 0;
-        if (tick - call.sentTick < TICKS_OF_ROOM) {
+        if (!isSearch(call) && tick - call.sentTick < TICKS_OF_ROOM) {
             take(call, -call.weight());
         }
         long millis = nowMillis - call.sentMillis;
@@ -127,7 +127,7 @@ final class SendWindow {
         taken = 0;
     }
 
-    /** {@link Searches} bounds these. They wait for the registry, which says nothing about this node's load. */
+    /** {@link Searches} bounds these. They wait for the registry, so they take no room, and only a refusal of one counts. */
     private static boolean isSearch(Call call) {
         return call instanceof StreamCall about && about.searchingUnder != null;
     }

@@ -7,8 +7,12 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.StreamName;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -131,6 +135,70 @@ class RoutingTest {
         assertThat(answers).allSatisfy(one -> assertThat(one).singleElement().isInstanceOf(Response.Appended.class));
         cluster.run(ScriptedCluster.TIMEOUT_MILLIS - 6_000);
         assertThat(doomed).allSatisfy(one -> assertThat(one).singleElement().isInstanceOf(Response.Failure.class));
+    }
+
+    @Test
+    void aTailThatMissedItsUpgradeAndIsRefusedOnceDoesNotWaitBehindThoseThatAreDown() {
+        StreamRecord alone = new StreamRecord(1, NodeList.of(1), NodeList.EMPTY);
+        cluster.node(1).answers(request -> new Response.Subscribed(request.id(), 0, alone));
+        IntStream.range(0, 5_000).forEach(i -> subscribe("lone" + i));
+        List<Response> heard = subscribe("replicated");
+        cluster.run(100);
+        StreamRecord grown = new StreamRecord(3, NodeList.of(1, 2, 3), NodeList.EMPTY);
+        Queue<ErrorCode> refusals = new ArrayDeque<>(List.of(ErrorCode.REFUSED, ErrorCode.REFUSED));
+        answerForLoneAndReplicated(id -> refusals.isEmpty()
+                ? new Response.Subscribed(id, 7, grown)
+                : new Response.Failure(id, refusals.remove(), "overloaded"));
+        cluster.seen.clear();
+
+        cluster.node(1).kill();
+        cluster.run(500);
+
+        assertThat(heard).last().extracting("from").isEqualTo(7L);
+        assertThat(cluster.takePath())
+                .as("two nodes are asked about each stream")
+                .hasSizeLessThan(2 * 5_000 + 200);
+    }
+
+    @Test
+    void searchesThatWaitForTheRegistryAreFewAndTakeNoRoomFromOtherCalls() {
+        cluster.node(1).redirects(2, 2, 2, 3, 4);
+        cluster.node(2).appends();
+        cluster.append();
+        cluster.node(1).kill();
+        cluster.run(10);
+        cluster.node(2).script = request ->
+                ((Request.Routed) request).insist() ? List.of() : List.of(new Response.Appended(request.id(), 0, 1));
+        cluster.seen.clear();
+
+        startAppends("lone", 20_000);
+        List<Response> answers = cluster.startAppend(ScriptedCluster.STREAM, Request.ANY_POSITION);
+        cluster.run(5);
+
+        assertThat(answers).singleElement().isInstanceOf(Response.Appended.class);
+        assertThat(cluster.takePath()).hasSizeLessThan(1_100);
+    }
+
+    @Test
+    void aStreamWhoseOnlyKnownNodeIsDownIsLookedForOnItsSlotFirst() {
+        IntStream.range(0, 20).forEach(i -> cluster.addNode().redirects(0, NodeList.NOBODY));
+        cluster.node(1).redirects(2, 4, 4);
+        cluster.node(4).appends();
+        cluster.append();
+        cluster.node(4).kill();
+        cluster.node(1).appends();
+        cluster.run(10);
+        cluster.seen.clear();
+
+        cluster.append();
+
+        assertThat(cluster.takePath()).containsExactly("1!");
+    }
+
+    private List<Response> subscribe(String stream) {
+        List<Response> heard = new ArrayList<>();
+        cluster.client.subscribe(StreamName.of(stream), 0, 1_000, ScriptedCluster.TIMEOUT_MILLIS, heard::add);
+        return heard;
     }
 
     private void answerForLoneAndReplicated(LongFunction<Response> replicated) {

@@ -179,9 +179,9 @@ final class Convergence {
         for (int i = 0; i < streams.size(); i++) {
             SimStream stream = streams.get(i);
             SimClient.Outcome outcome = cluster.await(outcomes.get(i));
-            // An attempt on a connection that turns out to be dead leaves a doubt, which outranks "lost".
+            // An attempt on a connection that turns out to be dead leaves a doubt, which outranks "lost" and "deleted".
             for (int left = cluster.nodes().size();
-                    left > 0 && stream.isLost() && outcome == SimClient.Outcome.UNKNOWN;
+                    left > 0 && (stream.isLost() || stream.isDeleted()) && outcome == SimClient.Outcome.UNKNOWN;
                     left--) {
                 outcome = cluster.await(stream.append("healed"));
             }

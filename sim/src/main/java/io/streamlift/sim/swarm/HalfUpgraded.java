@@ -1,5 +1,6 @@
 package io.streamlift.sim.swarm;
 
+import io.streamlift.node.batch.Registrar;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.Selection;
@@ -11,6 +12,7 @@ import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimTail;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Dice;
+import io.streamlift.sim.world.Network;
 import io.streamlift.sim.world.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +28,7 @@ import java.util.stream.IntStream;
  *
  * @param streams how many are tailed, of which one in {@value #ONE_IN} is upgraded
  * @param gateways how many clients share them
+ * @param registryDown whether the registry falls silent at the same moment
  * @param busy whether the gateways also append to every stream that is down, once the node has been lost
  */
 public record HalfUpgraded(int streams, int gateways, Loss loss, boolean registryDown, boolean busy) {
@@ -73,36 +76,58 @@ public record HalfUpgraded(int streams, int gateways, Loss loss, boolean registr
         // The streams that will be down come first, and so are ahead in any queue that they share with the others.
         List<Watched> others = watch(cluster, owner, clients, "half/rest/", streams - streams / ONE_IN);
         List<Watched> upgraded = watch(cluster, owner, clients, "half/up/", streams / ONE_IN);
+        SimClient poster = cluster.addPatientClient();
+        read(poster, upgraded.getFirst().stream());
         long wave = cluster.startWave(WaveSpec.of(Selection.ofPrefix("half/up/"), 3));
         cluster.runUntil(() -> cluster.wave(wave).hasEnded());
         cluster.runFor(Duration.ofSeconds(1));
 
         if (registryDown) {
-            cluster.registry().stop();
+            cutOff(cluster, cluster.registry().endpoint());
         }
-        lose(cluster, owner);
+        switch (loss) {
+            case KILL -> owner.kill();
+            case PAUSE -> owner.pause();
+            case CUT_OFF -> cutOff(cluster, owner.endpoint());
+        }
+        long lostNanos = cluster.world().nowNanos();
         if (busy) {
-            others.forEach(
-                    each -> each.gateway().append(each.stream(), each.stream().prepare(0, "waits"), _ -> {}));
+            others.forEach(each -> append(each.gateway(), each.stream()));
         }
-        List<Owed> owed = upgraded.stream().flatMap(each -> use(each).stream()).toList();
-        cluster.runFor(loss.limit);
+        List<Owed> events = new ArrayList<>();
+        List<Owed> answers = new ArrayList<>();
+        for (Watched each : upgraded) {
+            events.add(append(poster, each.stream()));
+            events.add(new Owed(each.stream(), "a tail", () -> each.tail().nextPosition() > 0));
+            answers.add(append(each.gateway(), each.stream()));
+            answers.add(read(each.gateway(), each.stream()));
+        }
 
+        require(cluster, events, lostNanos, loss.limit);
+        // These calls know nothing of the upgrade, so they queue with the gateway's other searches (docs/client.md).
+        require(
+                cluster,
+                answers,
+                lostNanos,
+                loss.limit.plusMillis(busy && registryDown ? Registrar.PATIENCE_MILLIS : 0));
+        cluster.count("half_upgraded_drills");
+    }
+
+    private void require(SimulatedCluster cluster, List<Owed> owed, long lostNanos, Duration limit) {
+        cluster.runFor(limit.minusNanos(cluster.world().nowNanos() - lostNanos));
         List<Owed> late =
                 owed.stream().filter(each -> !each.served().getAsBoolean()).toList();
         if (!late.isEmpty()) {
             throw new Violation(
                     "P7",
-                    "%s: its %s, and %d more on streams with a healthy majority, had not been served %d ms after %s of %s"
+                    "%s: %s and %d more calls were not served in %d ms, though their streams have a majority, in %s"
                             .formatted(
                                     late.getFirst().stream(),
                                     late.getFirst().what(),
                                     late.size() - 1,
-                                    loss.limit.toMillis(),
-                                    loss,
-                                    owner));
+                                    limit.toMillis(),
+                                    this));
         }
-        cluster.count("half_upgraded_drills");
     }
 
     private static List<Watched> watch(
@@ -124,28 +149,24 @@ public record HalfUpgraded(int streams, int gateways, Loss loss, boolean registr
         return all;
     }
 
-    private void lose(SimulatedCluster cluster, SimNode owner) {
-        switch (loss) {
-            case KILL -> owner.kill();
-            case PAUSE -> owner.pause();
-            case CUT_OFF ->
-                cluster.network().endpoints().stream()
-                        .filter(other -> !other.equals(owner.endpoint()))
-                        .forEach(other -> cluster.cut(owner.endpoint(), other));
-        }
+    private static void cutOff(SimulatedCluster cluster, Network.Endpoint victim) {
+        cluster.network().endpoints().stream()
+                .filter(other -> !other.equals(victim))
+                .forEach(other -> cluster.cut(victim, other));
     }
 
-    /** The gateway has been told of the upgrade only for its tail. Its other calls know nothing of it. */
-    private static List<Owed> use(Watched watched) {
-        SimStream stream = watched.stream();
+    private static Owed append(SimClient client, SimStream stream) {
         AtomicBoolean stored = new AtomicBoolean();
+        client.append(
+                stream,
+                stream.prepare(Request.ANY_POSITION, "news"),
+                outcome -> stored.set(outcome == SimClient.Outcome.STORED));
+        return new Owed(stream, "an append", stored::get);
+    }
+
+    private static Owed read(SimClient client, SimStream stream) {
         AtomicBoolean read = new AtomicBoolean();
-        watched.gateway()
-                .append(stream, stream.prepare(0, "news"), outcome -> stored.set(outcome == SimClient.Outcome.STORED));
-        watched.gateway().read(stream, 0, 1, false, page -> read.set(page.isPresent()));
-        return List.of(
-                new Owed(stream, "append", stored::get),
-                new Owed(stream, "read", read::get),
-                new Owed(stream, "tail", () -> watched.tail().nextPosition() == 1));
+        client.read(stream, 0, 1, false, page -> read.set(page.isPresent()));
+        return new Owed(stream, "a read", read::get);
     }
 }

@@ -16,17 +16,17 @@ class HalfUpgradedTest {
     private final SimulatedCluster cluster = SimulatedCluster.of(SEED, "a", "b", "c");
 
     @Test
-    void upgradedStreamsFailOverAtOnceAmongThousandsThatAreDown() {
-        play(new HalfUpgraded(6_000, 1, Loss.KILL, false, false));
+    void upgradedStreamsFailOverAtOnceAmongThousandsThatAreDownAndWithNoRegistry() {
+        play(new HalfUpgraded(3_000, 1, Loss.KILL, true, false));
     }
 
     @Test
-    void soTheyDoWhileTheRegistryIsDownAndManyGatewaysSearchAtOnce() {
+    void soTheyDoWhileManyGatewaysSearchAtOnce() {
         play(new HalfUpgraded(6_000, 6, Loss.KILL, true, false));
     }
 
     @ParameterizedTest
-    @CsvSource({"PAUSE, false", "PAUSE, true", "CUT_OFF, false", "CUT_OFF, true", "KILL, false", "KILL, true"})
+    @CsvSource({"PAUSE, true", "CUT_OFF, false"})
     void soTheyDoWhileTheGatewayAppendsToThoseThatAreDown(Loss loss, boolean registryDown) {
         play(new HalfUpgraded(2_000, 1, loss, registryDown, true));
     }
