@@ -38,6 +38,11 @@ class SeedsTest {
                         "sim_deletions_for_good",
                         "sim_space_checks",
                         "sim_half_upgraded_drills",
+                        "sim_proofs_checked",
+                        "sim_failovers_when_safe",
+                        "sim_failovers_when_healthy",
+                        "sim_streams_shown_waiting",
+                        "sim_waves_checked_when_done",
                         "disks_set_aside"))
                 .allSatisfy(branch -> assertThat(summary.seedsReaching().get(branch + "_total"))
                         .as(branch)
