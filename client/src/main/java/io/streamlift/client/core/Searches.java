@@ -7,22 +7,26 @@ import java.util.function.Consumer;
  * have more copies than the client knows of. When a node dies, most of these lead nowhere, and there are as many as it had
  * streams. Sent all at once they would fill the other nodes' send windows and queues, ahead of the calls that can be served.
  *
- * <p>So only a bounded number are out at a time, and the next leaves as one is answered. Calls that know little about
- * their stream have a queue of their own, so that they never wait behind those that very likely lead nowhere.
+ * <p>So only a bounded number leave at once, and the others follow as those are answered, or else at a fixed rate. There
+ * are two queues. A search is <em>hopeless</em> if a node has lately told the call where its stream is, and otherwise
+ * <em>hopeful</em>.
  */
 final class Searches {
     /** Two full batches of a node's lookups. Both queues together take half of the calls that a node always admits. */
-    private static final int MOST_OUT = 1_024;
+    private static final int MOST_AT_ONCE = 1_024;
+
+    /** While the registry is silent, searches that are out wait for a second. Those behind them may not need it. */
+    private static final int HOPEFUL_TURNS_FOR_A_TICK = 512;
 
     /** Makes up for attempts that are never answered. */
-    private static final int TURNS_FOR_A_TICK = 32;
+    private static final int HOPELESS_TURNS_FOR_A_TICK = 32;
 
     private final Ration hopeful;
     private final Ration hopeless;
 
     Searches(Consumer<StreamCall> send) {
-        hopeful = new Ration(MOST_OUT, TURNS_FOR_A_TICK, send);
-        hopeless = new Ration(MOST_OUT, TURNS_FOR_A_TICK, send);
+        hopeful = new Ration(MOST_AT_ONCE, HOPEFUL_TURNS_FOR_A_TICK, send);
+        hopeless = new Ration(MOST_AT_ONCE, HOPELESS_TURNS_FOR_A_TICK, send);
     }
 
     /** Sends the call when its turn comes, or its deadline. */

@@ -38,8 +38,11 @@ final class SendWindow {
     private final int[] takenByTick = new int[TICKS_OF_ROOM];
     private int taken;
 
-    /** A refusal keeps its room until the next tick. It is so quick that nothing else would slow the asking. */
-    private int takenByRefusals;
+    /**
+     * A refusal keeps its room until the next tick. It is so quick that nothing else would slow the asking. A search has
+     * its room for no longer than that either, since it then only waits for the registry.
+     */
+    private int takenUntilTick;
 
     private int sentThisTick;
     private int size = MOST;
@@ -57,32 +60,30 @@ final class SendWindow {
     private int mostTaken;
 
     boolean hasRoom() {
-        return taken + takenByRefusals < size || sentThisTick < LEAST;
+        return taken + takenUntilTick < size || sentThisTick < LEAST;
     }
 
     void sent(Call call) {
         call.sentTick = tick;
-        if (isSearch(call)) {
-            return;
-        }
         sentThisTick += call.weight();
-        take(call, call.weight());
-        mostTaken = Math.max(mostTaken, taken + takenByRefusals);
+        if (isSearch(call)) {
+            takenUntilTick += call.weight();
+        } else {
+            take(call, call.weight());
+        }
+        mostTaken = Math.max(mostTaken, taken + takenUntilTick);
     }
 
     void answered(Call call, Response response, long nowMillis) {
         boolean refused = response instanceof Response.Failure failure && failure.code() == ErrorCode.REFUSED;
-        if (isSearch(call) && !refused) {
-            return;
-        }
-        takenByRefusals += refused ? call.weight() : 0;
+        takenUntilTick += refused ? call.weight() : 0;
         if (!isSearch(call) && tick - call.sentTick < TICKS_OF_ROOM) {
             take(call, -call.weight());
         }
         long millis = nowMillis - call.sentMillis;
         quickestMillis = Math.min(quickestMillis, millis);
         boolean waitedForRegistry = response instanceof Response.Redirect redirect
-                && !redirect.record().exists();
+                && (isSearch(call) || !redirect.record().exists());
         if (call.sentTick >= shrunkAtTick && !waitedForRegistry && call instanceof StreamCall about) {
             answers++;
             if (refused || millis - quickestMillis > LATE_MILLIS) {
@@ -100,7 +101,7 @@ final class SendWindow {
         int oldest = (int) (++tick % TICKS_OF_ROOM);
         taken -= takenByTick[oldest];
         takenByTick[oldest] = 0;
-        takenByRefusals = 0;
+        takenUntilTick = 0;
         sentThisTick = 0;
         if (answers == 0) {
             return false;
@@ -127,7 +128,6 @@ final class SendWindow {
         taken = 0;
     }
 
-    /** {@link Searches} bounds these. They wait for the registry, so they take no room, and only a refusal of one counts. */
     private static boolean isSearch(Call call) {
         return call instanceof StreamCall about && about.searchingUnder != null;
     }

@@ -182,7 +182,8 @@ class RoutingTest {
     @Test
     void aStreamWhoseOnlyKnownNodeIsDownIsLookedForOnItsSlotFirst() {
         IntStream.range(0, 20).forEach(i -> cluster.addNode().redirects(0, NodeList.NOBODY));
-        cluster.node(1).redirects(2, 4, 4);
+        cluster.node(1).redirects(2, 24, 24);
+        cluster.node(24).redirects(3, 4, 4);
         cluster.node(4).appends();
         cluster.append();
         cluster.node(4).kill();

@@ -1,6 +1,5 @@
 package io.streamlift.sim.swarm;
 
-import io.streamlift.node.batch.Registrar;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.Selection;
@@ -58,8 +57,8 @@ public record HalfUpgraded(int streams, int gateways, Loss loss, boolean registr
 
     static HalfUpgraded draw(Dice dice) {
         return new HalfUpgraded(
-                (int) dice.spread(100, 2_000),
-                dice.between(1, 3),
+                (int) dice.spread(100, 4_000),
+                dice.pick(List.of(1, 1, 3)),
                 dice.pick(List.of(Loss.values())),
                 dice.chance(0.5),
                 dice.chance(0.3));
@@ -90,31 +89,19 @@ public record HalfUpgraded(int streams, int gateways, Loss loss, boolean registr
             case PAUSE -> owner.pause();
             case CUT_OFF -> cutOff(cluster, owner.endpoint());
         }
-        long lostNanos = cluster.world().nowNanos();
         if (busy) {
             others.forEach(each -> append(each.gateway(), each.stream()));
         }
-        List<Owed> events = new ArrayList<>();
-        List<Owed> answers = new ArrayList<>();
+        List<Owed> owed = new ArrayList<>();
         for (Watched each : upgraded) {
-            events.add(append(poster, each.stream()));
-            events.add(new Owed(each.stream(), "a tail", () -> each.tail().nextPosition() > 0));
-            answers.add(append(each.gateway(), each.stream()));
-            answers.add(read(each.gateway(), each.stream()));
+            owed.add(append(poster, each.stream()));
+            owed.add(new Owed(each.stream(), "a tail", () -> each.tail().nextPosition() > 0));
+            // Unlike its tail, the gateway's other calls know nothing of the upgrade.
+            owed.add(append(each.gateway(), each.stream()));
+            owed.add(read(each.gateway(), each.stream()));
         }
 
-        require(cluster, events, lostNanos, loss.limit);
-        // These calls know nothing of the upgrade, so they queue with the gateway's other searches (docs/client.md).
-        require(
-                cluster,
-                answers,
-                lostNanos,
-                loss.limit.plusMillis(busy && registryDown ? Registrar.PATIENCE_MILLIS : 0));
-        cluster.count("half_upgraded_drills");
-    }
-
-    private void require(SimulatedCluster cluster, List<Owed> owed, long lostNanos, Duration limit) {
-        cluster.runFor(limit.minusNanos(cluster.world().nowNanos() - lostNanos));
+        cluster.runFor(loss.limit);
         List<Owed> late =
                 owed.stream().filter(each -> !each.served().getAsBoolean()).toList();
         if (!late.isEmpty()) {
@@ -125,9 +112,10 @@ public record HalfUpgraded(int streams, int gateways, Loss loss, boolean registr
                                     late.getFirst().stream(),
                                     late.getFirst().what(),
                                     late.size() - 1,
-                                    limit.toMillis(),
+                                    loss.limit.toMillis(),
                                     this));
         }
+        cluster.count("half_upgraded_drills");
     }
 
     private static List<Watched> watch(

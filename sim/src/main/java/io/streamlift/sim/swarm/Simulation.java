@@ -28,7 +28,7 @@ public final class Simulation {
             long fingerprint,
             Map<String, Long> counters) {}
 
-    private static final double SHARE_WITH_A_DRILL = 0.06;
+    private static final double SHARE_WITH_A_DRILL = 0.05;
 
     private Simulation() {}
 

@@ -20,13 +20,14 @@ class HalfUpgradedTest {
         play(new HalfUpgraded(3_000, 1, Loss.KILL, true, false));
     }
 
+    /** There are more searches than a node admits calls, which is how upgraded tails once came to be refused. */
     @Test
     void soTheyDoWhileManyGatewaysSearchAtOnce() {
-        play(new HalfUpgraded(6_000, 6, Loss.KILL, true, false));
+        play(new HalfUpgraded(10_000, 10, Loss.KILL, true, false));
     }
 
     @ParameterizedTest
-    @CsvSource({"PAUSE, true", "CUT_OFF, false"})
+    @CsvSource({"KILL, true", "PAUSE, true", "CUT_OFF, false"})
     void soTheyDoWhileTheGatewayAppendsToThoseThatAreDown(Loss loss, boolean registryDown) {
         play(new HalfUpgraded(2_000, 1, loss, registryDown, true));
     }
