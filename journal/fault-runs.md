@@ -52,6 +52,10 @@ such outcomes, which is how both were noticed.
 1. *"Appends never wait for the registry."* Now they may, if a change that closes the stream was out within a second of the registry's failing. Reads may not.
 2. *"Nothing is answered after a deletion for good."* Now a retry may be acknowledged, if an attempt that could have stored it began before that.
 
+The review found the first of these wider than the limit that it stands for, so it was narrowed (`HeldAppends`). It had excused a stream for the whole fault. Now the change must be one that can have closed the stream: its condition had not already
+failed, or its count is looser than one that may still have been in force. And the excuse runs only from when the change was asked for until it succeeded, the stream took another append, or the registry was back, which is 5 s after the onset if only its leader was harmed.
+Dropping the excuse altogether would need a stream to reopen without the registry, and nobody can then tell whether the change was made. The short extended run in `bin/test` also kills the registry's leader again, instead of only pausing it.
+
 ## Review of the tests that were replaced later
 
 By someone who wrote none of them, of every fault test that changed between 2563099 and 2212b94. The fault runs' own checks, limits and episodes did not change.

@@ -7,6 +7,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A target that had just been given up was chosen again](bad-target-chosen-again.md)
 - [The bulk comparison missed a leader that had left the record](comparison-misses-departed-leader.md)
 - [Events that were both damaged and gone blocked their stream](damaged-and-gone.md)
+- [A change that had taken effect was answered "deleted"](deleted-after-effect.md)
 - [A conditional deletion took appends that were acknowledged after its check](deletion-takes-later-appends.md)
 - [With TLS, no peer could connect](early-frames-decrypted-twice.md)
 - [Expired events were shown from above damaged history](expired-above-damage.md)
@@ -44,3 +45,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A cluster that fell behind never came back](the-idle-leader.md)
 - [Truncating before position -1 deleted the whole stream](truncating-before-minus-one.md)
 - [An unproven node could be promoted to be the whole quorum](unproven-sole-target.md)
+- [Tails on upgraded streams waited behind streams that were down](upgraded-tails-go-silent.md)
