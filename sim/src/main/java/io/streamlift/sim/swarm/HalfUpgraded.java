@@ -94,6 +94,9 @@ public record HalfUpgraded(int streams, int gateways, Loss loss, boolean registr
         }
         List<Owed> owed = new ArrayList<>();
         for (Watched each : upgraded) {
+            if (registryDown && !isOnItsSlot(cluster, each.stream())) {
+                continue;
+            }
             owed.add(append(poster, each.stream()));
             owed.add(new Owed(each.stream(), "a tail", () -> each.tail().nextPosition() > 0));
             // Unlike its tail, the gateway's other calls know nothing of the upgrade.
@@ -135,6 +138,16 @@ public record HalfUpgraded(int streams, int gateways, Loss loss, boolean registr
         }
         all.forEach(each -> cluster.runUntil(() -> each.tail().nextPosition() == 0));
         return all;
+    }
+
+    /**
+     * Whether the node that a new call asks once the owner has gone holds the stream. A wave may have passed over it, and
+     * it would then wait a second for a silent registry, even if no stream were down.
+     */
+    private static boolean isOnItsSlot(SimulatedCluster cluster, SimStream stream) {
+        return stream.record()
+                .quorum()
+                .contains(cluster.registry().view().slotOf(stream.name()).get(1));
     }
 
     private static void cutOff(SimulatedCluster cluster, Network.Endpoint victim) {
