@@ -6,7 +6,7 @@ Someone else then deleted the stream for good, and the first client's retry was 
 **How found.** Fault-run seeds 61, 64 and 65 failed P8: events had gone, and no change could have taken them. We first blamed the check, because it did not count a change that was
 answered "deleted" as a possible cause. That was a wrong guess. The check held the system to its own words.
 
-**Cause.** The client kept a list of the errors that an attempt in doubt turns into "unknown": refused, lost and denied. "Deleted" was added later, and not to the list. The node had
+**Cause.** The client kept a list of the errors that an attempt in doubt turns into "unknown": refused, lost and denied. "Deleted" was not on it. The node had
 the same exception. The simulator's `Keeping` had a list too (refused and conflict), and so could not see it.
 
 **Options.**

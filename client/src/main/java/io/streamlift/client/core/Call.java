@@ -7,7 +7,8 @@ import java.util.function.Consumer;
 
 /**
  * One operation, over all its attempts. Until it is done it is in exactly one place: on a {@link Link}, pausing
- * before a retry, waiting for its {@link Rations ration} or its turn to {@linkplain Searches search}, or parked for want of any node to ask.
+ * before a retry, waiting for its {@link Rations ration} or its turn to {@linkplain Searches search}, or parked
+ * for want of any node to ask.
  */
 abstract class Call {
     /** Nodes answer within 2 s, so an attempt this old has been forgotten. */

@@ -9,7 +9,8 @@ import io.streamlift.protocol.stream.StreamName;
 /**
  * Decides which node a stream's call goes to next. In order: the leader last heard of, or else the slot's home; the
  * other members of the quorum, or else of the slot; one node from outside, which will ask the registry unless the stream
- * has moved there; and round again. Any choice but the first insists. A leader that was passed over is asked again whenever another member names it.
+ * has moved there; and round again. Any choice but the first insists. A leader that was passed over is asked again
+ * whenever another member names it.
  */
 final class Router {
     /** One redirect is usual, and a second follows a move. More look like a circle. */

@@ -5,7 +5,8 @@ import java.util.function.Consumer;
 /**
  * A bulkhead for searches: attempts for streams that {@linkplain Router#seemsDown seem to be down}, made in case they
  * have more copies than the client knows of. When a node dies, most of these lead nowhere, and there are as many as it had
- * streams. Sent all at once they would fill the other nodes' send windows and queues, ahead of the calls that can be served.
+ * streams. Sent all at once they would fill the other nodes' send windows and queues, ahead of the calls that
+ * can be served.
  *
  * <p>So only a bounded number leave at once, and the others follow as those are answered, or else at a fixed rate. There
  * are two queues. A search is <em>hopeless</em> if a node has lately told the call where its stream is, and otherwise

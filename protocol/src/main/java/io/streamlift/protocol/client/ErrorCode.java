@@ -1,6 +1,9 @@
 package io.streamlift.protocol.client;
 
-/** Why a request failed. Every code but {@link #UNKNOWN} means that it had no effect. The ordinal is the wire code, so new ones go last. */
+/**
+ * Why a request failed. Every code but {@link #UNKNOWN} means that it had no effect. The ordinal is the wire code, so new
+ * ones go last.
+ */
 public enum ErrorCode {
     /** The request breaks a rule, and would again. */
     INVALID,
