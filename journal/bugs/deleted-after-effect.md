@@ -24,5 +24,5 @@ HTTP passes the client's answer on, and needed no change.
 at the expected position, and only a new epoch opens it again. So if the stream is longer and its record does not show the change, no attempt has succeeded or ever can, and the client now reports the conflict. The check was left as it was.
 The doubt remains for conditional *limits* when the client has missed an epoch, since limits can be set and then replaced.
 
-**Checks.** `Keeping` now treats every error but "unknown" as a claim of no effect, also when several calls can have made the same change, and so does the check of appends. Without the fix, the three scenarios of `DefiniteErrorsTest` fail, as did 1 of the first 600 seeds.
+**Checks.** `Keeping` now treats every error but "unknown" as a claim of no effect, also when several calls can have made the same change, and so does the check of appends. Without the fix, the scenarios of `DefiniteErrorsTest` fail, as did 1 of the first 600 seeds.
 With it, 3 of 1,500 seeds failed the final check, which expected "deleted" from an append whose first attempt had gone into a dead connection. That check already repeated such an append for a lost stream, and now does so for a deleted one.

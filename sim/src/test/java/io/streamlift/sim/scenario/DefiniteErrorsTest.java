@@ -1,5 +1,6 @@
 package io.streamlift.sim.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -54,8 +55,8 @@ class DefiniteErrorsTest {
         cluster.runFor(ofSeconds(1));
         var outcome = new CompletableFuture<SimClient.Outcome>();
         caller.append(stream, stream.prepare(END, "3"), outcome::complete);
-        long before = cluster.counters().get("appends_total");
-        cluster.runUntil(() -> cluster.counters().get("appends_total") > before);
+        long before = cluster.counters().getOrDefault("appends_total", 0L);
+        cluster.runUntil(() -> cluster.counters().getOrDefault("appends_total", 0L) > before);
         cutOffTheCaller();
         assertThat(stream.readAll()).endsWith("3");
 
@@ -66,11 +67,24 @@ class DefiniteErrorsTest {
         cluster.healAndVerify();
     }
 
+    /** No answer is lost here, so only the node knows of the doubt. */
+    @Test
+    void anAppendThatIsInTheLogWhenTheStreamIsDeletedIsAnsweredUnknownByTheNode() {
+        caller.retain(stream, Request.ANY_POSITION, DELETE_FOR_GOOD, _ -> {});
+        cluster.runUntil(stream::isDeleted);
+        cluster.nodes().forEach(node -> node.disk().slowTo(ofMillis(50)));
+
+        var answer = cluster.node("a").door().append(stream, stream.prepare(END, "3"), false);
+
+        assertThat(((Response.Failure) cluster.await(answer)).code()).isEqualTo(ErrorCode.UNKNOWN);
+        cluster.healAndVerify();
+    }
+
     @Test
     void aConditionalDeletionWhoseAttemptWasLostIsToldOfAConflictOnceTheStreamHasGrown() {
         var answer = new CompletableFuture<Response>();
         caller.retain(stream, END, DELETE, answer::complete);
-        cluster.runUntil(() -> cluster.counters().get("streams_closed_total") > 0);
+        cluster.runUntil(() -> cluster.counters().getOrDefault("streams_closed_total", 0L) > 0);
         cluster.node("a").kill();
         cutOffTheCaller();
         stream.appendAndAwaitAck("3");
