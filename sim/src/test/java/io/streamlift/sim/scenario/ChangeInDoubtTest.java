@@ -142,7 +142,12 @@ class ChangeInDoubtTest {
     }
 
     private void appendAndRequireItKeptIfAcknowledged() {
-        SimClient.Outcome outcome = cluster.await(stream.send(stream.prepare(END, "later")));
+        var append = stream.prepare(END, "later");
+        SimClient.Outcome outcome = cluster.await(stream.send(append));
+        if (outcome == SimClient.Outcome.UNKNOWN && stream.isDeleted()) {
+            // Its first attempt went to the dead leader, and that doubt outranks "deleted".
+            outcome = cluster.await(stream.send(append));
+        }
         cluster.runFor(ofSeconds(15));
 
         if (outcome == SimClient.Outcome.STORED) {
