@@ -48,7 +48,7 @@ final class Router {
     private boolean isOverloaded(Request.Routed request) {
         return (request instanceof Request.Append && shard.isBehind())
                 || (request instanceof Request.Subscribe && intake.hasTooManySubscriptions())
-                || !intake.admit();
+                || !intake.admit(inquiries.openSearches());
     }
 
     private void consider(Call call, Replica replica) {

@@ -126,6 +126,12 @@ public final class SimulatedCluster {
         return clients.getLast();
     }
 
+    /** Adds a client that waits as long as {@link #client} does. */
+    public SimClient addPatientClient() {
+        clients.add(new SimClient(this, "client" + (clients.size() + 1), true));
+        return clients.getLast();
+    }
+
     public List<SimClient> clients() {
         return Collections.unmodifiableList(clients);
     }
