@@ -9,7 +9,10 @@ import { redraw } from "./watch.js";
 export const CONDITIONS = {
   syncing: { level: "busy", meaning: "Being copied to further nodes. They are as safe as they were before." },
   degraded: { level: "warn", meaning: "One of their nodes is down or retired. The rest still serve them." },
-  waiting: { level: "bad", meaning: "Too few of their nodes are up, proven and in touch. They serve again when one comes back." },
+  waiting: {
+    level: "bad",
+    meaning: "Too few of their nodes are up, proven and in touch. They serve again when one comes back.",
+  },
   lost: { level: "bad", meaning: "Most of their nodes are retired. Only an operator can bring them back." },
 };
 

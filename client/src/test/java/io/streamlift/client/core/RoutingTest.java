@@ -198,7 +198,7 @@ class RoutingTest {
 
     private List<Response> subscribe(String stream) {
         List<Response> heard = new ArrayList<>();
-        cluster.client.subscribe(StreamName.of(stream), 0, 1_000, ScriptedCluster.TIMEOUT_MILLIS, heard::add);
+        cluster.client.subscribe(StreamName.of(stream), 0, true, 1_000, ScriptedCluster.TIMEOUT_MILLIS, heard::add);
         return heard;
     }
 

@@ -60,7 +60,7 @@ final class WaitingTails implements Subscription.Source {
         } else if (!tail.isEnded()) {
             waiting.computeIfAbsent(tail.request().stream(), _ -> LinkedHashSet.newLinkedHashSet(1))
                     .add(tail);
-            tail.open(this, 0, 0);
+            tail.open(this, 0, 0, StreamRecord.NONE);
         }
     }
 

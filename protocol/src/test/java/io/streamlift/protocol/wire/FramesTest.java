@@ -67,7 +67,7 @@ class FramesTest {
         assertThat(Hello.peer(Hello.ANY_CLUSTER, 1, 3).answer(ours, 3).accepted())
                 .isFalse();
         assertThat(Hello.client(new UUID(2, 2), 3).answer(ours, 3).refusal()).contains("cluster");
-        assertThat(new Hello(2, Hello.Role.CLIENT, ours, 0, 3, "")
+        assertThat(new Hello(Hello.VERSION + 1, Hello.Role.CLIENT, ours, 0, 3, "")
                         .answer(ours, 3)
                         .refusal())
                 .contains("version");

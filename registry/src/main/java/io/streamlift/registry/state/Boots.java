@@ -73,17 +73,21 @@ final class Boots {
 
     /**
      * A retirement cannot be undone, and a new directory does not show that the old one is gone: its volume may only be
-     * unmounted. So the old id is retired unasked only if each of its streams has a majority up without it.
+     * unmounted. So the old id is retired unasked only if each of its streams has a majority up without it. That majority
+     * must be proven, since an unproven replica may lack events that only the old disk has.
      */
     private void requireDispensable(NodeEntry old, boolean replacesLostDisk) {
         long dependent = tables.census.sum(shape -> shape.quorum().contains(old.id())
                 && (replacesLostDisk
                         ? wouldLoseSecondDisk(shape.quorum(), old.id())
-                        : !shape.quorum().majority(id -> id != old.id() && nodes.isUp(id))));
+                        : !shape.quorum()
+                                .majority(id -> id != old.id()
+                                        && nodes.isUp(id)
+                                        && nodes.get(id).health.isProven())));
         require(
                 dependent == 0,
                 "this is not the data directory that node '" + old.name() + "' last ran on, and " + dependent
-                        + " streams have no majority up without that one. If its volume is not mounted, mount it and"
+                        + " streams have no majority up and proven without that one. If its volume is not mounted, mount it and"
                         + " start again. If the disk is gone for good, "
                         + (replacesLostDisk ? "" : "start once with --replace-lost-disk, or ")
                         + "run `streamlift node retire " + old.name() + " --force` first");

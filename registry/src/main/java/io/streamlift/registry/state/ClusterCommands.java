@@ -47,13 +47,29 @@ final class ClusterCommands {
 
     Done retire(Retire request) {
         NodeEntry node = Rejection.requireNode(nodes, request.node());
+        String warning = "";
         if (!node.isRetired()) {
             if (!request.force()) {
                 requireHarmless(node);
             }
+            warning = warnOfUnproven(node);
             roster.retire(node.id());
         }
-        return new Done("node '" + node.name() + "' is retired; its files are untouched");
+        return new Done("node '" + node.name() + "' is retired; its files are untouched" + warning);
+    }
+
+    /** Retiring a node is how streams stop waiting for its word, so it is allowed. But that word may have mattered. */
+    private String warnOfUnproven(NodeEntry retiring) {
+        List<String> unproven = nodes.all().stream()
+                .filter(node -> !node.isRetired()
+                        && (node.health.uncompared().contains(retiring.id())
+                                || node.health.witnesses().contains(retiring.id())))
+                .map(NodeEntry::name)
+                .toList();
+        return unproven.isEmpty()
+                ? ""
+                : ". It had yet to vouch for " + String.join(", ", unproven) + " after a crash. If a disk there was"
+                        + " also put back in time, acknowledged events may now be missing; keep the retired node's disk";
     }
 
     private void requireHarmless(NodeEntry node) {

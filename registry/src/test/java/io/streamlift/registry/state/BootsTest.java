@@ -6,6 +6,7 @@ import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.Activity;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.Describe;
 import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.registry.NodeRequest.Boot;
@@ -14,6 +15,7 @@ import io.streamlift.protocol.registry.NodeRequest.Heartbeat;
 import io.streamlift.protocol.registry.RecordChange.Create;
 import io.streamlift.protocol.registry.RecordChange.Plan;
 import io.streamlift.protocol.registry.RecordChange.Promote;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Booted;
 import io.streamlift.protocol.registry.RegistryReply.Retired;
 import io.streamlift.protocol.registry.RegistryReply.Unavailable;
@@ -135,6 +137,19 @@ class BootsTest {
 
         assertThat(scene.ask(blank)).isInstanceOf(Booted.class);
         assertThat(stateOf(1)).isEqualTo(NodeInfo.State.RETIRED);
+    }
+
+    @Test
+    void aNodeThatAnUnprovenPeerNeedsIsRetiredOnlyByAnOperatorWhoIsWarned() {
+        scene.create(1, "s");
+        scene.move(STREAM, 1, 2, 3);
+        NodeList none = NodeList.EMPTY;
+        scene.node(2).health = new NodeHealth(true, none, 1, NodeList.of(1, 3), none, none, false, 0, none);
+        scene.kill(1);
+
+        assertThat(scene.rejection(bootOfAnEmptyDisk("n1", false))).contains("no majority up and proven");
+        assertThat(((RegistryReply.Done) scene.ask(new AdminRequest.Retire("n1", false))).message())
+                .contains("yet to vouch for n2");
     }
 
     @Test
