@@ -7,8 +7,10 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A target that had just been given up was chosen again](bad-target-chosen-again.md)
 - [The bulk comparison missed a leader that had left the record](comparison-misses-departed-leader.md)
 - [Events that were both damaged and gone blocked their stream](damaged-and-gone.md)
+- [A change that had taken effect was answered "deleted"](deleted-after-effect.md)
 - [A conditional deletion took appends that were acknowledged after its check](deletion-takes-later-appends.md)
 - [With TLS, no peer could connect](early-frames-decrypted-twice.md)
+- [gRPC's "stream exists" was checked, and then the write was unconditional](exists-checked-before-the-write.md)
 - [Expired events were shown from above damaged history](expired-above-damage.md)
 - [What the first 10,000 seeds found in the core](first-simulator-runs.md)
 - [The gRPC server wrote frames inside a frame](frames-inside-a-frame.md)
@@ -16,23 +18,28 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Half of an append was stored](half-an-append.md)
 - [After a restart of everything, the cluster said that it was healthy before it was fast](healthy-before-it-is-fast.md)
 - [A new sole owner forgot a vote while former members still competed](heir-forgets-its-vote.md)
+- [HTTP ignored a deletion's condition, and the first of two keys](input-that-was-ignored.md)
 - [An append to a settled stream was answered after 9 s while the registry was down](late-answer-without-registry.md)
 - [A lone owner could forget what it had synced](lone-owner-forgets-its-sync.md)
 - [Streams lost in mid-move counted as moving for ever](lost-streams-count-as-moving.md)
 - [One client could run a node out of memory by reading](one-reader-exhausts-the-heap.md)
 - [Pausing a capped wave made it copy faster](pause-lifts-the-cap.md)
-- [A node was reported proven, and some of its streams then could not lose a peer](proven-before-every-replica-is.md) (not fixed)
+- [A node was reported proven, and some of its streams then could not lose a peer](proven-before-every-replica-is.md)
 - [A forward read of a busy stream went on until it had its limit](read-chases-the-tail.md)
 - [A forced recovery could keep half of an append](recovery-inside-an-append.md)
 - [A node could lose the registry when its members were replaced](registry-link-missed-new-members.md)
 - [A restarted registry member never got back in](registry-member-deaf-after-cold-start.md)
 - [A linearizable read could stop a registry member for ever](registry-read-barrier-deadlock.md)
 - [A node that was restarted under load stayed down](restarted-into-a-crowd.md) (not fixed)
+- [One oversized admin request unseated every registry leader in turn](request-larger-than-a-log-entry.md)
 - [Two replicas disagreed about an event's time](restamped-in-place.md)
 - [A change of retention that the replicas never heard of](retention-nobody-hears-of.md)
 - [A leader retired before it had proven itself](retired-before-it-was-proven.md)
 - [Retries kept a cluster down, and spread one node's trouble to all](retries-keep-a-cluster-down.md)
-- [A salvage can bring back a history that an earlier recovery gave up](salvage-of-an-abandoned-history.md) (not fixed)
+- [A salvage could bring back a history that an earlier recovery gave up](salvage-of-an-abandoned-history.md)
+- [A recovery preferred an unacknowledged tail, and used positions again](recovery-chose-badly.md)
+- [Two starts on unmounted volumes lost replicated streams](unmounted-volume-retires-its-node.md)
+- [A restarted node waited for registry members that had been replaced](restart-forgets-the-registry.md)
 - [A busy node's HTTP answer looked like the end of the stream](short-answer-in-a-crowd.md)
 - [A shrink could keep the one damaged copy](shrinking-onto-damage.md)
 - [Readers over HTTP or gRPC could run a node out of memory](slow-tails-exhaust-the-heap.md)
@@ -44,3 +51,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A cluster that fell behind never came back](the-idle-leader.md)
 - [Truncating before position -1 deleted the whole stream](truncating-before-minus-one.md)
 - [An unproven node could be promoted to be the whole quorum](unproven-sole-target.md)
+- [Tails on upgraded streams waited behind streams that were down](upgraded-tails-go-silent.md)

@@ -227,6 +227,9 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         if (keeper != null) {
             keeper.recordChanged(record.retention());
         }
+        if (tails != null) {
+            tails.recordChanged(record);
+        }
         leaders.patrol.include(this);
         int preferred = record.quorum().get(0);
         boolean wasJoint = replica.state().promised().joint();
@@ -272,6 +275,10 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
             confirm();
         }
         if (canvass != null) {
+            Move stranded = canvass.isHopeless() ? move() : null;
+            if (stranded != null) {
+                stranded.abort("a member has crashed, and is yet to be vouched for");
+            }
             canvass.tick();
         } else if (election != null) {
             election.tick();

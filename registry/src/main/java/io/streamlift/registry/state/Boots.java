@@ -17,7 +17,6 @@ import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.work.JobBoard;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -29,8 +28,6 @@ final class Boots {
 
     /** A node's report of its traffic covers half a minute, so one in this many is enough to add up. */
     private static final int GROWTH_BEATS = 60;
-
-    private static final int MAX_LABEL_CHARS = 255;
 
     private final Tables tables;
     private final NodeTable nodes;
@@ -51,11 +48,6 @@ final class Boots {
                 "the data directory belongs to cluster " + boot.cluster() + ", but this registry is that of "
                         + cluster);
         require(!boot.name().isBlank(), "a node needs a name");
-        for (String label : List.of(boot.name(), boot.zone(), boot.address(), boot.http())) {
-            require(
-                    label.length() <= MAX_LABEL_CHARS,
-                    "a node's name, zone and addresses may have " + MAX_LABEL_CHARS + " characters each");
-        }
         NodeEntry node = nodes.withToken(boot.token());
         return node == null ? join(boot) : restart(node, boot);
     }
@@ -70,10 +62,40 @@ final class Boots {
             return new Unavailable("a node named '" + boot.name() + "' is running at " + predecessor.info.address()
                     + "; a new data directory takes over that name only once it has stopped");
         }
+        if (predecessor != null && !predecessor.isRetired()) {
+            requireDispensable(predecessor, boot.replacesLostDisk());
+        }
         NodeEntry node = nodes.add(boot.token(), boot.name());
         issueBoot(node, boot);
         roster.joined(node.id(), predecessor);
         return booted(node);
+    }
+
+    /**
+     * A retirement cannot be undone, and a new directory does not show that the old one is gone: its volume may only be
+     * unmounted. So the old id is retired unasked only if each of its streams has a majority up without it. That majority
+     * must be proven, since an unproven replica may lack events that only the old disk has.
+     */
+    private void requireDispensable(NodeEntry old, boolean replacesLostDisk) {
+        long dependent = tables.census.sum(shape -> shape.quorum().contains(old.id())
+                && (replacesLostDisk
+                        ? wouldLoseSecondDisk(shape.quorum(), old.id())
+                        : !shape.quorum()
+                                .majority(id -> id != old.id()
+                                        && nodes.isUp(id)
+                                        && nodes.get(id).health.isProven())));
+        require(
+                dependent == 0,
+                "this is not the data directory that node '" + old.name() + "' last ran on, and " + dependent
+                        + " streams have no majority up and proven without that one. If its volume is not mounted, mount it and"
+                        + " start again. If the disk is gone for good, "
+                        + (replacesLostDisk ? "" : "start once with --replace-lost-disk, or ")
+                        + "run `streamlift node retire " + old.name() + " --force` first");
+    }
+
+    /** Whether a quorum that is meant to survive a lost disk would be lost with this node, as others are retired already. */
+    private boolean wouldLoseSecondDisk(NodeList quorum, int node) {
+        return quorum.majority(id -> id != node) && nodes.wouldBeLostWith(quorum, node);
     }
 
     private RegistryReply restart(NodeEntry node, Boot boot) {

@@ -37,6 +37,7 @@ class SeedsTest {
                         "sim_retention_answers",
                         "sim_deletions_for_good",
                         "sim_space_checks",
+                        "sim_half_upgraded_drills",
                         "sim_proofs_checked",
                         "sim_failovers_when_safe",
                         "sim_failovers_when_healthy",
