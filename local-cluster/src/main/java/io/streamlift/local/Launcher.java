@@ -28,6 +28,13 @@ final class Launcher {
     private final ClusterOptions options;
     private final Keyring keyring;
 
+    /** The kinds of start, which differ in one option. */
+    enum Start {
+        FIRST,
+        LATER,
+        KEEPING_OLD_DISK
+    }
+
     Launcher(Layout layout, Keyring keyring) {
         this.keyring = keyring;
         this.layout = layout;
@@ -51,7 +58,7 @@ final class Launcher {
         return builder.start();
     }
 
-    Process launch(Layout.Entry entry, Path home, boolean createRegistry) throws IOException {
+    Process launch(Layout.Entry entry, Path home, Start start) throws IOException {
         // Native libraries are unpacked here, and a killed process leaves them behind.
         FileTrees.delete(home.resolve("tmp"));
         Files.createDirectories(home.resolve("tmp"));
@@ -66,7 +73,7 @@ final class Launcher {
         command.add(marker(home));
         command.addAll(javaFlags(entry, home));
         command.add(MAIN);
-        command.addAll(entry.registry() ? registryArguments(createRegistry) : nodeArguments(entry, home));
+        command.addAll(entry.registry() ? registryArguments(start == Start.FIRST) : nodeArguments(entry, home, start));
         command.addAll(List.of("--name", entry.name(), "--listen", entry.address(), "--http", entry.httpAddress()));
         command.addAll(List.of("--data-dir", home.resolve("data").toString(), "--registry", registryAddresses()));
         if (keyring.exists()) {
@@ -82,11 +89,13 @@ final class Launcher {
         return process;
     }
 
-    private List<String> nodeArguments(Layout.Entry entry, Path home) {
+    private List<String> nodeArguments(Layout.Entry entry, Path home, Start start) {
         List<String> arguments = new ArrayList<>(List.of("node", "run", "--zone", entry.zone()));
         arguments.addAll(List.of("--loops", Integer.toString(loops())));
         // A local cluster has no volumes to mount: a directory that is empty or old was made so on purpose.
-        arguments.add("--replace-lost-disk");
+        if (start != Start.KEEPING_OLD_DISK) {
+            arguments.add("--replace-lost-disk");
+        }
         // Nodes that are crowded together, or sized by a test, would spend more on warming up than on their work.
         if (options.loops() != 0 || cores() < (options.small() ? 1 : 2) * options.nodes()) {
             arguments.add("--no-warm-up");

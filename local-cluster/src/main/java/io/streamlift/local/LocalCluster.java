@@ -59,7 +59,7 @@ public final class LocalCluster implements AutoCloseable {
         layout.save(dir.toAbsolutePath());
         LocalCluster cluster = open(dir);
         try {
-            cluster.processes.forEach(process -> process.launch(true));
+            cluster.processes.forEach(process -> process.launch(Launcher.Start.FIRST));
             cluster.processes.forEach(LocalProcess::awaitServing);
             if (secured) {
                 cluster.keyring.makeToken(cluster.addresses());
@@ -222,10 +222,10 @@ public final class LocalCluster implements AutoCloseable {
         FileTrees.delete(dir);
     }
 
-    Process launch(Layout.Entry entry, Path home, boolean createRegistry) {
+    Process launch(Layout.Entry entry, Path home, Launcher.Start start) {
         try {
             Files.createDirectories(home);
-            Process process = new Launcher(layout, keyring).launch(entry, home, createRegistry);
+            Process process = new Launcher(layout, keyring).launch(entry, home, start);
             if (reaper != null) {
                 reaper.watch(process);
             }

@@ -100,7 +100,12 @@ public final class LocalProcess {
 
     /** As {@link #start}, without waiting. */
     public void launch() {
-        launch(false);
+        launch(Launcher.Start.LATER);
+    }
+
+    /** As {@link #launch}, but without {@code --replace-lost-disk}, as a node on a real machine starts. */
+    public void launchKeepingOldDisk() {
+        launch(Launcher.Start.KEEPING_OLD_DISK);
     }
 
     /** Throws, with the end of its log, if it exits or takes minutes. */
@@ -166,11 +171,11 @@ public final class LocalProcess {
         return name();
     }
 
-    synchronized void launch(boolean createRegistry) {
+    synchronized void launch(Launcher.Start start) {
         requireStopped();
         earlierCpuSeconds += currentCpuSeconds;
         currentCpuSeconds = 0;
-        Process process = cluster.launch(entry, home, createRegistry);
+        Process process = cluster.launch(entry, home, start);
         handle = process.toHandle();
         FileTrees.replace(home.resolve("pid"), process.pid() + "\n");
     }

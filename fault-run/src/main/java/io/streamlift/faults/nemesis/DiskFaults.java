@@ -71,12 +71,14 @@ final class DiskFaults {
 
     /**
      * Starts one or two members of a quorum on empty directories, as if their volumes had not been mounted, and then
-     * on their true disks. No disk is damaged, so the operator can salvage all that the mistake costs.
+     * on their true disks. That must lose nothing. If the operator wrongly gave {@code --replace-lost-disk}, it may lose
+     * streams at factor 1 or 2, and all of those must come back from the directories that were set aside.
      */
     void unmounted(SplittableRandom random) throws InterruptedException, IOException {
         List<LocalProcess> nodes = Stage.some(stage.busyQuorum(), 1 + random.nextInt(2), random);
+        boolean replace = random.nextBoolean();
         for (LocalProcess node : nodes) {
-            int id = harm(node);
+            int id = replace ? harm(node) : stage.operator.idOf(node.name());
             suspect.add(id);
             salvage.expectSetAside(id);
         }
@@ -86,7 +88,12 @@ final class DiskFaults {
             Files.move(node.dataDir(), copies.resolve("volume-" + node));
         }
         Thread.sleep(random.nextInt(3_000));
-        nodes.forEach(stage::launchAiling);
+        if (replace) {
+            nodes.forEach(stage::launchAiling);
+        } else {
+            stage.say("start " + nodes + " without --replace-lost-disk");
+            nodes.forEach(LocalProcess::launchKeepingOldDisk);
+        }
         Operator.within(
                 Duration.ofSeconds(12), () -> nodes.stream().allMatch(node -> !node.isRunning() || node.isServing()));
         for (LocalProcess node : nodes) {
