@@ -116,7 +116,7 @@ public final class FaultsCommand {
                     Duration.ofSeconds(Math.round(minutes * 60)),
                     streams,
                     rate,
-                    episodes != null ? episodes : List.of(Episode.values()),
+                    episodes != null ? episodes : Episode.fullDeck(),
                     !untimed,
                     extended);
             Access access = access();

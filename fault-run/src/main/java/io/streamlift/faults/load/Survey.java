@@ -120,7 +120,7 @@ public final class Survey implements AutoCloseable {
         Set<String> waited = new HashSet<>(before);
         waited.retainAll(after);
         reads.values().stream().filter(Survey::wasNotServed).forEach(read -> waited.add(read.stream()));
-        counted = Math.max(counted, operator.status().waiting());
+        counted = Math.min(counted, operator.status().waiting());
         recorder.add(new Entry.WaitingCount(recorder.now(), counted, waited.size()));
     }
 

@@ -1,5 +1,8 @@
 package io.streamlift.faults.nemesis;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /** The kinds of trouble. Each begins on a healthy cluster, and is healed before the next. */
 public enum Episode {
     CALM,
@@ -57,5 +60,12 @@ public enum Episode {
     /** Each member in turn, some on an empty disk. */
     ROLLING_REGISTRY_RESTART,
     /** One or two members of new names join, and as many old ones are removed. */
-    SWAP_REGISTRY_MEMBERS
+    SWAP_REGISTRY_MEMBERS;
+
+    /** Every episode, and those that lose a node's disk without warning twice. */
+    public static List<Episode> fullDeck() {
+        List<Episode> deck = new ArrayList<>(List.of(values()));
+        deck.addAll(List.of(EMPTY_DISK, OLD_DISK, SLIGHTLY_OLD_DISK, FLIPPED_BITS));
+        return deck;
+    }
 }

@@ -20,7 +20,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deals episodes from a shuffled deck, so that every kind comes up before any comes twice. The seed fixes their order,
+ * Deals episodes from a shuffled deck, and shuffles it again only when it is empty. The seed fixes their order,
  * victims and lengths; what the cluster is doing at that moment is left to chance.
  */
 public final class Nemesis {
