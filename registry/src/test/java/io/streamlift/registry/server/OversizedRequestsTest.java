@@ -60,7 +60,7 @@ class OversizedRequestsTest {
                 wave(WaveSpec.of(Selection.EVERYTHING, 1).withOnto(nCopies(MANY / 200, "n".repeat(200)))),
                 new AdminRequest.Drain(ID, text, 0),
                 new AdminRequest.Retire(text, true),
-                new AdminRequest.Recover(STREAM, 1, text),
+                new AdminRequest.Recover(STREAM, 1, text, 0, 0),
                 new AdminRequest.Explain(nCopies(RequestLimits.MAX_EXPLAINED + 1, STREAM)),
                 new NodeRequest.Lookup(nCopies(RequestLimits.MAX_STREAMS + 1, STREAM), true),
                 new AdminRequest.AddMember(text),
@@ -69,7 +69,7 @@ class OversizedRequestsTest {
                 new AdminRequest.CreateToken("app", grant, text),
                 new AdminRequest.CreateToken("app", List.of(new Grant(Right.READ, text)), ""),
                 new AdminRequest.CreateToken("app", nCopies(MANY / 200, new Grant(Right.READ, "p".repeat(200))), ""),
-                new NodeRequest.Boot(ID, ID, null, "n", text, "", "", 0, 0, false, 0),
+                new NodeRequest.Boot(ID, ID, null, "n", text, "", "", 0, 0, false, 0, false),
                 new NodeRequest.Heartbeat(
                         node, 1, nodes, false, true, NodeHealth.FINE, 0, 0, 0, 0, Traffic.NONE, Activity.NONE),
                 new NodeRequest.Change(node, List.of(new RecordChange.Plan(STREAM, 1, nodes))),
