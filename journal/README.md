@@ -58,6 +58,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Planted bugs, and a second look at the checker](planted-bugs.md)
 - [Closing the gaps that the review found](stricter-checks.md)
 - [Checking the promises from outside](fault-runs.md)
+- [An operator in the fault runs](fault-run-operator.md)
 - [The workload runner](workload-runner.md)
 
 ## Bugs

@@ -1,0 +1,71 @@
+# An operator in the fault runs
+
+## The problem
+
+Seven fault runs passed, or failed only on time, on code in which `safe-to-restart` could freeze 95% of the streams and lose acknowledged events.
+They could not have seen it. They never asked `safe-to-restart`, retired a node, recovered a stream or changed the registry's members, and they
+began each episode 1 to 3 s after their own idea of health. No run stepped a clock or timed a tail. And a third to over half of a run's streams
+ended as lost at factor 1 or 2, so the read-back never checked them.
+
+## Testing a status
+
+| option | what it showed |
+|---|---|
+| Time the ordinary load while the node is out, as AVAILABILITY does | It sees only streams that happen to get a request, and nothing in an untimed run. Kept, but not alone |
+| **Read the streams that the status spoke of, and keep the node out until they have answered** | A stream that needs the node fails however slow the machine is, and one that is only slow passes. Chosen |
+
+A survey comes after the timed part of an episode, so that its burst of reads does not slow the requests that are being timed. It records the claim beside
+the answer, and the checker compares them, so one check serves all six statuses.
+
+The background waves are held during a drain, a retirement, a recovery and a listing of waiting streams. A wave with fixed targets cannot run beside a rebalance, and a stream that is
+recovered just as a wave ends looks like one that the wave missed. They keep running during every restart.
+
+## What the new checks found on the old code
+
+All runs were of 4a5402f, on virtual machines of 8 cores, each made once. That `safe-to-restart` never passed beside factor-1 streams, so the operator took
+"0 have another member that is down or has only just restarted" for a yes. The clock's offset was put where `WallClock` read the system's.
+
+| seed | episodes | verdict |
+|---|---|---|
+| 200 | the six of SAFE, PROVEN and HEALTHY | SAFE broken 768 times in three episodes, PROVEN 46 times, AVAILABILITY 849 times. After `replace_disk`, P1 twice: an acknowledged event was gone and its position used again |
+| 201 | `waiting_streams` and four others | WAITING: 1,178 streams were counted while 2,024 waited |
+| 202 | `unmounted_volume` and four others | LOSS 11,414 times, at factor 3 |
+| 213 | both clock episodes, extended | P6 three times, after the clock had been corrected, and P8 six times |
+| 212 | both clock episodes and `kill_node` | Passed. Too few appends were retried across the failover, so the episodes now retry one for every steady stream |
+
+On the code with the first fixes they found that [`registry members` showed a member as up before it could vote](#registry-members).
+
+## Late tails need a crowd
+
+I expected a thousand waiting tails to hold up the upgraded ones, since the old client let 40 retries a second through. They did not: a tail is
+rationed only after a refusal or three failures, and nodes refuse only when more than ten thousand tails ask at once. With the old client:
+
+| tails, nodes | upgraded tails that failed or were over a second late |
+|---|---|
+| 6,000 on 6; 24,000 on 6 | none |
+| 72,000 on 4, the upgraded subscribed first | none at the first kill, since the client took them first |
+| 72,000 on 4, the upgraded subscribed last | 1,595 of 12,000. None with the fixed client |
+
+The default stays at 6,000, since at 72,000 every lost disk takes 15,000 streams to recover and the read-back covers 120,000. The last row is
+`faults run --seed 250 --minutes 1 --nodes 4 --streams 48000 --rate 1000 --episodes upgrade`. My first check missed those tails: they were idle, and gave up a
+second after the fault had ended. A tail that gives up is now timed from a deadline earlier.
+
+## Reading the streams back
+
+| option | why not, or why |
+|---|---|
+| Fewer waves to factor 1 and 2, or fewer harmed disks | That tests less |
+| `stream recover --empty-on` | The streams would no longer count as lost, and still none of their events would be checked |
+| Recover only from the directory that the node set aside | After `old_disk` that is minutes old, so most streams would come back short or not at all |
+| **Keep the disk that an episode takes out, and offer it with every set-aside directory** | Chosen. The command must pick the best copy, and every acknowledged event at factor 1 is read back |
+
+A recovery without a sound copy forks the history, as a rollback does. A stream that it shortens counts against the 10%, like one that is lost.
+Some disks are still destroyed, up to 6% of the streams, since "a lost stream stays lost" needs streams that do.
+
+RESULTS
+
+## My own mistakes
+
+- The timing of tails failed a secured run on the tail of a token that the run had revoked on purpose. Only the load's own clients are timed now.
+- The check of an operator's wave asked for 1,000 records one after another, which kept a node down for 30 s, past the grace period. Repair had then
+  emptied it before the survey began. The records are now asked for at once.
