@@ -60,7 +60,7 @@ second after the fault had ended. A tail that gives up is now timed from a deadl
 | **Keep the disk that an episode takes out, and offer it with every set-aside directory** | Chosen. The command must pick the best copy, and every acknowledged event at factor 1 is read back |
 
 A recovery without a sound copy forks the history, as a rollback does. A stream that it shortens counts against the 10%, like one that is lost.
-Some disks are still destroyed, up to 6% of the streams, since "a lost stream stays lost" needs streams that do.
+Some disks are still destroyed, up to 8% of the streams, since "a lost stream stays lost" needs streams that do.
 
 RESULTS
 

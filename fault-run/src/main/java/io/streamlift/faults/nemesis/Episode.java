@@ -62,10 +62,12 @@ public enum Episode {
     /** One or two members of new names join, and as many old ones are removed. */
     SWAP_REGISTRY_MEMBERS;
 
-    /** Every episode, and those that lose a node's disk without warning twice. */
+    /** Every episode, and those that lose a node's disk without warning three times. */
     public static List<Episode> fullDeck() {
         List<Episode> deck = new ArrayList<>(List.of(values()));
-        deck.addAll(List.of(EMPTY_DISK, OLD_DISK, SLIGHTLY_OLD_DISK, FLIPPED_BITS));
+        List<Episode> disks = List.of(EMPTY_DISK, OLD_DISK, SLIGHTLY_OLD_DISK, FLIPPED_BITS);
+        deck.addAll(disks);
+        deck.addAll(disks);
         return deck;
     }
 }

@@ -30,7 +30,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 final class Salvage {
     /** The share of its streams that a run gives up for good, to see that a lost stream stays lost. */
-    private static final double SPARE = 0.06;
+    private static final double SPARE = 0.08;
 
     private static final JsonMapper JSON = new JsonMapper();
 
