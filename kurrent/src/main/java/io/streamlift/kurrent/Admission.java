@@ -20,13 +20,11 @@ final class Admission implements Receiver {
     private boolean sentAll;
     private @Nullable Receiver method;
 
-    Admission(Call call, Doorkeeper doorkeeper, Function<Optional<Pass>, Receiver> start) {
+    Admission(Call call, CompletableFuture<Optional<Pass>> caller, Function<Optional<Pass>, Receiver> start) {
         this.call = call;
-        CompletableFuture<Optional<Pass>> identified = doorkeeper
-                .identify(call.header("authorization"))
-                .exceptionally(unsure -> {
-                    throw Problem.refused(String.valueOf(Problem.cause(unsure).getMessage()));
-                });
+        CompletableFuture<Optional<Pass>> identified = caller.exceptionally(unsure -> {
+            throw Problem.refused(String.valueOf(Problem.cause(unsure).getMessage()));
+        });
         Problem.orElse(call, identified, pass -> {
             pass.ifPresent(this::watch);
             handOver(start.apply(pass));
@@ -40,7 +38,6 @@ final class Admission implements Receiver {
         } else {
             early.add(encoded);
             call.hold(MESSAGE_OVERHEAD_BYTES + encoded.length);
-            call.setReading(false);
         }
     }
 
@@ -57,7 +54,6 @@ final class Admission implements Receiver {
     }
 
     private void handOver(Receiver started) {
-        call.setReading(true);
         try {
             while (!early.isEmpty() && !call.hasEnded()) {
                 call.release(MESSAGE_OVERHEAD_BYTES + early.element().length);

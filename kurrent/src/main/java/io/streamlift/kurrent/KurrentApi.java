@@ -12,18 +12,18 @@ import io.streamlift.kurrent.schema.Features;
 import io.streamlift.kurrent.schema.Nothing;
 import io.streamlift.kurrent.schema.ReadRequest;
 import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.budget.Budget;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** The methods that a node serves. */
 public final class KurrentApi {
-    private static final long MAX_HELD_BYTES = 64 << 20;
-
     /** Clients choose their behaviour by this. It is the first long-term release to tell a subscriber "caught up". */
     private static final String LIKE_VERSION = "23.10.0";
 
@@ -38,7 +38,7 @@ public final class KurrentApi {
     private final Supplier<StreamliftClient> client;
     private final BooleanSupplier serving;
     private final Map<String, Method> methods = new TreeMap<>();
-    private final GrpcServer server = new GrpcServer(this::start, MAX_HELD_BYTES);
+    private final GrpcServer server = new GrpcServer(this::start);
 
     /**
      * @param url at which clients reach this node, as the registry has it
@@ -67,9 +67,9 @@ public final class KurrentApi {
                 (call, _) -> new OneMessage<>(Nothing.parser(), _ -> call.finish(features())));
     }
 
-    /** Takes over a connection whose next bytes are HTTP/2's preface. */
-    public void adopt(ChannelPipeline connection) {
-        server.adopt(connection);
+    /** Takes over a connection whose next bytes are HTTP/2's preface, with its share of the port's connections. */
+    public void adopt(ChannelPipeline connection, Budget.Share slot) {
+        server.adopt(connection, slot);
     }
 
     public int openCalls() {
@@ -95,7 +95,11 @@ public final class KurrentApi {
         if (!serving.getAsBoolean()) {
             throw new CallException(Status.UNAVAILABLE, "this node is starting or stopping");
         }
-        return new Admission(call, doorkeeper, pass -> method.start(call, pass));
+        CompletableFuture<Optional<Pass>> caller = doorkeeper.identify(call.header("authorization"));
+        if (call.path().startsWith(STREAMS)) {
+            var _ = caller.thenAccept(pass -> pass.ifPresent(known -> call.identify(known::identity)));
+        }
+        return new Admission(call, caller, pass -> method.start(call, pass));
     }
 
     private static void read(Call call, Streams streams, ReadRequest.Query query) {

@@ -22,6 +22,8 @@ import io.streamlift.kurrent.schema.ReadRequest;
 import io.streamlift.kurrent.schema.Target;
 import io.streamlift.kurrent.schema.Time;
 import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.budget.Budget;
+import java.net.SocketAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -112,6 +114,11 @@ class GrpcFuzzTest {
             }
 
             @Override
+            public Object identity(SocketAddress from) {
+                return this;
+            }
+
+            @Override
             public Runnable onRevoked(Runnable action) {
                 return () -> {};
             }
@@ -121,7 +128,7 @@ class GrpcFuzzTest {
         // Netty tells a server from a client by the parent.
         EmbeddedChannel channel =
                 new EmbeddedChannel(new LocalServerChannel(), DefaultChannelId.newInstance(), true, false);
-        api.adopt(channel.pipeline());
+        api.adopt(channel.pipeline(), new Budget(1).open(() -> {}));
         ByteBuf sent = Unpooled.buffer();
         sent.writeCharSequence("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", ISO_8859_1);
         frame(sent, SETTINGS, 0, new byte[0]);

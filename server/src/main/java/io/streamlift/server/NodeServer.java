@@ -176,7 +176,7 @@ public final class NodeServer {
 
     private NodeMetrics stats() {
         Map<String, Long> stats = new TreeMap<>(node.stats().snapshot());
-        stats.put("connections", (long) port.connections());
+        stats.put("connections", port.connections());
         if (options.tls() != null) {
             stats.put(
                     "certificate_expiry_timestamp_seconds",

@@ -1,58 +1,87 @@
 package io.streamlift.server;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.tls.Tls;
 import io.streamlift.registry.server.RegistryServer;
+import io.streamlift.server.access.Gate;
+import io.streamlift.server.http.HttpPort;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Executors;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
 
 /** {@code GET /healthz} of a registry member: 200 once it votes, and until then 503 with what it is waiting for. */
-public final class RegistryHealth {
+public final class RegistryHealth extends SimpleChannelInboundHandler<HttpObject> {
     private static final JsonFactory JSON = new JsonFactory();
 
-    private RegistryHealth() {}
+    /** Each is closed after one answer, so the oldest is the one that gives way. */
+    private static final int MAX_CONNECTIONS = 256;
 
-    /** Serves until the process ends. */
-    public static void serve(InetSocketAddress address, @Nullable Tls tls, RegistryServer member) throws IOException {
-        HttpServer server;
-        try {
-            server = tls == null ? HttpServer.create(address, 0) : secured(address, tls);
-        } catch (IOException e) {
-            throw new IOException("cannot listen for HTTP on " + address + ": " + e.getMessage(), e);
-        }
-        server.createContext("/healthz", exchange -> answer(exchange, member));
-        server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-        server.start();
+    private final RegistryServer member;
+    private boolean answered;
+
+    private RegistryHealth(RegistryServer member) {
+        this.member = member;
     }
 
-    private static HttpServer secured(InetSocketAddress address, Tls tls) throws IOException {
-        HttpsServer server = HttpsServer.create(address, 0);
-        server.setHttpsConfigurator(new HttpsConfigurator(tls.context()));
-        return server;
+    /** Serves until the process ends, or throws {@link IllegalStateException}. */
+    public static void serve(InetSocketAddress address, @Nullable Tls tls, RegistryServer member) {
+        var _ = new HttpPort(
+                address,
+                Optional.ofNullable(tls).map(Gate::publicTlsOf),
+                1,
+                new Budget(MAX_CONNECTIONS),
+                (pipeline, _) -> pipeline.addLast(HttpPort.newCodec(), new RegistryHealth(member)));
     }
 
-    private static void answer(HttpExchange exchange, RegistryServer member) throws IOException {
-        try (exchange) {
-            String obstacle = member.obstacle();
-            ByteArrayOutputStream body = new ByteArrayOutputStream();
-            try (JsonGenerator out = JSON.createGenerator(ObjectWriteContext.empty(), body)) {
-                out.writeStartObject();
-                out.writeBooleanProperty("leader", member.isLeader());
-                out.writeStringProperty("obstacle", obstacle);
-                out.writeEndObject();
-            }
-            exchange.getResponseHeaders().set("Content-Type", "application/json");
-            exchange.sendResponseHeaders(obstacle.isEmpty() ? 200 : 503, body.size());
-            body.writeTo(exchange.getResponseBody());
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+        if (part instanceof HttpRequest request && !answered) {
+            answered = true;
+            FullHttpResponse response = request.uri().startsWith("/healthz")
+                    ? health()
+                    : new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.NOT_FOUND);
+            response.headers()
+                    .setInt(HttpHeaderNames.CONTENT_LENGTH, response.content().readableBytes())
+                    .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+            var _ = context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
         }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        var _ = context.close();
+    }
+
+    private FullHttpResponse health() {
+        String obstacle = member.obstacle();
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        try (JsonGenerator out = JSON.createGenerator(ObjectWriteContext.empty(), body)) {
+            out.writeStartObject();
+            out.writeBooleanProperty("leader", member.isLeader());
+            out.writeStringProperty("obstacle", obstacle);
+            out.writeEndObject();
+        }
+        FullHttpResponse response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1,
+                obstacle.isEmpty() ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
+                Unpooled.wrappedBuffer(body.toByteArray()));
+        response.headers().set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
+        return response;
     }
 }

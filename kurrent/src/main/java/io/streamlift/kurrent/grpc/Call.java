@@ -6,26 +6,32 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.streamlift.protocol.budget.Budget;
+import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One call, as the method that serves it sees it. Once it has ended, whatever is sent to it is dropped. */
 public final class Call {
     private final Channel stream;
     private final Http2Headers headers;
-    private final Memory.Account account;
+    private final Shares shares;
     private boolean opened;
     private boolean ended;
     private boolean reading = true;
 
-    Call(Channel stream, Http2Headers headers, Memory.Account account) {
+    /** What a call is charged for: its connection, its place among the node's calls, and its bytes. */
+    record Shares(Budget.Share connection, Budget.Share slot, Budget.Share memory) {}
+
+    Call(Channel stream, Http2Headers headers, Shares shares) {
         this.stream = stream;
         this.headers = headers;
-        this.account = account;
+        this.shares = shares;
     }
 
     /** {@code /service/method}. */
@@ -45,7 +51,15 @@ public final class Call {
                 .map(Headers::timeout);
     }
 
-    /** The call's thread. Others may use only this method and {@link #hold}. */
+    /** Charges the call and its connection to the identity that the function gives for the caller's address. */
+    public void identify(Function<SocketAddress, Object> identityOf) {
+        Object identity = identityOf.apply(stream.remoteAddress());
+        shares.connection().identify(identity);
+        shares.slot().identify(identity);
+        shares.memory().identify(identity);
+    }
+
+    /** The call's thread. Others may use only this method, {@link #identify} and {@link #hold}. */
     public Executor thread() {
         return stream.eventLoop();
     }
@@ -62,14 +76,18 @@ public final class Call {
         int bytes = messages.stream()
                 .mapToInt(message -> Deframer.PREFIX_BYTES + message.getSerializedSize())
                 .sum();
+        if (!hold(bytes)) {
+            return;
+        }
         ByteBuffer framed = ByteBuffer.allocate(bytes);
         messages.forEach(message ->
                 framed.put((byte) 0).putInt(message.getSerializedSize()).put(message.toByteArray()));
-        account.hold(bytes);
         var _ = stream.writeAndFlush(new DefaultHttp2DataFrame(Unpooled.wrappedBuffer(framed.array())))
                 .addListener(write -> {
-                    account.release(bytes);
+                    release(bytes);
                     if (write.isSuccess()) {
+                        shares.connection().touch();
+                        shares.slot().touch();
                         // Later, because this is inside a flush, and what it runs may send.
                         thread().execute(sent);
                     }
@@ -95,7 +113,7 @@ public final class Call {
     }
 
     public boolean hasEnded() {
-        return ended || account.isClosed() || !stream.isActive();
+        return ended || shares.memory().isClosed() || shares.slot().isClosed() || !stream.isActive();
     }
 
     /** Runs the action when both sides have ended the call, or either has broken it off. */
@@ -114,13 +132,13 @@ public final class Call {
         }
     }
 
-    /** Counts bytes that the method keeps for this call against the node's bound. */
-    public void hold(long bytes) {
-        account.hold(bytes);
+    /** Counts bytes that the method keeps for this call against the node's budget. False if that ends the call. */
+    public boolean hold(long bytes) {
+        return shares.memory().hold(bytes);
     }
 
     public void release(long bytes) {
-        account.release(bytes);
+        shares.memory().release(bytes);
     }
 
     private void end(@Nullable CallException failure) {

@@ -9,30 +9,35 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
-import io.netty.handler.codec.http2.DefaultHttp2ResetFrame;
 import io.netty.handler.codec.http2.Http2DataFrame;
-import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2HeadersFrame;
 import io.netty.handler.codec.http2.Http2StreamFrame;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one HTTP/2 stream into a call. What the caller sends after the call has ended is read and dropped. */
 final class CallHandler extends SimpleChannelInboundHandler<Http2StreamFrame> {
+    /** The headers of an ordinary call fit in this, and are paid for by the limit on calls. */
+    private static final int FREE_HEADER_BYTES = 2 << 10;
+
+    /** Roughly what the heap spends on a header beside its text. */
+    private static final int HEADER_OVERHEAD_BYTES = 96;
+
     private final Channel stream;
     private final Function<Call, Receiver> methods;
-    private final Memory.Account account;
+    private final Call.Shares shares;
     private final Deframer deframer;
     private boolean begun;
     private @Nullable Call call;
     private @Nullable Receiver receiver;
 
-    CallHandler(Channel stream, Function<Call, Receiver> methods, Memory memory) {
+    CallHandler(Channel stream, Function<Call, Receiver> methods, Call.Shares shares) {
         this.stream = stream;
         this.methods = methods;
-        this.account = memory.open(() -> stream.eventLoop().execute(this::evict));
-        this.deframer = new Deframer(account);
+        this.shares = shares;
+        this.deframer = new Deframer(shares.memory());
     }
 
     @Override
@@ -55,7 +60,8 @@ final class CallHandler extends SimpleChannelInboundHandler<Http2StreamFrame> {
 
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
-        account.close();
+        shares.slot().close();
+        shares.memory().close();
     }
 
     @Override
@@ -66,7 +72,8 @@ final class CallHandler extends SimpleChannelInboundHandler<Http2StreamFrame> {
     private void begin(Http2Headers headers) {
         begun = true;
         if (headers.get("content-type", "").toString().startsWith(Headers.CONTENT_TYPE)) {
-            call = new Call(stream, headers, account);
+            call = new Call(stream, headers, shares);
+            call.hold(Math.max(0, heapBytes(headers) - FREE_HEADER_BYTES));
             receiver = methods.apply(call);
         } else {
             // Only gRPC is served over HTTP/2, and a plain client would take the 200 of a failed call for success.
@@ -91,8 +98,13 @@ final class CallHandler extends SimpleChannelInboundHandler<Http2StreamFrame> {
         }
     }
 
-    /** Trailers would wait behind what the caller has not read. A reset frees it, and reads as RESOURCE_EXHAUSTED. */
-    private void evict() {
-        var _ = stream.writeAndFlush(new DefaultHttp2ResetFrame(Http2Error.ENHANCE_YOUR_CALM));
+    private static long heapBytes(Http2Headers headers) {
+        long bytes = 0;
+        for (Map.Entry<CharSequence, CharSequence> header : headers) {
+            bytes += HEADER_OVERHEAD_BYTES
+                    + header.getKey().length()
+                    + header.getValue().length();
+        }
+        return bytes;
     }
 }

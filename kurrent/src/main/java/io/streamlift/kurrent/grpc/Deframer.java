@@ -2,6 +2,7 @@ package io.streamlift.kurrent.grpc;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.buffer.ByteBuf;
+import io.streamlift.protocol.budget.Budget;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
@@ -15,13 +16,13 @@ final class Deframer {
 
     private static final byte[] EMPTY = {};
 
-    private final Memory.Account account;
+    private final Budget.Share memory;
     private final ByteBuffer prefix = ByteBuffer.allocate(PREFIX_BYTES);
     private byte[] message = EMPTY;
     private int filled;
 
-    Deframer(Memory.Account account) {
-        this.account = account;
+    Deframer(Budget.Share memory) {
+        this.memory = memory;
     }
 
     /** Takes bytes up to the end of one message at most, and hands that on if it is whole. */
@@ -37,7 +38,9 @@ final class Deframer {
         if (filled + count > message.length) {
             // Grown as bytes arrive, since a declared length costs the caller nothing.
             int capacity = Math.min(length, 2 * (filled + count));
-            account.hold(capacity - message.length);
+            if (!memory.hold(capacity - message.length)) {
+                return;
+            }
             message = Arrays.copyOf(message, capacity);
         }
         in.readBytes(message, filled, count);
@@ -54,7 +57,7 @@ final class Deframer {
     }
 
     void reset() {
-        account.release(message.length);
+        memory.release(message.length);
         message = EMPTY;
         filled = 0;
         prefix.clear();

@@ -6,7 +6,9 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http2.DefaultHttp2PingFrame;
+import io.netty.handler.codec.http2.DefaultHttp2ResetFrame;
 import io.netty.handler.codec.http2.DefaultHttp2WindowUpdateFrame;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2FrameCodec;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
@@ -14,6 +16,8 @@ import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.ReferenceCountUtil;
+import io.streamlift.protocol.budget.Budget;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -27,12 +31,16 @@ public final class GrpcServer {
     private static final int MAX_CALLS_A_CONNECTION = 10_000;
 
     private static final int MAX_CALLS = 20_000;
+    private static final int HEAP_BYTES_A_CALL = 24 << 10;
 
-    /** A refused call keeps its memory until the caller ends it too, which a stranger need never do. */
-    private static final int MAX_CALLS_WITH_REFUSED = 25_000;
+    /** While evictions lag behind, a connection that opens more calls than this is closed. */
+    private static final int EXCESS_CALLS_A_CONNECTION = 8;
 
-    /** Beyond that, a connection with more refused calls than this is closed. */
-    private static final int REFUSED_A_CONNECTION = 8;
+    /** An evicted call is freed only when its reset has been written, which a caller that does not read can prevent. */
+    private static final int RESET_SECONDS = 5;
+
+    /** Flow control keeps what is unsent below this, unless the caller provokes frames that it does not govern. */
+    private static final int FREE_UNSENT_BYTES = 64 << 10;
 
     private static final int CALL_WINDOW_BYTES = 256 << 10;
 
@@ -43,17 +51,25 @@ public final class GrpcServer {
     private static final int RESET_WINDOW_SECONDS = 10;
 
     private final Function<Call, Receiver> methods;
-    private final Memory memory;
+    private final Budget slots;
+    private final Budget memory;
+
+    /** Counts evicted calls too, until they are gone. */
     private final AtomicInteger calls = new AtomicInteger();
 
     /** {@code methods} starts serving a call, or throws {@link CallException}. */
-    public GrpcServer(Function<Call, Receiver> methods, long maxHeldBytes) {
+    public GrpcServer(Function<Call, Receiver> methods) {
+        this(methods, Budget.ofHeap(HEAP_BYTES_A_CALL, 1, MAX_CALLS), Budget.ofHeap(8, 20 << 20, 128 << 20));
+    }
+
+    GrpcServer(Function<Call, Receiver> methods, Budget slots, Budget memory) {
         this.methods = methods;
-        this.memory = new Memory(maxHeldBytes);
+        this.slots = slots;
+        this.memory = memory;
     }
 
     /** Takes over a connection whose next bytes are HTTP/2's preface. Pings are answered however often they come. */
-    public void adopt(ChannelPipeline connection) {
+    public void adopt(ChannelPipeline connection, Budget.Share connectionSlot) {
         // Netty's own limit on resets would cut off a client that cancels a few hundred subscriptions together.
         Http2FrameCodec codec = Http2FrameCodecBuilder.forServer()
                 .initialSettings(Http2Settings.defaultSettings()
@@ -63,7 +79,7 @@ public final class GrpcServer {
                 .encoderEnforceMaxRstFramesPerWindow(MAX_CALLS_A_CONNECTION, RESET_WINDOW_SECONDS)
                 .gracefulShutdownTimeoutMillis(0)
                 .build();
-        AtomicInteger refused = new AtomicInteger();
+        AtomicInteger excess = new AtomicInteger();
         connection.addLast(
                 new LateFlush(),
                 new IdleStateHandler(SILENCE_SECONDS, 0, 0),
@@ -71,10 +87,10 @@ public final class GrpcServer {
                 new Http2MultiplexHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel stream) {
-                        accept(stream, refused);
+                        accept(stream, connectionSlot, excess);
                     }
                 }),
-                new Watch());
+                new Watch(connection.channel(), memory, connectionSlot));
         var _ = connection.writeAndFlush(new DefaultHttp2WindowUpdateFrame(CONNECTION_WINDOW_BYTES));
     }
 
@@ -83,29 +99,84 @@ public final class GrpcServer {
     }
 
     public long heldBytes() {
-        return memory.heldBytes();
+        return memory.used();
     }
 
-    private void accept(Channel stream, AtomicInteger refusedHere) {
-        int open = calls.incrementAndGet();
-        boolean room = open <= MAX_CALLS;
+    private void accept(Channel stream, Budget.Share connectionSlot, AtomicInteger excessHere) {
+        calls.incrementAndGet();
         var _ = stream.closeFuture().addListener(_ -> calls.decrementAndGet());
-        if (!room) {
-            var _ = stream.closeFuture().addListener(_ -> refusedHere.decrementAndGet());
-            if (refusedHere.incrementAndGet() > REFUSED_A_CONNECTION && open > MAX_CALLS_WITH_REFUSED) {
-                // Not through the codec, which would first wait to write its farewell to a caller that may not read.
-                var _ = stream.parent().pipeline().firstContext().close();
+        if (evictionsLag()) {
+            var _ = stream.closeFuture().addListener(_ -> excessHere.decrementAndGet());
+            if (excessHere.incrementAndGet() > EXCESS_CALLS_A_CONNECTION) {
+                disconnect(stream.parent());
             }
         }
-        stream.pipeline().addLast(new CallHandler(stream, room ? methods : GrpcServer::refuse, memory));
+        if (!stream.parent().isActive()) {
+            // The codec goes on with the input that it has read, which may open thousands of calls more.
+            var _ = stream.close();
+            return;
+        }
+        Runnable evict = () -> stream.eventLoop().execute(() -> evict(stream));
+        Call.Shares shares = new Call.Shares(connectionSlot, slots.open(evict), memory.open(evict));
+        stream.pipeline().addLast(new CallHandler(stream, methods, shares));
+        shares.slot().hold(1);
     }
 
-    private static Receiver refuse(Call call) {
-        throw new CallException(Status.RESOURCE_EXHAUSTED, "this node serves " + MAX_CALLS + " calls already");
+    private boolean evictionsLag() {
+        return calls.get() > slots.capacity() + slots.capacity() / 4;
     }
 
-    /** Pings a client that has gone silent, and closes the connection if it stays so or breaks the protocol. */
+    /** Trailers would wait behind what the caller has not read. A reset does not, and reads as RESOURCE_EXHAUSTED. */
+    private void evict(Channel stream) {
+        if (!stream.isOpen()) {
+            return;
+        }
+        boolean hopeless = evictionsLag() && !stream.parent().isWritable();
+        var deadline = stream.eventLoop()
+                .schedule(() -> disconnect(stream.parent()), hopeless ? 0 : RESET_SECONDS, TimeUnit.SECONDS);
+        var _ = stream.closeFuture().addListener(_ -> deadline.cancel(false));
+        var _ = stream.writeAndFlush(new DefaultHttp2ResetFrame(Http2Error.ENHANCE_YOUR_CALM));
+    }
+
+    /** Not through the codec, which would first wait to write its farewell to a caller that may not read. */
+    private static void disconnect(Channel connection) {
+        if (connection.isOpen()) {
+            var _ = connection.pipeline().firstContext().close();
+        }
+    }
+
+    /**
+     * Pings a client that has gone silent, and closes the connection if it stays so or breaks the protocol. It also
+     * charges the connection for frames that flow control does not govern, such as answers to pings, if they pile up.
+     */
     private static final class Watch extends ChannelInboundHandlerAdapter {
+        private final Budget.Share unsent;
+        private final Budget.Share connectionSlot;
+        private long chargedBytes;
+
+        Watch(Channel connection, Budget memory, Budget.Share connectionSlot) {
+            this.connectionSlot = connectionSlot;
+            unsent = memory.open(() -> connection.eventLoop().execute(() -> disconnect(connection)));
+            var _ = connection.closeFuture().addListener(_ -> unsent.close());
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            long moreBytes = context.channel().bytesBeforeWritable() - FREE_UNSENT_BYTES - chargedBytes;
+            if (moreBytes > 0 && context.channel().isActive()) {
+                chargedBytes += moreBytes;
+                unsent.identifyAs(connectionSlot).hold(moreBytes);
+            }
+        }
+
+        @Override
+        public void channelWritabilityChanged(ChannelHandlerContext context) {
+            if (context.channel().isWritable()) {
+                unsent.release(chargedBytes);
+                chargedBytes = 0;
+            }
+        }
+
         @Override
         public void channelRead(ChannelHandlerContext context, Object settingsOrPing) {
             ReferenceCountUtil.release(settingsOrPing);

@@ -26,6 +26,7 @@ import io.netty.handler.codec.http2.Http2FrameStream;
 import io.netty.handler.codec.http2.Http2HeadersFrame;
 import io.netty.handler.codec.http2.Http2SettingsFrame;
 import io.netty.util.ReferenceCountUtil;
+import io.streamlift.protocol.budget.Budget;
 import java.io.ByteArrayOutputStream;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
@@ -62,11 +63,12 @@ class BacklogTest {
                         call.thread().execute(() -> waiting.forEach(BacklogTest::answer));
                     }
                 }),
-                64 << 20);
+                new Budget(CALLS),
+                new Budget(64 << 20));
         Channel port = new ServerBootstrap()
                 .group(loop)
                 .channel(NioServerSocketChannel.class)
-                .childHandler(initializer(channel -> server.adopt(channel.pipeline())))
+                .childHandler(initializer(channel -> server.adopt(channel.pipeline(), new Budget(1).open(() -> {}))))
                 .bind(InetAddress.getLoopbackAddress(), 0)
                 .sync()
                 .channel();

@@ -8,6 +8,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
+import io.streamlift.protocol.budget.Budget;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,8 @@ class GrpcServerTest {
             _ -> {
                 throw new CallException(Status.UNAUTHENTICATED, "no token");
             },
-            1 << 20);
+            new Budget(20_000),
+            new Budget(1 << 20));
 
     @Test
     void strangersWhoNeverEndTheirCallsCannotOpenThemWithoutLimit() {
@@ -40,7 +42,7 @@ class GrpcServerTest {
 
     private EmbeddedChannel connectAndCall(int calls) {
         EmbeddedChannel connection = new EmbeddedChannel();
-        server.adopt(connection.pipeline());
+        server.adopt(connection.pipeline(), new Budget(1).open(() -> {}));
         connection.writeInbound(Http2CodecUtil.connectionPrefaceBuf(), frame(Http2FrameTypes.SETTINGS, 0, 0));
         // Stream 1 is left out: on a channel that no listener accepted, Netty takes it for an upgrade.
         for (int call = 0; call < calls && connection.isOpen(); call++) {

@@ -41,6 +41,11 @@ public final class FrameReader {
         return bytes;
     }
 
+    /** The memory held for an unfinished frame. */
+    public int heldBytes() {
+        return payload == null ? 0 : payload.length;
+    }
+
     private byte[] roomFor(int needed, int length) {
         if (payload != null && payload.length >= needed) {
             return payload;

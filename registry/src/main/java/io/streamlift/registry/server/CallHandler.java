@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslHandler;
+import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.tls.Role;
@@ -13,29 +14,47 @@ import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.FrameHandler;
+import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
-/** The serving end of one connection. It stops reading while the caller does not read, or has too many calls open. */
+/**
+ * The serving end of one connection. It stops reading while the caller does not read, or has too many calls open, and
+ * it closes if it is evicted from the port's connections or memory.
+ */
 final class CallHandler extends FrameHandler {
     private static final int MAX_OPEN = 4096;
     private static final long GREETING_SECONDS = 10;
 
     private final Function<Call, CompletableFuture<Answer>> service;
     private final boolean secured;
+    private final Budget.Share slot;
+    private final Budget.Share held;
+    private long heldBytes;
     private boolean mayActAsMember;
     private int open;
 
-    CallHandler(Function<Call, CompletableFuture<Answer>> service, boolean secured) {
+    CallHandler(
+            Channel channel,
+            Function<Call, CompletableFuture<Answer>> service,
+            boolean secured,
+            Budget connections,
+            Budget memory) {
         this.secured = secured;
         this.service = service;
+        Runnable evict = () -> channel.eventLoop().execute(() -> {
+            complain(channel, "this member needs the room for other callers");
+            var _ = channel.close();
+        });
+        slot = connections.open(evict);
+        held = memory.open(evict);
     }
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        var _ = context.executor()
+        var deadline = context.executor()
                 .schedule(
                         () -> {
                             if (!isGreeted()) {
@@ -44,6 +63,12 @@ final class CallHandler extends FrameHandler {
                         },
                         GREETING_SECONDS,
                         TimeUnit.SECONDS);
+        var _ = context.channel().closeFuture().addListener(_ -> {
+            deadline.cancel(false);
+            slot.close();
+            held.close();
+        });
+        slot.hold(1);
     }
 
     /** The cluster is checked call by call, since a node learns it only from its first boot. */
@@ -59,6 +84,9 @@ final class CallHandler extends FrameHandler {
                         ? hello.answer(hello.cluster(), NodeList.NOBODY)
                         : Hello.Reply.refuse("this is a member of the registry; clients connect to nodes");
         var _ = channel.writeAndFlush(greeting(reply.encode()));
+        if (reply.accepted() && channel.remoteAddress() instanceof InetSocketAddress remote) {
+            held.identifyAs(slot.identify(remote.getAddress()));
+        }
         return reply.accepted();
     }
 
@@ -70,8 +98,14 @@ final class CallHandler extends FrameHandler {
             throw new MalformedException("only a member of the registry may make that call");
         }
         open++;
+        slot.touch();
         throttle(channel);
         var _ = service.apply(call).thenAcceptAsync(answer -> send(channel, number, answer), channel.eventLoop());
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        charge(context.channel());
     }
 
     @Override
@@ -95,5 +129,16 @@ final class CallHandler extends FrameHandler {
 
     private void throttle(Channel channel) {
         channel.config().setAutoRead(open < MAX_OPEN && channel.isWritable());
+        charge(channel);
+    }
+
+    private void charge(Channel channel) {
+        long bytes = unfinishedBytes() + (channel.isActive() ? channel.bytesBeforeWritable() : 0);
+        if (bytes > heldBytes) {
+            held.hold(bytes - heldBytes);
+        } else if (bytes < heldBytes) {
+            held.release(heldBytes - bytes);
+        }
+        heldBytes = bytes;
     }
 }

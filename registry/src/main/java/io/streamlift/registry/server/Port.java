@@ -9,6 +9,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
+import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.tls.Tls;
 import io.streamlift.registry.wire.Addresses;
 import io.streamlift.registry.wire.Answer;
@@ -22,6 +23,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The member's one listening socket, for nodes and other members alike. */
 final class Port implements AutoCloseable {
+    /** Leaves room for RocksDB and the log under a usual limit of 20,000 open files. */
+    private static final int MAX_CONNECTIONS = 16_000;
+
+    private static final int HEAP_BYTES_A_CONNECTION = 64 << 10;
+
+    private final Budget connections = Budget.ofHeap(HEAP_BYTES_A_CONNECTION, 1, MAX_CONNECTIONS);
+
+    /** Unfinished frames and unsent answers. */
+    private final Budget memory = Budget.ofHeap(4, 64 << 20, Long.MAX_VALUE);
+
     private final Channel listener;
 
     Port(String listen, @Nullable Tls tls, EventLoopGroup loops, Function<Call, CompletableFuture<Answer>> service)
@@ -41,7 +52,8 @@ final class Port implements AutoCloseable {
                             // A caller that speaks in the clear gets through, to be refused with a sentence.
                             channel.pipeline().addLast(new OptionalSslHandler(serving));
                         }
-                        channel.pipeline().addLast(new CallHandler(service, serving != null));
+                        channel.pipeline()
+                                .addLast(new CallHandler(channel, service, serving != null, connections, memory));
                     }
                 })
                 .bind(new InetSocketAddress(address.getHostString(), address.getPort()))

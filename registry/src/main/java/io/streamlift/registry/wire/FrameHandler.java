@@ -42,6 +42,10 @@ public abstract class FrameHandler extends ChannelInboundHandlerAdapter {
         return greeted;
     }
 
+    protected final int unfinishedBytes() {
+        return frames.heldBytes();
+    }
+
     /** Returns null if what the writer wrote is too large for a frame. */
     protected static @Nullable ByteBuf frame(long number, Consumer<WireWriter> writer) {
         WireWriter out = new WireWriter();

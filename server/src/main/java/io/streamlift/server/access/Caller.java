@@ -5,12 +5,15 @@ import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.protocol.stream.StreamName;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The holder of one token, and what it may do. All of its connections share this, and lose their rights together. */
 public final class Caller {
@@ -30,6 +33,11 @@ public final class Caller {
         this.name = name;
         this.grants = List.copyOf(grants);
         prefixes = grants.stream().map(grant -> utf8(grant.prefix())).toArray(byte[][]::new);
+    }
+
+    /** Whom a budget charges for this caller: its token, or where there is none, the address that it calls from. */
+    public Object identity(@Nullable SocketAddress from) {
+        return equals(UNLIMITED) && from instanceof InetSocketAddress remote ? remote.getAddress() : this;
     }
 
     public boolean may(Right right, StreamName stream) {

@@ -128,17 +128,19 @@ public final class Gate {
 
     /** For a port that other people's clients use. It asks for no certificate, which would make a browser prompt. */
     public Optional<SslContext> publicTls(String... applicationProtocols) {
-        return Optional.ofNullable(tls).map(own -> {
-            SslContextBuilder server = SslContextBuilder.forServer(own.keys()).protocols(Tls.VERSION, "TLSv1.2");
-            if (applicationProtocols.length > 0) {
-                server.applicationProtocolConfig(new ApplicationProtocolConfig(
-                        ApplicationProtocolConfig.Protocol.ALPN,
-                        ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
-                        ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
-                        applicationProtocols));
-            }
-            return build(server);
-        });
+        return Optional.ofNullable(tls).map(own -> publicTlsOf(own, applicationProtocols));
+    }
+
+    public static SslContext publicTlsOf(Tls own, String... applicationProtocols) {
+        SslContextBuilder server = SslContextBuilder.forServer(own.keys()).protocols(Tls.VERSION, "TLSv1.2");
+        if (applicationProtocols.length > 0) {
+            server.applicationProtocolConfig(new ApplicationProtocolConfig(
+                    ApplicationProtocolConfig.Protocol.ALPN,
+                    ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                    ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                    applicationProtocols));
+        }
+        return build(server);
     }
 
     /** For the native port, where peers and operators show a certificate, and other clients none. */

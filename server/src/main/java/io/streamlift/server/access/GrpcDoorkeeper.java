@@ -3,6 +3,7 @@ package io.streamlift.server.access;
 import io.streamlift.kurrent.Doorkeeper;
 import io.streamlift.kurrent.Pass;
 import io.streamlift.protocol.access.Right;
+import java.net.SocketAddress;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -27,6 +28,11 @@ public record GrpcDoorkeeper(Gate gate) implements Doorkeeper {
         @Override
         public boolean allows(Right right, String stream) {
             return caller.may(right, stream);
+        }
+
+        @Override
+        public Object identity(SocketAddress from) {
+            return caller.identity(from);
         }
 
         @Override

@@ -2,6 +2,7 @@ package io.streamlift.server.http;
 
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.streamlift.protocol.budget.Budget;
 import io.streamlift.server.access.Gate;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -16,8 +17,9 @@ import java.util.concurrent.Executor;
  * A whole request. What is wrong with it is thrown as {@link ApiException}.
  *
  * @param thread the connection's worker, on which to read and write JSON, so as to hold up neither sockets nor the client
+ * @param connection the connection's share, which knows whom to charge for the request
  */
-record ApiRequest(HttpRequest head, byte[] body, Executor thread, Traffic traffic) {
+record ApiRequest(HttpRequest head, byte[] body, Executor thread, Traffic traffic, Budget.Share connection) {
     /** The bearer token, or empty. Nothing that a browser would add by itself is taken for one. */
     String token() {
         String authorization = header("authorization");

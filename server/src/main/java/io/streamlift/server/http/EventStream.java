@@ -17,6 +17,7 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.client.Subscription;
 import io.streamlift.client.SubscriptionListener;
+import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.server.access.Caller;
 import java.io.ByteArrayOutputStream;
@@ -24,13 +25,12 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
  * A tail as server-sent events, each with its position as its id. A batch counts against the subscription's window
- * until the socket has taken it, so a slow reader slows its own subscription. When all tails together hold too much,
- * one that is far behind is closed, and resumes from its last id.
+ * until the socket has taken it, so a slow reader slows its own subscription. A tail that is evicted from the port's
+ * memory is closed, and resumes from its last id.
  *
  * <p>The listener's methods move by way of the connection's worker to its thread, in order.
  */
@@ -43,21 +43,28 @@ final class EventStream implements SubscriptionListener {
     private final Channel channel;
     private final Executor worker;
     private final Traffic traffic;
+    private final Budget.Share slot;
+    private final Budget.Share backlog;
     private final Consumer<StreamliftException> failedToOpen;
     private Runnable unwatch = () -> {};
     private boolean fromEnd;
     private boolean open;
-    private final AtomicLong backlogBytes = new AtomicLong();
-
-    /** Whether a batch has been dropped, after which none may be sent. Belongs to the client's thread. */
-    private boolean cut;
-
     /** Until the tail is open nothing has been sent, so {@code failedToOpen} can still answer with a status. */
-    EventStream(Channel channel, Executor worker, Traffic traffic, Consumer<StreamliftException> failedToOpen) {
+    EventStream(
+            Channel channel,
+            Budget.Share slot,
+            Executor worker,
+            Traffic traffic,
+            Consumer<StreamliftException> failedToOpen) {
         this.channel = channel;
         this.worker = worker;
         this.traffic = traffic;
         this.failedToOpen = failedToOpen;
+        this.slot = slot;
+        // Closed behind the opening, whose id a tail from the end needs in order to resume.
+        backlog = traffic.memory
+                .open(() -> worker.execute(() -> HttpPort.disconnect(channel)))
+                .identifyAs(slot);
     }
 
     void start(Reply.Tail tail) {
@@ -67,6 +74,7 @@ final class EventStream implements SubscriptionListener {
             Runnable forget = tail.caller().onRevoked(() -> channel.eventLoop().execute(() -> revoked(tail.caller())));
             ChannelFutureListener unsubscribe = _ -> {
                 subscription.close();
+                backlog.close();
                 forget.run();
             };
             var _ = channel.closeFuture().addListener(unsubscribe);
@@ -89,24 +97,24 @@ final class EventStream implements SubscriptionListener {
         Runnable release = batch.hold();
         int bytes = batch.block().sizeBytes();
         // Counted here and not on the worker, whose queue is where the batches would pile up.
-        cut |= !traffic.hasRoomForTail(backlogBytes.get() + bytes);
-        if (cut) {
-            // Behind the opening, whose id a tail from the end needs in order to resume.
-            worker.execute(() -> {
-                var _ = channel.close();
-            });
+        if (!backlog.hold(bytes)) {
             return;
         }
-        addToBacklog(bytes);
         worker.execute(() -> {
+            if (backlog.isClosed()) {
+                return;
+            }
             byte[] text = messages(batch);
-            addToBacklog(text.length - bytes);
-            channel.eventLoop().execute(() -> {
-                var _ = send(text).addListener(_ -> {
-                    addToBacklog(-text.length);
-                    release.run();
+            int moreBytes = Math.max(0, text.length - bytes);
+            if (backlog.hold(moreBytes)) {
+                channel.eventLoop().execute(() -> {
+                    var _ = send(text).addListener(_ -> {
+                        backlog.release(bytes + moreBytes);
+                        slot.touch();
+                        release.run();
+                    });
                 });
-            });
+            }
         });
     }
 
@@ -161,13 +169,8 @@ final class EventStream implements SubscriptionListener {
         var _ = channel.close();
     }
 
-    private void addToBacklog(long bytes) {
-        backlogBytes.addAndGet(bytes);
-        traffic.addToTails(bytes);
-    }
-
     private void keepAlive() {
-        var _ = send(ascii(":\n\n"));
+        var _ = send(ascii(":\n\n")).addListener(_ -> slot.touch());
     }
 
     private ChannelFuture send(byte[] text) {

@@ -2,6 +2,7 @@ package io.streamlift.server.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,14 +27,17 @@ final class Gathering {
     record Page(List<StoredEvent> events, boolean cutShort) {}
 
     private final Traffic traffic;
+    private final Budget.Share memory;
     private final Source source;
     private final int limit;
     private final boolean backward;
     private final List<StoredEvent> events = new ArrayList<>();
     private long heldBytes;
 
-    Gathering(Traffic traffic, Source source, int limit, boolean backward) {
+    Gathering(Traffic traffic, Budget.Share connection, Source source, int limit, boolean backward) {
         this.traffic = traffic;
+        // It is only ever pinned, so it is never evicted.
+        this.memory = traffic.memory.open(() -> {}).identifyAs(connection);
         this.source = source;
         this.limit = limit;
         this.backward = backward;
@@ -49,7 +53,7 @@ final class Gathering {
 
     /** Follows the making of the answer, or its failure. */
     void release() {
-        traffic.release(heldBytes);
+        memory.close();
     }
 
     private CompletableFuture<Page> take(long position, List<StoredEvent> step, int stepBytes) {
@@ -61,10 +65,9 @@ final class Gathering {
         }
         long bytes = step.stream().mapToLong(Gathering::mostBytes).sum();
         // The events count from the moment they arrive, since they come faster than they can be made into JSON.
-        if (!traffic.hasRoomForAnswer(heldBytes + bytes)) {
+        if (!memory.pin(bytes)) {
             throw ApiException.overloaded();
         }
-        traffic.hold(bytes);
         heldBytes += bytes;
         events.addAll(step);
         long next = step.getLast().position() + (backward ? -1 : 1);

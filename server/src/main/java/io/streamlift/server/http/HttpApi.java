@@ -1,16 +1,6 @@
 package io.streamlift.server.http;
 
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
@@ -18,14 +8,15 @@ import io.netty.util.concurrent.DefaultEventExecutorGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutorGroup;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.protocol.budget.Budget;
 import io.streamlift.server.access.Gate;
 import io.streamlift.server.metrics.NodeMetrics;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -33,23 +24,18 @@ import java.util.function.Supplier;
  * health check never waits behind a large body, or behind the first requests of a JVM that has just started.
  */
 public final class HttpApi implements AutoCloseable {
-    /** With the native port's, this leaves files for storage under a usual limit of 20,000. */
-    private static final int MAX_CONNECTIONS = 3_000;
-
     /** Longer than the gap between a tail's keep-alives, so a tail is closed only if its reader has stopped. */
     private static final int IDLE_SECONDS = 60;
 
     private final Traffic traffic = new Traffic();
-    private final EventLoopGroup threads;
 
     /** Their queues are bounded by the connections, each of which has one request or one tail's window in them. */
     private final EventExecutorGroup workers;
 
     private final Routes routes;
-    private final Optional<SslContext> tls;
     private final SiteCheck siteCheck;
-    private final Consumer<ChannelPipeline> grpc;
-    private final Channel listener;
+    private final BiConsumer<ChannelPipeline, Budget.Share> grpc;
+    private final HttpPort port;
 
     /**
      * Listens at once, or throws {@link IllegalStateException}.
@@ -65,47 +51,26 @@ public final class HttpApi implements AutoCloseable {
             Supplier<StreamliftClient> client,
             BooleanSupplier serving,
             Supplier<NodeMetrics> stats,
-            Consumer<ChannelPipeline> grpc) {
+            BiConsumer<ChannelPipeline, Budget.Share> grpc) {
         this.grpc = grpc;
         // In this order, browsers and curl get HTTP/1.1. Only gRPC clients, which offer nothing else, get HTTP/2.
-        tls = gate.publicTls("http/1.1", "h2");
+        Optional<SslContext> tls = gate.publicTls("http/1.1", "h2");
         routes = new Routes(gate, client, serving, () -> metrics(serving.getAsBoolean(), stats));
         siteCheck =
                 new SiteCheck(!gate.isSecured() && address.getAddress().isLoopbackAddress(), address.getHostString());
         int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
         workers = new DefaultEventExecutorGroup(count, new DefaultThreadFactory("http-worker", true));
-        threads = new MultiThreadIoEventLoopGroup(
-                count, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
-        ChannelFuture bound = new ServerBootstrap()
-                .group(threads)
-                .channel(NioServerSocketChannel.class)
-                .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        accept(channel);
-                    }
-                })
-                .bind(address)
-                .awaitUninterruptibly();
-        listener = bound.channel();
-        if (!bound.isSuccess()) {
-            close();
-            throw new IllegalStateException(
-                    "cannot listen for HTTP on " + address.getHostString() + ":" + address.getPort() + ": "
-                            + bound.cause().getMessage(),
-                    bound.cause());
-        }
+        port = new HttpPort(address, tls, count, traffic.connections, this::accept);
     }
 
     public InetSocketAddress address() {
-        return (InetSocketAddress) listener.localAddress();
+        return port.address();
     }
 
     /** Closes the port and every connection, but not the client. */
     @Override
     public void close() {
-        threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        port.close();
         workers.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
@@ -115,19 +80,12 @@ public final class HttpApi implements AutoCloseable {
                 .with(traffic.figures());
     }
 
-    private void accept(Channel channel) {
-        var _ = channel.closeFuture().addListener(_ -> traffic.connections.decrementAndGet());
-        if (traffic.connections.incrementAndGet() > MAX_CONNECTIONS) {
-            var _ = channel.close();
-            return;
-        }
-        tls.ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
-        channel.pipeline()
-                .addLast(
-                        new Http2Detour(grpc),
-                        new IdleStateHandler(0, 0, IDLE_SECONDS),
-                        new HttpServerCodec(),
-                        new HttpServerExpectContinueHandler(),
-                        new HttpConnection(channel, workers.next(), siteCheck, routes, traffic));
+    private void accept(ChannelPipeline pipeline, Budget.Share slot) {
+        pipeline.addLast(
+                new Http2Detour(taken -> grpc.accept(taken, slot)),
+                new IdleStateHandler(0, 0, IDLE_SECONDS),
+                HttpPort.newCodec(),
+                new HttpServerExpectContinueHandler(),
+                new HttpConnection(pipeline.channel(), slot, workers.next(), siteCheck, routes, traffic));
     }
 }

@@ -21,6 +21,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.budget.Budget;
 import io.streamlift.server.access.Denial;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
@@ -35,6 +36,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Gathers one connection's requests and answers them one at a time, as HTTP/1.1 requires. Reading stops while a
  * request waits behind another, so a caller that takes no answers can send no more.
+ *
+ * <p>A body that is still arriving can be evicted from the port's memory, and its request is then answered 503. Once a
+ * request is being served its body is pinned, since it may take effect. Evicting an unsent answer closes the connection.
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
@@ -45,12 +49,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Most callers read no answer until they have sent all, so a refused body is read and dropped, up to this. */
     private static final long MAX_DROPPED_BYTES = 64 << 20;
 
+    /** One read can hold thousands of pipelined requests. The connection ends after this many, as HTTP/1.1 allows. */
+    private static final int MAX_PIPELINED = 8;
+
     /** The console may load only its own files, turn no string into markup, and sit in no other page's frame. */
     private static final String CONTENT_POLICY =
             "default-src 'none'; connect-src 'self'; script-src 'self'; style-src 'self'; img-src 'self';"
                     + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 
     private final Channel channel;
+    private final Budget.Share slot;
     private final Executor worker;
     private final SiteCheck siteCheck;
     private final Routes routes;
@@ -61,10 +69,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private @Nullable Arrival arriving;
 
+    /** Whether the connection's last request has arrived. Whatever follows it is ignored. */
+    private boolean ending;
+
     /** A request, and the reason if it is to be refused unread. */
     private final class Arrival {
         final HttpRequest head;
-        ByteArrayOutputStream body = new ByteArrayOutputStream(0);
+        final Budget.Share memory = traffic.memory.open(this::dropBody);
+
+        /** Replaced by whichever thread evicts it, so that the memory is free at once. */
+        volatile ByteArrayOutputStream body = new ByteArrayOutputStream(0);
+
         long receivedBytes;
         boolean last;
 
@@ -83,11 +98,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             }
             if (receivedBytes > MAX_BODY_BYTES) {
                 refuse(ApiException.tooLarge("a request's body takes " + MAX_BODY_BYTES + " bytes at most"));
-            } else if (traffic.isFull()) {
-                refuse(ApiException.overloaded());
             } else {
-                traffic.hold(part.readableBytes());
-                body.writeBytes(ByteBufUtil.getBytes(part));
+                ByteArrayOutputStream kept = body;
+                if (memory.identifyAs(slot).hold(part.readableBytes())) {
+                    kept.writeBytes(ByteBufUtil.getBytes(part));
+                }
             }
         }
 
@@ -97,13 +112,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
 
         void dropBody() {
-            traffic.release(body.size());
+            memory.close();
             body = new ByteArrayOutputStream(0);
         }
     }
 
-    HttpConnection(Channel channel, Executor worker, SiteCheck siteCheck, Routes routes, Traffic traffic) {
+    HttpConnection(
+            Channel channel, Budget.Share slot, Executor worker, SiteCheck siteCheck, Routes routes, Traffic traffic) {
         this.channel = channel;
+        this.slot = slot;
         this.worker = worker;
         this.siteCheck = siteCheck;
         this.routes = routes;
@@ -113,8 +130,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         try {
-            if (message instanceof HttpRequest head) {
+            if (message instanceof HttpRequest head && !ending) {
                 arriving = new Arrival(head);
+                identify(arriving);
             }
             if (arriving != null) {
                 take(arriving, (HttpObject) message);
@@ -129,7 +147,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (arriving != null) {
             arriving.dropBody();
         }
-        complete.forEach(Arrival::dropBody);
+        // The first is still being served, and is released when that ends.
+        complete.stream().skip(1).forEach(Arrival::dropBody);
     }
 
     @Override
@@ -147,9 +166,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void take(Arrival arrival, HttpObject part) {
         if (part instanceof HttpContent content) {
-            if (arrival.receivedBytes == 0 && !(part instanceof LastHttpContent)) {
-                refuseIfStranger(arrival);
-            }
             arrival.add(content.content());
         }
         boolean unreadable = part.decoderResult().isFailure();
@@ -159,9 +175,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
         boolean abandoned = unreadable || arrival.receivedBytes > MAX_DROPPED_BYTES;
         if (abandoned || part instanceof LastHttpContent) {
-            arrival.last |= abandoned;
-            arriving = null;
             complete.add(arrival);
+            arrival.last |= abandoned || complete.size() == MAX_PIPELINED;
+            ending = arrival.last;
+            arriving = null;
             if (complete.size() == 1) {
                 answer(arrival);
             } else {
@@ -170,14 +187,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** Bodies on their way share one bound, which a caller with no token must not be able to fill. */
-    private void refuseIfStranger(Arrival arrival) {
-        var _ = routes.identify(new ApiRequest(arrival.head, new byte[0], worker, traffic))
-                .whenCompleteAsync(
-                        (_, failure) -> {
-                            if (failure != null && arrival.equals(arriving)) {
+    /** Charges the connection to its caller. A body that is still arriving from an unknown caller is not kept. */
+    private void identify(Arrival arrival) {
+        var _ = routes.identify(new ApiRequest(arrival.head, new byte[0], worker, traffic, slot))
+                .thenAccept(caller -> slot.identify(caller.identity(channel.remoteAddress())))
+                .exceptionallyAsync(
+                        failure -> {
+                            if (arrival.equals(arriving)) {
                                 arrival.refuse(ApiException.of(Denial.in(failure)));
                             }
+                            return null;
                         },
                         channel.eventLoop());
     }
@@ -195,7 +214,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private CompletableFuture<? extends Reply> route(Arrival arrival) {
-        ApiRequest request = new ApiRequest(arrival.head, arrival.body.toByteArray(), worker, traffic);
+        if (arrival.receivedBytes > 0 && !arrival.memory.identifyAs(slot).pin(0)) {
+            throw ApiException.overloaded();
+        }
+        ApiRequest request = new ApiRequest(arrival.head, arrival.body.toByteArray(), worker, traffic, slot);
+        arrival.body = new ByteArrayOutputStream(0);
         siteCheck.admit(request);
         return routes.answer(request);
     }
@@ -205,17 +228,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         switch (reply) {
             case Reply.Whole whole -> sendWhole(arrival, whole);
             case Reply.Tail tail ->
-                new EventStream(channel, worker, traffic, failure -> sendWhole(arrival, replyTo(arrival.head, failure)))
+                new EventStream(
+                                channel,
+                                slot,
+                                worker,
+                                traffic,
+                                failure -> sendWhole(arrival, replyTo(arrival.head, failure)))
                         .start(tail);
         }
     }
 
-    private void sendWhole(Arrival arrival, Reply.Whole wanted) {
-        // What was changed must be reported. What was only read can be read again, when there is room to hold it.
-        boolean dispensable = arrival.head.method().equals(HttpMethod.GET);
-        Reply.Whole reply = dispensable && !traffic.hasRoomForAnswer(wanted.body().length)
-                ? ApiException.overloaded().toReply()
-                : wanted;
+    private void sendWhole(Arrival arrival, Reply.Whole reply) {
         FullHttpResponse response = new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(reply.status()), Unpooled.wrappedBuffer(reply.body()));
         response.headers()
@@ -226,9 +249,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         reply.headers().forEach(response.headers()::set);
         HttpUtil.setKeepAlive(response.headers(), arrival.head.protocolVersion(), !arrival.last);
         traffic.answered(reply.status());
-        traffic.hold(reply.body().length);
+        Budget.Share unsent = traffic.memory.open(() -> HttpPort.disconnect(channel));
+        unsent.identifyAs(slot).hold(reply.body().length);
         var _ = channel.writeAndFlush(response).addListener(written -> {
-            traffic.release(reply.body().length);
+            unsent.close();
             if (arrival.last || !written.isSuccess()) {
                 var _ = channel.close();
             } else {

@@ -64,7 +64,7 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
                     client.withDeadline(Duration.ofMillis(leftMillis)).withMaxReadBytes(maxBytes);
             return backward ? reader.readBackward(stream, start, count) : reader.read(stream, start, count);
         };
-        Gathering gathering = new Gathering(request.traffic(), source, limit(), backward);
+        Gathering gathering = new Gathering(request.traffic(), request.connection(), source, limit(), backward);
         return gathering
                 .from(from)
                 .<Reply>thenApplyAsync(

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.streamlift.node.host.ClientLink;
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.client.ClientCodec;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
@@ -30,15 +31,19 @@ import org.jspecify.annotations.Nullable;
  * One client. Each shard encodes its own answers, and this connection's loop writes them all out once a turn.
  *
  * <p>A client that does not take its answers meets three limits in turn: the core stops sending it events, its requests
- * stop being read, and at last it is disconnected, which costs it a retry.
+ * stop being read, and at last it is disconnected, which costs it a retry. So is one that is evicted from the
+ * memory that all clients share.
  */
 final class ClientConnection extends Connection implements ClientLink {
     private static final int UNWRITABLE_BYTES = 2 << 20;
     private static final int STOP_READING_BYTES = 8 << 20;
     private static final int DISCONNECT_BYTES = 128 << 20;
 
-    /** What a connection may hold whatever the others do. */
-    private static final int ALLOWANCE_BYTES = 64 << 10;
+    /** What a connection may hold each way without being charged, so that ordinary traffic never takes the budget's lock. */
+    private static final int ALLOWANCE_BYTES = 16 << 10;
+
+    /** Replaces {@link #UNWRITABLE_BYTES} while the clients' memory is more than half used. */
+    private static final int UNWRITABLE_WHEN_TIGHT_BYTES = 64 << 10;
 
     /** How long a client may hold memory without finishing a frame, or without taking an answer. */
     private static final long STALL_MILLIS = 30_000;
@@ -58,12 +63,14 @@ final class ClientConnection extends Connection implements ClientLink {
 
     private final Loop loop;
     private final Intake intake;
-    private final ClientMemory memory;
+    private final Budget.Share slot;
+    private final Budget memory;
+    private final Budget.Share held;
     private final Endpoint node;
     private final Gate gate;
     private final Caller caller;
     private final Consumer<List<Response>> answers = this::send;
-    private final Queue<ByteBuf> outbox = new ConcurrentLinkedQueue<>();
+    private final Queue<Unsent> outbox = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean writeScheduled = new AtomicBoolean();
     private final AtomicLong unsentBytes = new AtomicLong();
     private final Runnable write = this::write;
@@ -74,15 +81,26 @@ final class ClientConnection extends Connection implements ClientLink {
     private boolean readProgress = true;
     private boolean writeProgress = true;
 
+    private record Unsent(ByteBuf frames, boolean charged) {}
+
     ClientConnection(
-            Channel channel, Endpoint node, Gate gate, Caller caller, Loop loop, Intake intake, ClientMemory memory) {
+            Channel channel,
+            Endpoint node,
+            Gate gate,
+            Caller caller,
+            Loop loop,
+            Intake intake,
+            Budget.Share slot,
+            Budget memory) {
         super(channel, Limits.MAX_FRAME_BYTES);
         this.node = node;
         this.gate = gate;
         this.caller = caller;
         this.loop = loop;
         this.intake = intake;
+        this.slot = slot;
         this.memory = memory;
+        held = memory.open(this::evict).identifyAs(slot);
     }
 
     @Override
@@ -98,6 +116,7 @@ final class ClientConnection extends Connection implements ClientLink {
         var _ = channel.closeFuture().addListener(_ -> {
             watch.cancel(false);
             unwatch.run();
+            held.close();
         });
     }
 
@@ -111,12 +130,14 @@ final class ClientConnection extends Connection implements ClientLink {
             end();
             var _ = channel.close();
         }
-        return session != null;
+        return session != null && !held.isClosed();
     }
 
     @Override
     void onFrame(byte[] payload) {
         readProgress = true;
+        slot.touch();
+        holdUnfinished(0);
         List<Response> rejections = new ArrayList<>();
         List<Request> requests = gate.screen(caller, ClientCodec.decodeRequests(payload, rejections::add), answers);
         if (!rejections.isEmpty()) {
@@ -131,9 +152,6 @@ final class ClientConnection extends Connection implements ClientLink {
     @Override
     void afterRead() {
         holdUnfinished(closed ? 0 : frames.heldBytes());
-        if (unfinishedBytes > ALLOWANCE_BYTES && memory.isSpent()) {
-            close("this node has no room for another large request");
-        }
         updateReading();
     }
 
@@ -164,10 +182,13 @@ final class ClientConnection extends Connection implements ClientLink {
         }
         ByteBuf encoded = encode(responses);
         int bytes = encoded.readableBytes();
-        memory.add(bytes);
         long earlier = unsentBytes.getAndAdd(bytes);
-        outbox.add(encoded);
-        if (earlier > DISCONNECT_BYTES || (earlier > ALLOWANCE_BYTES && memory.isSpent())) {
+        boolean charged = earlier + bytes > ALLOWANCE_BYTES;
+        if (charged) {
+            held.hold(bytes);
+        }
+        outbox.add(new Unsent(encoded, charged));
+        if (earlier > DISCONNECT_BYTES) {
             closed = true;
             close("the client is " + earlier + " bytes behind with its answers");
         }
@@ -181,7 +202,9 @@ final class ClientConnection extends Connection implements ClientLink {
     @Override
     public boolean isWritable() {
         long unsent = unsentBytes.get();
-        return !closed && (unsent < ALLOWANCE_BYTES || (unsent < UNWRITABLE_BYTES && !memory.isTight()));
+        return !closed
+                && (unsent < UNWRITABLE_WHEN_TIGHT_BYTES
+                        || (unsent < UNWRITABLE_BYTES && memory.used() <= memory.capacity() / 2));
     }
 
     private ByteBuf encode(List<Response> responses) {
@@ -196,17 +219,20 @@ final class ClientConnection extends Connection implements ClientLink {
 
     private void write() {
         writeScheduled.set(false);
-        for (ByteBuf encoded = outbox.poll(); encoded != null; encoded = outbox.poll()) {
-            int bytes = encoded.readableBytes();
-            var _ = channel.write(encoded).addListener(_ -> sent(bytes));
+        for (Unsent next = outbox.poll(); next != null; next = outbox.poll()) {
+            int bytes = next.frames().readableBytes();
+            boolean charged = next.charged();
+            var _ = channel.write(next.frames()).addListener(_ -> sent(bytes, charged));
         }
         loop.flushSoon(channel);
         updateReading();
     }
 
-    private void sent(int bytes) {
+    private void sent(int bytes, boolean charged) {
         writeProgress = true;
-        memory.add(-bytes);
+        if (charged) {
+            held.release(bytes);
+        }
         unsentBytes.addAndGet(-bytes);
         updateReading();
     }
@@ -218,10 +244,18 @@ final class ClientConnection extends Connection implements ClientLink {
     }
 
     private void holdUnfinished(int bytes) {
-        if (bytes != unfinishedBytes) {
-            memory.add(bytes - unfinishedBytes);
-            unfinishedBytes = bytes;
+        int moreBytes = Math.max(bytes, ALLOWANCE_BYTES) - Math.max(unfinishedBytes, ALLOWANCE_BYTES);
+        unfinishedBytes = bytes;
+        if (moreBytes > 0) {
+            held.hold(moreBytes);
+        } else if (moreBytes < 0) {
+            held.release(-moreBytes);
         }
+    }
+
+    private void evict() {
+        closed = true;
+        loop.execute(() -> close("clients hold all the memory that they may, and this one has stalled for longest"));
     }
 
     private void closeIfStalled() {

@@ -5,8 +5,10 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
+import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.wire.Frames;
 import io.streamlift.protocol.wire.Hello;
@@ -18,6 +20,7 @@ import io.streamlift.server.loop.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +40,22 @@ final class Greeting extends ChannelInboundHandlerAdapter {
     private final List<ByteBuf> early = new ArrayList<>();
     private @Nullable Hello peerHello;
     private boolean over;
+    private final Budget.Share slot;
 
-    Greeting(NativePort port, Channel channel) {
+    /** Incomplete while the channel moves to another loop, when no thread may close it. */
+    private CompletableFuture<Void> settled = CompletableFuture.completedFuture(null);
+
+    Greeting(NativePort port, Channel channel, Budget connections) {
         this.port = port;
         this.channel = channel;
-        var _ = channel.eventLoop().schedule(this::closeIfSilent, LIMIT_MILLIS, TimeUnit.MILLISECONDS);
+        EventLoop acceptor = channel.eventLoop();
+        slot = connections.open(() -> acceptor.execute(this::evict));
+        var deadline = acceptor.schedule(this::closeIfSilent, LIMIT_MILLIS, TimeUnit.MILLISECONDS);
+        var _ = channel.closeFuture().addListener(_ -> {
+            slot.close();
+            deadline.cancel(false);
+        });
+        slot.hold(1);
     }
 
     @Override
@@ -98,12 +112,18 @@ final class Greeting extends ChannelInboundHandlerAdapter {
             Farewell.say(channel, reply.encode());
         } else if (hello.role() == Hello.Role.CLIENT) {
             identify(hello, caller -> {
+                slot.identify(caller.identity(channel.remoteAddress()));
+                if (provenRole().equals(Optional.of(Role.NODE))) {
+                    slot.pin(0); // A node's own client, which serves its HTTP and gRPC callers.
+                }
                 NativePort.Lane lane = port.laneForClient();
                 moveTo(lane.loop(), () -> admitWhenThereIsRoom(reply, node, caller, lane));
             });
         } else if (port.gate().isSecured() && !provenRole().equals(Optional.of(Role.NODE))) {
             deny("only a node's certificate can open a peer's connection");
         } else {
+            // Replication must not give way to clients.
+            slot.identify(Role.NODE).pin(0);
             accept(reply);
             peerHello = hello;
         }
@@ -122,7 +142,8 @@ final class Greeting extends ChannelInboundHandlerAdapter {
         intake.handedOut(ClientConnection.READ_BYTES);
         accept(reply);
         if (channel.isActive()) {
-            handOver(new ClientConnection(channel, node, port.gate(), caller, lane.loop(), intake, port.memory()));
+            handOver(
+                    new ClientConnection(channel, node, port.gate(), caller, lane.loop(), intake, slot, port.memory()));
         }
     }
 
@@ -164,9 +185,12 @@ final class Greeting extends ChannelInboundHandlerAdapter {
     private void moveTo(Loop loop, Runnable onArrival) {
         over = true;
         channel.config().setAutoRead(false);
+        CompletableFuture<Void> arrived = new CompletableFuture<>();
+        settled = arrived;
         var _ = channel.deregister()
                 .addListener(_ -> loop.execute(() -> {
                     var _ = loop.eventLoop().register(channel).addListener(registered -> {
+                        arrived.complete(null);
                         if (registered.isSuccess() && channel.isActive()) {
                             onArrival.run();
                         }
@@ -193,6 +217,13 @@ final class Greeting extends ChannelInboundHandlerAdapter {
         over = true;
         Complaints.closing(channel, reply.refusal());
         Farewell.say(channel, reply.encode());
+    }
+
+    private void evict() {
+        var _ = settled.thenRun(() -> {
+            Complaints.closing(channel, "this node has as many connections as it takes, and needs room for a new one");
+            var _ = channel.close();
+        });
     }
 
     private void closeIfSilent() {

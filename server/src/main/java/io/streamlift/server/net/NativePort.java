@@ -7,19 +7,21 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
+import io.streamlift.protocol.budget.Budget;
 import io.streamlift.server.access.Gate;
 import io.streamlift.server.loop.Loop;
 import io.streamlift.server.loop.Sockets;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** The one port that clients and peers connect to. It turns everyone away until it is given a node to serve. */
 public final class NativePort {
     /** Leaves room below a usual limit of open files for storage, whose failure to open one would stop the node. */
     private static final int MAX_CONNECTIONS = 16_000;
+
+    private static final int HEAP_BYTES_A_CONNECTION = 64 << 10;
 
     /** A turn reads at most this many times this much from one socket, so that a busy one delays the rest little. */
     private static final int READS_PER_TURN = 2;
@@ -32,10 +34,10 @@ public final class NativePort {
     private static final int FROM_PEERS_BYTES = 4 << 20;
 
     private final List<Lane> lanes;
-    private final ClientMemory memory;
+    private final Budget memory;
     private final Gate gate;
     private final Optional<SslContext> tls;
-    private final AtomicInteger connections = new AtomicInteger();
+    private final Budget connections = Budget.ofHeap(HEAP_BYTES_A_CONNECTION, 1, MAX_CONNECTIONS);
     private final Channel listener;
     private volatile @Nullable Endpoint node;
     private int nextClientLane;
@@ -51,7 +53,7 @@ public final class NativePort {
                 .map(loop -> new Lane(
                         loop, new Intake(loop, loops, FROM_CLIENTS_BYTES), new Intake(loop, loops, FROM_PEERS_BYTES)))
                 .toList();
-        memory = new ClientMemory(clientBytes);
+        memory = new Budget(clientBytes);
         ChannelFuture bound = new ServerBootstrap()
                 .group(acceptor.eventLoop())
                 .channel(Sockets.listener())
@@ -83,12 +85,12 @@ public final class NativePort {
         return (InetSocketAddress) listener.localAddress();
     }
 
-    public int connections() {
-        return connections.get();
+    public long connections() {
+        return connections.used();
     }
 
     public long clientBytesHeld() {
-        return memory.heldBytes();
+        return memory.used();
     }
 
     @Nullable
@@ -100,7 +102,7 @@ public final class NativePort {
         return gate;
     }
 
-    ClientMemory memory() {
+    Budget memory() {
         return memory;
     }
 
@@ -114,16 +116,10 @@ public final class NativePort {
     }
 
     private void accept(Channel channel) {
-        var _ = channel.closeFuture().addListener(_ -> connections.decrementAndGet());
-        if (connections.incrementAndGet() > MAX_CONNECTIONS) {
-            Complaints.closing(channel, "this node already has " + MAX_CONNECTIONS + " connections");
-            var _ = channel.close();
-            return;
-        }
         channel.config()
                 .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4 << 10, 4 << 10, READ_BYTES)
                         .maxMessagesPerRead(READS_PER_TURN));
         tls.ifPresent(context -> channel.pipeline().addLast(new TlsOpening(context)));
-        channel.pipeline().addLast(new Greeting(this, channel));
+        channel.pipeline().addLast(new Greeting(this, channel, connections));
     }
 }

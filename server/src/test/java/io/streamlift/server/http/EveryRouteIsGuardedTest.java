@@ -15,6 +15,7 @@ import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.access.Secret;
 import io.streamlift.protocol.access.Token;
 import io.streamlift.protocol.access.TokenInfo;
+import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
@@ -90,7 +91,8 @@ class EveryRouteIsGuardedTest {
                 route.template().replaceAll("\\{\\w+}", "1"));
         head.headers().set("authorization", "Bearer " + token);
         byte[] wave = "{\"prefix\": \"\", \"factor\": 1}".getBytes(StandardCharsets.UTF_8);
-        CompletableFuture<?> answer = routes.answer(new ApiRequest(head, wave, Runnable::run, new Traffic()));
+        CompletableFuture<?> answer =
+                routes.answer(new ApiRequest(head, wave, Runnable::run, new Traffic(), new Budget(1).open(() -> {})));
         return answer.isCompletedExceptionally() && answer.exceptionNow() instanceof Denial denial
                 ? denial.kind()
                 : null;

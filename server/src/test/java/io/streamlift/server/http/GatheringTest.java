@@ -62,15 +62,22 @@ class GatheringTest {
     @Test
     void aFullNodeRefusesInsteadOfAnsweringWithLess() {
         traffic.reads.set(CROWD);
-        traffic.hold(1 << 30);
+        for (long bytes = traffic.memory.capacity(); bytes > 1_000; bytes /= 2) {
+            traffic.memory.open(() -> {}).identify(bytes).pin(bytes / 2);
+        }
+        long full = traffic.memory.used();
 
         assertThatThrownBy(() -> read(0, 100, false)).hasCauseInstanceOf(ApiException.class);
-        assertThat(traffic.figures()).containsEntry("http_held_bytes", 1L << 30);
+        assertThat(traffic.figures()).containsEntry("http_held_bytes", full);
     }
 
     private Gathering.Page read(long from, int limit, boolean backward) {
         Gathering gathering = new Gathering(
-                traffic, (start, count, maxBytes) -> step(start, count, maxBytes, backward), limit, backward);
+                traffic,
+                traffic.connections.open(() -> {}),
+                (start, count, maxBytes) -> step(start, count, maxBytes, backward),
+                limit,
+                backward);
         return gathering.from(from).whenComplete((_, _) -> gathering.release()).join();
     }
 

@@ -44,7 +44,7 @@ class HttpApiTest {
             },
             serving::get,
             () -> NodeMetrics.none().with(Map.of("tails", 2L, "tails_total", 5L)),
-            _ -> {});
+            (_, _) -> {});
     private final HttpClient http = HttpClient.newHttpClient();
 
     @BeforeEach

@@ -8,10 +8,10 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.access.Token;
+import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.server.access.Gate;
@@ -123,11 +123,16 @@ class HttpFuzzTest {
     }
 
     private static String answerTo(byte[] bytes, Supplier<StreamliftClient> client) {
-        EmbeddedChannel channel = new EmbeddedChannel(new HttpServerCodec(), new HttpServerExpectContinueHandler());
+        EmbeddedChannel channel = new EmbeddedChannel(HttpPort.newCodec(), new HttpServerExpectContinueHandler());
         Routes routes = new Routes(Gate.open(), client, () -> true, NodeMetrics::none);
         channel.pipeline()
                 .addLast(new HttpConnection(
-                        channel, channel.eventLoop(), new SiteCheck(true, "localhost"), routes, new Traffic()));
+                        channel,
+                        new Budget(1).open(() -> {}),
+                        channel.eventLoop(),
+                        new SiteCheck(true, "localhost"),
+                        routes,
+                        new Traffic()));
         channel.writeInbound(Unpooled.wrappedBuffer(bytes));
         channel.runPendingTasks();
         StringBuilder answer = new StringBuilder();

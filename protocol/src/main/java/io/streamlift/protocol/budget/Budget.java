@@ -1,0 +1,258 @@
+package io.streamlift.protocol.budget;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A limit on one resource that all callers share: connections, calls or bytes. Each connection, request or call holds
+ * its part as a {@link Share}. When the budget is full a share is evicted. Refusing the newcomer instead would let a
+ * caller that never finishes anything lock everyone else out.
+ *
+ * <p>The victim is chosen in two steps:
+ *
+ * <ol>
+ *   <li>The caller: the anonymous ones, while together they hold more than an eighth, and otherwise the identified
+ *       caller that holds the most. They keep that eighth because every connection starts out anonymous.
+ *   <li>Of that caller's shares, the one that has gone longest without progress, passing over any that is less than
+ *       half their average size.
+ * </ol>
+ */
+public final class Budget {
+    private static final Object ANONYMOUS = new Object();
+    private static final int ANONYMOUS_FRACTION = 8;
+
+    /** A share of at most this fraction of the capacity is too small to be held back while evictions complete. */
+    private static final int SMALL_FRACTION = 4096;
+
+    private final long capacity;
+
+    /** The callers that hold anything, by identity. */
+    private final Map<Object, Account> accounts = new HashMap<>();
+
+    private volatile long used;
+    private long pinned;
+
+    /** What evicted shares held, until they are closed. It is no longer {@link #used}, but has not yet been freed. */
+    private long draining;
+
+    public Budget(long capacity) {
+        this.capacity = capacity;
+    }
+
+    /** A budget of one unit for each {@code heapBytesEach} of this JVM's largest heap, within the given range. */
+    public static Budget ofHeap(long heapBytesEach, long least, long most) {
+        return new Budget(Math.max(least, Math.min(Runtime.getRuntime().maxMemory() / heapBytesEach, most)));
+    }
+
+    /**
+     * Opens an empty, anonymous share, which must be closed in the end even if it is evicted.
+     *
+     * @param evict run at most once, on any thread and under the budget's lock, so it must not block
+     */
+    public Share open(Runnable evict) {
+        return new Share(evict);
+    }
+
+    public long capacity() {
+        return capacity;
+    }
+
+    public long used() {
+        return used;
+    }
+
+    private void evictExcess() {
+        while (used > capacity) {
+            chooseAccount().stalest().evict();
+        }
+    }
+
+    /** Pinned shares never fill the budget, so while it is exceeded some account has a share that can be evicted. */
+    private Account chooseAccount() {
+        Account anonymous = accounts.get(ANONYMOUS);
+        long anonymousAmount = anonymous == null ? 0 : anonymous.evictable;
+        boolean noOtherChoice = anonymousAmount == used - pinned;
+        if (noOtherChoice || anonymousAmount > capacity / ANONYMOUS_FRACTION) {
+            return requireNonNull(anonymous);
+        }
+        return Collections.max(
+                accounts.values(),
+                Comparator.comparingLong(account -> account.equals(anonymous) ? 0 : account.evictable));
+    }
+
+    /** What one caller holds. */
+    private static final class Account {
+        /** The shares that can be evicted, in the order in which they last made progress. */
+        final Set<Share> queue = new LinkedHashSet<>();
+
+        long evictable;
+        long pinned;
+        long draining;
+
+        /** The "second chance" approximation of least recently used, which lets {@link Share#touch} take no lock. */
+        Share stalest() {
+            for (int chances = queue.size(); ; chances--) {
+                Share first = queue.iterator().next();
+                if (2 * first.amount * queue.size() >= evictable && !(first.touched && chances > 0)) {
+                    return first;
+                }
+                first.touched = false;
+                queue.remove(first);
+                queue.add(first);
+            }
+        }
+    }
+
+    private enum State {
+        EVICTABLE,
+        PINNED,
+        EVICTED,
+        CLOSED
+    }
+
+    /** What one connection, request or call holds. Once it is evicted or closed, only {@link #close} has any effect. */
+    public final class Share {
+        private final Runnable onEvicted;
+        private volatile Object identity = ANONYMOUS;
+        private long amount;
+        private volatile State state = State.EVICTABLE;
+
+        /** Written without the lock. A write that is missed costs the share one second chance. */
+        private boolean touched;
+
+        private Share(Runnable onEvicted) {
+            this.onEvicted = onEvicted;
+        }
+
+        /** Charges the share to a caller, which counts as progress. Equal identities are one caller. */
+        public Share identify(Object caller) {
+            synchronized (Budget.this) {
+                if (!isClosed()) {
+                    long held = amount;
+                    add(-held);
+                    identity = caller;
+                    add(held);
+                }
+                return this;
+            }
+        }
+
+        /** Charges the share to the same caller as another, which may be of another budget. */
+        public Share identifyAs(Share other) {
+            return identity.equals(other.identity) ? this : identify(other.identity);
+        }
+
+        /** Takes more, and evicts as many shares as that needs. Returns false if this share is among them. */
+        public boolean hold(long more) {
+            synchronized (Budget.this) {
+                if (isClosed()) {
+                    return false;
+                }
+                if (state == State.PINNED) {
+                    throw new IllegalStateException("a pinned share grows only by pin()");
+                }
+                // A caller must not be able to take memory faster than its evicted shares give it back.
+                boolean outrunsEviction = draining > capacity
+                        && amount + more > Math.max(1, capacity / SMALL_FRACTION)
+                        && accounts.containsKey(identity)
+                        && accounts.get(identity).draining > 0;
+                if (outrunsEviction) {
+                    evict();
+                } else {
+                    add(more);
+                    evictExcess();
+                }
+                return !isClosed();
+            }
+        }
+
+        /**
+         * Takes more, and exempts the whole share from eviction. This is for what the server will release by itself,
+         * whatever the caller does. Returns false, and changes nothing, if the share would take more than half of what
+         * is not yet pinned. So large requests are refused before small ones, and no caller can pin over four fifths.
+         */
+        public boolean pin(long more) {
+            synchronized (Budget.this) {
+                long wanted = amount + more;
+                long already = state == State.PINNED ? amount : 0;
+                Account account = accounts.get(identity);
+                long callers = account == null ? 0 : account.pinned - already;
+                if (isClosed() || 2 * wanted > capacity - (pinned - already) - callers / 4) {
+                    return false;
+                }
+                become(State.PINNED, wanted);
+                evictExcess();
+                return true;
+            }
+        }
+
+        /** Gives some back, which counts as progress. */
+        public void release(long fewer) {
+            synchronized (Budget.this) {
+                if (!isClosed() && fewer > 0) {
+                    become(state, amount - fewer);
+                }
+            }
+        }
+
+        /** Records progress. It costs one plain write. */
+        public void touch() {
+            touched = true;
+        }
+
+        /** Whether it has been evicted or closed. */
+        public boolean isClosed() {
+            return state == State.EVICTED || state == State.CLOSED;
+        }
+
+        public void close() {
+            synchronized (Budget.this) {
+                become(State.CLOSED, 0);
+            }
+        }
+
+        private void evict() {
+            become(State.EVICTED, amount);
+            onEvicted.run();
+        }
+
+        /** An evictable share goes to the back of its account's queue. */
+        private void become(State next, long nextAmount) {
+            add(-amount);
+            state = next;
+            add(nextAmount);
+        }
+
+        private void add(long delta) {
+            if (delta == 0) {
+                return;
+            }
+            Account account = accounts.computeIfAbsent(identity, key -> new Account());
+            amount += delta;
+            if (state == State.EVICTED) {
+                draining += delta;
+                account.draining += delta;
+            } else if (state == State.PINNED) {
+                pinned += delta;
+                account.pinned += delta;
+            } else {
+                account.evictable += delta;
+            }
+            used = used + (state == State.EVICTED ? 0 : delta);
+            if (state == State.EVICTABLE && amount > 0) {
+                account.queue.add(this);
+            } else {
+                account.queue.remove(this);
+            }
+            if (account.evictable + account.pinned + account.draining == 0) {
+                accounts.remove(identity);
+            }
+        }
+    }
+}
