@@ -169,6 +169,8 @@ public final class NodeServer {
             InetAddress host =
                     bound.getAddress().isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : bound.getAddress();
             ownClient = StreamliftClient.connect(ClientOptions.of(host.getHostAddress() + ":" + bound.getPort())
+                    // Callers that hang up leave their appends here, where the ports' budgets no longer count them.
+                    .withMaxBytesInFlight(Math.clamp(Runtime.getRuntime().maxMemory() / 4, 32 << 20, 256 << 20))
                     .withCredentials(options.tls() == null ? Credentials.NONE : Credentials.of(options.tls())));
         }
         return ownClient;

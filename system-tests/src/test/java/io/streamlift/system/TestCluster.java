@@ -46,9 +46,13 @@ final class TestCluster implements AutoCloseable {
     }
 
     TestCluster(String label, int nodes, boolean secured) throws IOException {
+        this(label, nodes, secured, 512);
+    }
+
+    TestCluster(String label, int nodes, boolean secured, int heapMib) throws IOException {
         this.label = label;
         ClusterOptions options =
-                ClusterOptions.of(nodes).withLoops(2).withHeapMib(512).withFaults();
+                ClusterOptions.of(nodes).withLoops(2).withHeapMib(heapMib).withFaults();
         local = LocalCluster.start(Files.createTempDirectory("streamlift-" + label), options, secured);
         client = connect();
         blocking = client.blocking();

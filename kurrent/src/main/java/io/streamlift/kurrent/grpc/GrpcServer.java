@@ -13,11 +13,12 @@ import io.netty.handler.codec.http2.Http2FrameCodec;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.streamlift.protocol.budget.Budget;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -35,9 +36,6 @@ public final class GrpcServer {
 
     /** While evictions lag behind, a connection that opens more calls than this is closed. */
     private static final int EXCESS_CALLS_A_CONNECTION = 8;
-
-    /** An evicted call is freed only when its reset has been written, which a caller that does not read can prevent. */
-    private static final int RESET_SECONDS = 5;
 
     /** Flow control keeps what is unsent below this, unless the caller provokes frames that it does not govern. */
     private static final int FREE_UNSENT_BYTES = 64 << 10;
@@ -84,9 +82,9 @@ public final class GrpcServer {
                 new LateFlush(),
                 new IdleStateHandler(SILENCE_SECONDS, 0, 0),
                 codec,
-                new Http2MultiplexHandler(new ChannelInitializer<>() {
+                new Http2MultiplexHandler(new ChannelInitializer<Http2StreamChannel>() {
                     @Override
-                    protected void initChannel(Channel stream) {
+                    protected void initChannel(Http2StreamChannel stream) {
                         accept(stream, connectionSlot, excess);
                     }
                 }),
@@ -102,10 +100,10 @@ public final class GrpcServer {
         return memory.used();
     }
 
-    private void accept(Channel stream, Budget.Share connectionSlot, AtomicInteger excessHere) {
-        calls.incrementAndGet();
+    private void accept(Http2StreamChannel stream, Budget.Share connectionSlot, AtomicInteger excessHere) {
+        boolean evictionsLag = calls.incrementAndGet() > slots.capacity() + slots.capacity() / 4;
         var _ = stream.closeFuture().addListener(_ -> calls.decrementAndGet());
-        if (evictionsLag()) {
+        if (evictionsLag) {
             var _ = stream.closeFuture().addListener(_ -> excessHere.decrementAndGet());
             if (excessHere.incrementAndGet() > EXCESS_CALLS_A_CONNECTION) {
                 disconnect(stream.parent());
@@ -122,20 +120,16 @@ public final class GrpcServer {
         shares.slot().hold(1);
     }
 
-    private boolean evictionsLag() {
-        return calls.get() > slots.capacity() + slots.capacity() / 4;
-    }
-
     /** Trailers would wait behind what the caller has not read. A reset does not, and reads as RESOURCE_EXHAUSTED. */
-    private void evict(Channel stream) {
-        if (!stream.isOpen()) {
-            return;
+    private static void evict(Http2StreamChannel stream) {
+        Http2FrameCodec codec = stream.parent().pipeline().get(Http2FrameCodec.class);
+        Http2Stream state =
+                codec == null ? null : codec.connection().stream(stream.stream().id());
+        if (state != null) {
+            var _ = stream.writeAndFlush(new DefaultHttp2ResetFrame(Http2Error.ENHANCE_YOUR_CALM));
+            // Netty would keep the stream and its queued data until the reset is written, which the caller can prevent.
+            state.close();
         }
-        boolean hopeless = evictionsLag() && !stream.parent().isWritable();
-        var deadline = stream.eventLoop()
-                .schedule(() -> disconnect(stream.parent()), hopeless ? 0 : RESET_SECONDS, TimeUnit.SECONDS);
-        var _ = stream.closeFuture().addListener(_ -> deadline.cancel(false));
-        var _ = stream.writeAndFlush(new DefaultHttp2ResetFrame(Http2Error.ENHANCE_YOUR_CALM));
     }
 
     /** Not through the codec, which would first wait to write its farewell to a caller that may not read. */

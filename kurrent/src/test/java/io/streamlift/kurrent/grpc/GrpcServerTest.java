@@ -2,8 +2,11 @@ package io.streamlift.kurrent.grpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Empty;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Flags;
@@ -22,7 +25,7 @@ class GrpcServerTest {
                 throw new CallException(Status.UNAUTHENTICATED, "no token");
             },
             new Budget(20_000),
-            new Budget(1 << 20));
+            new Budget(256 << 10));
 
     @Test
     void strangersWhoNeverEndTheirCallsCannotOpenThemWithoutLimit() {
@@ -40,10 +43,46 @@ class GrpcServerTest {
         assertThat(server.openCalls()).isZero();
     }
 
-    private EmbeddedChannel connectAndCall(int calls) {
-        EmbeddedChannel connection = new EmbeddedChannel();
+    @Test
+    void evictedCallsAreFreedEvenIfTheCallerReadsNothing() {
+        GrpcServer small =
+                new GrpcServer(_ -> new OneMessage<>(Empty.parser(), _ -> {}), new Budget(100), new Budget(1 << 20));
+        EmbeddedChannel connection = connectWithoutReading(small);
+        for (int call = 0; call < 300; call++) {
+            connection.writeInbound(frame(Http2FrameTypes.HEADERS, Http2Flags.END_HEADERS, 2 * call + 3, HEADERS));
+        }
+
+        assertThat(small.openCalls()).isEqualTo(100);
+        assertThat(connection.isOpen()).isTrue();
+        var _ = connection.pipeline().firstContext().close();
+    }
+
+    @Test
+    void answersToPingsCannotPileUp() {
+        EmbeddedChannel connection = connectWithoutReading(server);
+        for (int ping = 0; ping < 9_000 && connection.isOpen(); ping++) {
+            connection.writeInbound(frame(Http2FrameTypes.PING, 0, 0, new byte[8]));
+        }
+
+        assertThat(connection.isOpen()).isFalse();
+        assertThat(server.heldBytes()).isZero();
+    }
+
+    private static EmbeddedChannel connectWithoutReading(GrpcServer server) {
+        return connect(server, new EmbeddedChannel(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void flush(ChannelHandlerContext context) {}
+        }));
+    }
+
+    private static EmbeddedChannel connect(GrpcServer server, EmbeddedChannel connection) {
         server.adopt(connection.pipeline(), new Budget(1).open(() -> {}));
         connection.writeInbound(Http2CodecUtil.connectionPrefaceBuf(), frame(Http2FrameTypes.SETTINGS, 0, 0));
+        return connection;
+    }
+
+    private EmbeddedChannel connectAndCall(int calls) {
+        EmbeddedChannel connection = connect(server, new EmbeddedChannel());
         // Stream 1 is left out: on a channel that no listener accepted, Netty takes it for an upgrade.
         for (int call = 0; call < calls && connection.isOpen(); call++) {
             connection.writeInbound(frame(Http2FrameTypes.HEADERS, Http2Flags.END_HEADERS, 2 * call + 3, HEADERS));

@@ -94,8 +94,11 @@ final class CallHandler extends FrameHandler {
     protected void onFrame(Channel channel, WireReader in) {
         long number = in.varlong();
         Call call = Call.read(in);
-        if (!mayActAsMember && !(call instanceof Call.Ask || call instanceof Call.Locate)) {
-            throw new MalformedException("only a member of the registry may make that call");
+        if (!(call instanceof Call.Ask || call instanceof Call.Locate)) {
+            if (!mayActAsMember) {
+                throw new MalformedException("only a member of the registry may make that call");
+            }
+            slot.pin(0); // Raft must not give way to nodes.
         }
         open++;
         slot.touch();

@@ -28,14 +28,27 @@ final class Port implements AutoCloseable {
 
     private static final int HEAP_BYTES_A_CONNECTION = 64 << 10;
 
-    private final Budget connections = Budget.ofHeap(HEAP_BYTES_A_CONNECTION, 1, MAX_CONNECTIONS);
-
-    /** Unfinished frames and unsent answers. */
-    private final Budget memory = Budget.ofHeap(4, 64 << 20, Long.MAX_VALUE);
-
     private final Channel listener;
 
     Port(String listen, @Nullable Tls tls, EventLoopGroup loops, Function<Call, CompletableFuture<Answer>> service)
+            throws IOException {
+        this(
+                listen,
+                tls,
+                loops,
+                service,
+                Budget.ofHeap(HEAP_BYTES_A_CONNECTION, 1, MAX_CONNECTIONS),
+                Budget.ofHeap(4, 64 << 20, Long.MAX_VALUE));
+    }
+
+    /** {@code memory} is for unfinished frames and unsent answers. */
+    Port(
+            String listen,
+            @Nullable Tls tls,
+            EventLoopGroup loops,
+            Function<Call, CompletableFuture<Answer>> service,
+            Budget connections,
+            Budget memory)
             throws IOException {
         SslContext serving = tls == null ? null : RegistryTls.serving(tls);
         InetSocketAddress address = Addresses.parse(listen);
@@ -62,6 +75,10 @@ final class Port implements AutoCloseable {
             throw new IOException("cannot listen on " + listen + ": " + binding.cause(), binding.cause());
         }
         listener = binding.channel();
+    }
+
+    InetSocketAddress address() {
+        return (InetSocketAddress) listener.localAddress();
     }
 
     @Override

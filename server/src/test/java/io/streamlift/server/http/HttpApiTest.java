@@ -211,6 +211,27 @@ class HttpApiTest {
         }
     }
 
+    @Test
+    void aConnectionEndsAfterEightPipelinedRequests() throws Exception {
+        try (Socket socket =
+                new Socket(api.address().getAddress(), api.address().getPort())) {
+            String requests = "GET /v1/cluster HTTP/1.1\r\n\r\n".repeat(20) + "GET / HTTP/1.0\r\n\r\n";
+            socket.getOutputStream().write(requests.getBytes(StandardCharsets.US_ASCII));
+            String answers = new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+            assertThat(Pattern.compile("HTTP/1.1 ").matcher(answers).results()).hasSize(8);
+            assertThat(answers).containsOnlyOnce("connection: close");
+        }
+    }
+
+    @Test
+    void aRequestHasAHundredHeadersAtMost() throws Exception {
+        assertThat(raw("GET /healthz", "a: b\r\n".repeat(98) + "Host: localhost"))
+                .startsWith("HTTP/1.1 200");
+        assertThat(raw("GET /healthz", "a: b\r\n".repeat(99) + "Host: localhost"))
+                .startsWith("HTTP/1.1 400");
+    }
+
     /** The JDK's client would not send some of these headers. */
     private String raw(String line, String headers) throws Exception {
         try (Socket socket =
