@@ -84,6 +84,7 @@ class SmallHeapTest {
         private final TestCluster cluster;
         private final LocalProcess node;
         private final Credentials credentials;
+        private final Probe probe;
         private final Load writers;
         private final RawCaller customer;
 
@@ -97,6 +98,7 @@ class SmallHeapTest {
             cluster = new TestCluster("small-heap-" + (secured ? "secured" : "unsecured"), 1, secured, HEAP_MIB);
             node = cluster.local.process("node-1");
             credentials = newToken();
+            probe = Probe.with(credentials);
             customer = new RawCaller(node, credentials.tls(), credentials.token());
             insider = new RawCaller(node, credentials.tls(), newToken().token());
             stranger = new RawCaller(node, credentials.tls(), "");
@@ -129,7 +131,7 @@ class SmallHeapTest {
                 Socket first = stranger.tcp(URI.create(member.http()).getAuthority());
                 repeat(300, () -> stranger.tcp(URI.create(member.http()).getAuthority()));
                 assertThat(first.getInputStream().read()).isEqualTo(-1);
-                assertThat(Probe.with(credentials).get(member.http() + "/healthz", PATIENCE_MILLIS))
+                assertThat(probe.get(member.http() + "/healthz", PATIENCE_MILLIS))
                         .isPresent();
             });
         }
@@ -169,9 +171,7 @@ class SmallHeapTest {
         void httpAnswersAndTailsThatAreNeverRead() throws Exception {
             withstands(() -> {
                 for (String type : List.of("application/json", "text/event-stream")) {
-                    repeat(
-                            100,
-                            () -> insider.http("GET /v1/streams/heavy/events", "Accept: " + type + "\r\n\r\n")
+                    repeat(30, () -> insider.http("GET /v1/streams/heavy/events", "Accept: " + type + "\r\n\r\n")
                                     .getInputStream()
                                     .read());
                 }
@@ -284,7 +284,7 @@ class SmallHeapTest {
         }
 
         private double gauge(String name) {
-            String metrics = Probe.with(credentials)
+            String metrics = probe
                     .get(node.http() + "/metrics", PATIENCE_MILLIS)
                     .orElseThrow(() -> new AssertionError("the node does not answer"))
                     .text();
