@@ -131,8 +131,7 @@ class SmallHeapTest {
                 Socket first = stranger.tcp(URI.create(member.http()).getAuthority());
                 repeat(300, () -> stranger.tcp(URI.create(member.http()).getAuthority()));
                 assertThat(first.getInputStream().read()).isEqualTo(-1);
-                assertThat(probe.get(member.http() + "/healthz", PATIENCE_MILLIS))
-                        .isPresent();
+                TestCluster.eventually("the member answers its health check", member::isServing);
             });
         }
 
@@ -171,7 +170,9 @@ class SmallHeapTest {
         void httpAnswersAndTailsThatAreNeverRead() throws Exception {
             withstands(() -> {
                 for (String type : List.of("application/json", "text/event-stream")) {
-                    repeat(30, () -> insider.http("GET /v1/streams/heavy/events", "Accept: " + type + "\r\n\r\n")
+                    repeat(
+                            30,
+                            () -> insider.http("GET /v1/streams/heavy/events", "Accept: " + type + "\r\n\r\n")
                                     .getInputStream()
                                     .read());
                 }
@@ -284,8 +285,7 @@ class SmallHeapTest {
         }
 
         private double gauge(String name) {
-            String metrics = probe
-                    .get(node.http() + "/metrics", PATIENCE_MILLIS)
+            String metrics = probe.get(node.http() + "/metrics", PATIENCE_MILLIS)
                     .orElseThrow(() -> new AssertionError("the node does not answer"))
                     .text();
             return Double.parseDouble(metrics.replaceFirst("(?s).*\\nstreamlift_" + name + " (\\S+).*", "$1"));

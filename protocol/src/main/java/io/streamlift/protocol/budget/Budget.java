@@ -143,9 +143,9 @@ public final class Budget {
             }
         }
 
-        /** Charges the share to the same caller as another, which may be of another budget. */
+        /** Does as {@link #identify} with the caller of another share, which may be of another budget. */
         public Share identifyAs(Share other) {
-            return identity.equals(other.identity) ? this : identify(other.identity);
+            return identify(other.identity);
         }
 
         /** Takes more, and evicts as many shares as that needs. Returns false if this share is among them. */

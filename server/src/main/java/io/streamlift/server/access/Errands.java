@@ -1,5 +1,6 @@
 package io.streamlift.server.access;
 
+import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
@@ -9,7 +10,6 @@ import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.registry.WaveStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 
 /** Asks the registry for a native client that is not the cluster's admin, as far as its grants go. */
@@ -18,21 +18,23 @@ final class Errands {
     private static final int MAX_OPEN = 1_024;
 
     private final Function<RegistryRequest, CompletableFuture<RegistryReply>> registry;
-    private final Semaphore room = new Semaphore(MAX_OPEN);
+    private final Budget room = new Budget(MAX_OPEN);
 
     Errands(Function<RegistryRequest, CompletableFuture<RegistryReply>> registry) {
         this.registry = registry;
     }
 
     CompletableFuture<Response> run(Caller caller, Request.Administer errand) {
-        if (!room.tryAcquire()) {
+        // A request that the registry has cannot be taken back, so it is pinned, and never evicted.
+        Budget.Share slot = room.open(() -> {}).identify(caller);
+        if (!slot.pin(1)) {
             return CompletableFuture.completedFuture(
                     new Response.Failure(errand.id(), ErrorCode.REFUSED, "too many requests await the registry"));
         }
         return CompletableFuture.completedFuture(errand.request())
                 .thenCompose(request -> ask(caller, request))
                 .handle((reply, failure) -> {
-                    room.release();
+                    slot.close();
                     return failure == null
                             ? new Response.Administered(errand.id(), reply)
                             : new Response.Failure(

@@ -99,6 +99,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             if (receivedBytes > MAX_BODY_BYTES) {
                 refuse(ApiException.tooLarge("a request's body takes " + MAX_BODY_BYTES + " bytes at most"));
             } else {
+                // Each part counts as progress. Evicting by age would, under overload, let no large body finish.
                 ByteArrayOutputStream kept = body;
                 if (memory.identifyAs(slot).hold(part.readableBytes())) {
                     kept.writeBytes(ByteBufUtil.getBytes(part));

@@ -1,0 +1,24 @@
+package io.streamlift.server.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.registry.AdminRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ErrandsTest {
+    @Test
+    void oneTokenCannotTakeAllTheRoomWhileTheRegistryIsSilent() {
+        Errands errands = new Errands(_ -> new CompletableFuture<>());
+        Request.Administer status = new Request.Administer(1, new AdminRequest.Status());
+        Caller greedy = new Caller("greedy", List.of());
+        for (int i = 0; i < 2_000; i++) {
+            var _ = errands.run(greedy, status);
+        }
+
+        assertThat(errands.run(greedy, status)).as("refused at once").isCompleted();
+        assertThat(errands.run(new Caller("other", List.of()), status)).isNotDone();
+    }
+}
