@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A limit on one resource that all callers share: connections, calls or bytes. Each connection, request or call holds
@@ -35,7 +36,9 @@ public final class Budget {
     /** The callers that hold anything, by identity. */
     private final Map<Object, Account> accounts = new HashMap<>();
 
-    private volatile long used;
+    /** Changed only under the lock, but read without it. */
+    private final AtomicLong used = new AtomicLong();
+
     private long pinned;
 
     /** What evicted shares held, until they are closed. It is no longer {@link #used}, but has not yet been freed. */
@@ -64,11 +67,11 @@ public final class Budget {
     }
 
     public long used() {
-        return used;
+        return used.get();
     }
 
     private void evictExcess() {
-        while (used > capacity) {
+        while (used() > capacity) {
             chooseAccount().stalest().evict();
         }
     }
@@ -77,7 +80,7 @@ public final class Budget {
     private Account chooseAccount() {
         Account anonymous = accounts.get(ANONYMOUS);
         long anonymousAmount = anonymous == null ? 0 : anonymous.evictable;
-        boolean noOtherChoice = anonymousAmount == used - pinned;
+        boolean noOtherChoice = anonymousAmount == used() - pinned;
         if (noOtherChoice || anonymousAmount > capacity / ANONYMOUS_FRACTION) {
             return requireNonNull(anonymous);
         }
@@ -244,7 +247,7 @@ public final class Budget {
             } else {
                 account.evictable += delta;
             }
-            used = used + (state == State.EVICTED ? 0 : delta);
+            used.addAndGet(state == State.EVICTED ? 0 : delta);
             if (state == State.EVICTABLE && amount > 0) {
                 account.queue.add(this);
             } else {
