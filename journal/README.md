@@ -47,6 +47,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [The process around the core](node-process.md)
 - [TLS and tokens](security.md)
 - [Serving stock KurrentDB clients](grpc.md)
+- [Sharing a port's connections and memory among callers](port-budgets.md)
 - [The console: where the cluster's append p99 comes from](console.md)
 
 ## Checking
