@@ -49,7 +49,7 @@ That replaced two updates of a shared atomic for each batch of answers. The effe
 ## What went wrong on the way
 
 - **Evicting is not freeing.** Netty keeps a reset stream, and all the data queued for it, until the reset has been written, and a caller that does not
-  read can prevent that. This is how the old code ran out of heap while its gauge could not pass 64 MiB. The first fix closed the connection if the reset was not
+  read can prevent that. This is most likely how the old code ran out of heap while its gauge could not pass 64 MiB. The first fix closed the connection if the reset was not
   written within 5 s, and meanwhile stopped that caller from taking more. On a node with no tokens the well-behaved caller had the same address, and its tail got nothing more.
   The stream is now closed locally as soon as it is reset.
 - **Limits that ignore the heap.** 16,000 connections with an allowance of 64 KiB each are a gigabyte. The counts and the budgets now follow the heap's size.

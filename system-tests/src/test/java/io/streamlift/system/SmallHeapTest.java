@@ -71,7 +71,7 @@ class SmallHeapTest {
         }
     }
 
-    private interface Attack {
+    interface Attack {
         void run() throws IOException, InterruptedException;
     }
 
