@@ -7,6 +7,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [A log with no index](log-without-an-index.md)
 - [Remembering event ids](recent-ids.md)
 - [How a replica converges when nobody asks for it](unsettled-replicas.md)
+- [Statuses that an operator can act on](statuses.md)
 - [Pacing a wave](waves-under-load.md)
 - [Fewer steps for the move of a short stream](cheaper-moves.md)
 - [How copied history reaches the disk](catch-up-path.md)
@@ -46,6 +47,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Remembering where moved streams are](route-cache.md)
 - [The process around the core](node-process.md)
 - [TLS and tokens](security.md)
+- [Tails that may not create their stream](waiting-tails.md)
 - [Serving stock KurrentDB clients](grpc.md)
 - [Sharing a port's connections and memory among callers](port-budgets.md)
 - [The console: where the cluster's append p99 comes from](console.md)

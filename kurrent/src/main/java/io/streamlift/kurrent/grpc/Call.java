@@ -12,7 +12,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +60,7 @@ public final class Call {
     }
 
     /** The call's thread. Others may use only this method, {@link #identify} and {@link #hold}. */
-    public Executor thread() {
+    public ScheduledExecutorService thread() {
         return stream.eventLoop();
     }
 

@@ -2,6 +2,7 @@ package io.streamlift.node.shard;
 
 import io.streamlift.node.batch.Registrar;
 import io.streamlift.node.call.Call;
+import io.streamlift.node.call.Subscription;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
@@ -36,6 +37,9 @@ final class Inquiries {
         final StreamName stream;
         final Question question;
 
+        /** Whether it began with a client's search for a stream whose own nodes did not serve it. */
+        final boolean search;
+
         /** The calls that preceded the question. The answer can speak only for these. */
         final List<Call> covered;
 
@@ -45,6 +49,7 @@ final class Inquiries {
         Inquiry(StreamName stream, Question question, List<Call> covered, long nowMillis) {
             this.stream = stream;
             this.question = question;
+            this.search = covered.getFirst().request().insist();
             this.covered = new ArrayList<>(covered);
             this.waitingSinceMillis = nowMillis;
         }
@@ -59,14 +64,18 @@ final class Inquiries {
 
     private final ShardContext shard;
     private final BiConsumer<Call, Replica> route;
+    private final WaitingTails waitingTails;
 
     /** The longest waiting first. */
     private final LinkedHashMap<StreamName, Inquiry> open = new LinkedHashMap<>();
 
+    private int openSearches;
+
     /** {@code route} takes a call on once its stream is known, as well as it is going to be. */
-    Inquiries(ShardContext shard, BiConsumer<Call, Replica> route) {
+    Inquiries(ShardContext shard, BiConsumer<Call, Replica> route, WaitingTails waitingTails) {
         this.shard = shard;
         this.route = route;
+        this.waitingTails = waitingTails;
     }
 
     void add(Call call, Replica replica) {
@@ -76,6 +85,11 @@ final class Inquiries {
         } else {
             inquiry.later.add(call);
         }
+    }
+
+    /** How many calls only wait to hear where a stream is. When another node dies, each of its streams may bring one. */
+    int openSearches() {
+        return openSearches;
     }
 
     void tick() {
@@ -108,6 +122,7 @@ final class Inquiries {
                 : isLost(replica) ? Question.LOOK_UP_FRESH : Question.LOOK_UP;
         Inquiry inquiry = new Inquiry(stream, question, calls, shard.nowMillis());
         open.put(stream, inquiry);
+        openSearches += inquiry.search ? 1 : 0;
         Registrar.Outcome outcome = record -> shard.cache.with(stream, loaded -> resolve(inquiry, loaded, record));
         switch (question) {
             case LOOK_UP -> shard.registrar.lookUp(stream, outcome);
@@ -126,6 +141,7 @@ final class Inquiries {
         if (!open.remove(inquiry.stream, inquiry)) {
             return;
         }
+        openSearches -= inquiry.search ? 1 : 0;
         if (replica.record().exists() && !isLost(replica)) {
             inquiry.endCalls(call -> route.accept(call, replica));
             return;
@@ -156,8 +172,12 @@ final class Inquiries {
         Request.Routed request = call.request();
         if (createsStream(request) && request.insist() && question == Question.CREATE) {
             call.fail(ErrorCode.REFUSED, "the cluster has fewer nodes than the default factor");
-        } else if (createsStream(request)) {
-            call.redirect(StreamRecord.NONE, homeOf(request.stream()));
+        } else if (call instanceof Subscription tail
+                && !createsStream(request)
+                && (request.insist() || isHome(request.stream()))) {
+            waitingTails.add(tail);
+        } else if (createsStream(request) || call instanceof Subscription) {
+            call.redirect(StreamRecord.NONE, shard.homeOf(request.stream()));
         } else if (request instanceof Request.Append) {
             call.answer(new Response.WrongPosition(call.id(), 0));
         } else {
@@ -180,12 +200,13 @@ final class Inquiries {
     /** In an outage clients insist at every node, and whichever the registry heard first would keep the stream. */
     private boolean mayCreate(Call call) {
         Request.Routed request = call.request();
+        boolean mayBeNew = request.epoch() == 0;
         return createsStream(request)
-                && (isHome(request.stream()) || (request.insist() && !shard.registrar.isSilent()));
+                && (isHome(request.stream()) || (request.insist() && mayBeNew && !shard.registrar.isSilent()));
     }
 
     private static boolean createsStream(Request.Routed request) {
-        return request instanceof Request.Subscribe
+        return (request instanceof Request.Subscribe subscribe && subscribe.create())
                 || (request instanceof Request.Retain retain && !retain.onlyAsks())
                 || (request instanceof Request.Append append && append.expected() <= 0);
     }
@@ -195,11 +216,6 @@ final class Inquiries {
     }
 
     private boolean isHome(StreamName stream) {
-        return homeOf(stream) == shard.self();
-    }
-
-    private int homeOf(StreamName stream) {
-        NodeList slot = shard.membership.view().slotOf(stream);
-        return slot.isEmpty() ? shard.self() : slot.get(0);
+        return shard.homeOf(stream) == shard.self();
     }
 }

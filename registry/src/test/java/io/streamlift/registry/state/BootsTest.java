@@ -6,6 +6,7 @@ import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.Activity;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.Describe;
 import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.registry.NodeRequest.Boot;
@@ -14,6 +15,7 @@ import io.streamlift.protocol.registry.NodeRequest.Heartbeat;
 import io.streamlift.protocol.registry.RecordChange.Create;
 import io.streamlift.protocol.registry.RecordChange.Plan;
 import io.streamlift.protocol.registry.RecordChange.Promote;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Booted;
 import io.streamlift.protocol.registry.RegistryReply.Retired;
 import io.streamlift.protocol.registry.RegistryReply.Unavailable;
@@ -123,6 +125,55 @@ class BootsTest {
     }
 
     @Test
+    void anEmptyDiskRetiresANodeUnaskedOnlyWhileItsStreamsHaveAMajorityUp() {
+        scene.create(1, "s");
+        scene.move(STREAM, 1, 2, 3);
+        scene.kill(1);
+        scene.kill(2);
+        Boot blank = bootOfAnEmptyDisk("n1", false);
+        assertThat(scene.rejection(blank)).contains("1 streams have no majority up", "mount it");
+
+        scene.start(scene.node(2));
+
+        assertThat(scene.ask(blank)).isInstanceOf(Booted.class);
+        assertThat(stateOf(1)).isEqualTo(NodeInfo.State.RETIRED);
+    }
+
+    @Test
+    void aNodeThatAnUnprovenPeerNeedsIsRetiredOnlyByAnOperatorWhoIsWarned() {
+        scene.create(1, "s");
+        scene.move(STREAM, 1, 2, 3);
+        NodeList none = NodeList.EMPTY;
+        scene.node(2).health = new NodeHealth(true, none, 1, NodeList.of(1, 3), none, none, false, 0, none);
+        scene.kill(1);
+
+        assertThat(scene.rejection(bootOfAnEmptyDisk("n1", false))).contains("no majority up and proven");
+        assertThat(((RegistryReply.Done) scene.ask(new AdminRequest.Retire("n1", false))).message())
+                .contains("yet to vouch for n2");
+    }
+
+    @Test
+    void aSecondEmptyDiskLosesAReplicatedStreamOnlyOnceItsNodeIsRetired() {
+        scene.create(1, "s");
+        scene.move(STREAM, 1, 2, 3);
+        scene.kill(1);
+        scene.kill(2);
+        scene.add("n1", "");
+        assertThat(scene.rejection(bootOfAnEmptyDisk("n2", true))).contains("node retire n2");
+        assertThat(scene.status().lost()).isZero();
+
+        scene.retire(2);
+
+        assertThat(scene.ask(bootOfAnEmptyDisk("n2", false))).isInstanceOf(Booted.class);
+    }
+
+    private Boot bootOfAnEmptyDisk(String name, boolean replacesLostDisk) {
+        Scene.Node blank = new Scene.Node(scene.token(), name, "");
+        blank.replacesLostDisk = replacesLostDisk;
+        return scene.bootOf(blank);
+    }
+
+    @Test
     void onlyAFarewellAfterComparingSparesTheComparisonAndOnlyOnce() {
         scene.create(1, "s");
         scene.move(STREAM, 1, 2, 3);
@@ -158,8 +209,8 @@ class BootsTest {
 
     @Test
     void anotherClustersDirectoryIsRejectedAndRaisesNoAlarm() {
-        Boot foreign =
-                new Boot(scene.token(), scene.token(), new UUID(9, 9), "x", "", "x:1", "", 3, 0, false, 1_000_000);
+        Boot foreign = new Boot(
+                scene.token(), scene.token(), new UUID(9, 9), "x", "", "x:1", "", 3, 0, false, 1_000_000, false);
         assertThat(scene.rejection(foreign)).contains("belongs to cluster");
         assertThat(scene.registry.failure()).isNull();
     }

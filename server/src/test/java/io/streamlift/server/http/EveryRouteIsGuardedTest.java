@@ -91,8 +91,12 @@ class EveryRouteIsGuardedTest {
                 route.template().replaceAll("\\{\\w+}", "1"));
         head.headers().set("authorization", "Bearer " + token);
         byte[] wave = "{\"prefix\": \"\", \"factor\": 1}".getBytes(StandardCharsets.UTF_8);
-        CompletableFuture<?> answer =
-                routes.answer(new ApiRequest(head, wave, Runnable::run, new Traffic(), new Budget(1).open(() -> {})));
+        CompletableFuture<?> answer = routes.answer(new ApiRequest(
+                head,
+                route.readsBody() ? wave : new byte[0],
+                Runnable::run,
+                new Traffic(),
+                new Budget(1).open(() -> {})));
         return answer.isCompletedExceptionally() && answer.exceptionNow() instanceof Denial denial
                 ? denial.kind()
                 : null;

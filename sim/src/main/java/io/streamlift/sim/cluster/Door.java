@@ -70,7 +70,10 @@ public final class Door {
                 case Response.Redirect redirect when redirect.maybeStored() -> {}
                 case Response.Failure failure when failure.code() == ErrorCode.UNKNOWN -> {}
                 case Response.Failure failure
-                when failure.code() == ErrorCode.DELETED -> history.keeping().saidDeleted();
+                when failure.code() == ErrorCode.DELETED -> {
+                    history.keeping().saidDeleted();
+                    history.refused(append);
+                }
                 default -> history.refused(append);
             }
             answer.complete(response);
@@ -93,9 +96,12 @@ public final class Door {
         });
     }
 
-    CompletableFuture<Response> restore(SimStream stream, long firstPosition, EventBlock events) {
+    CompletableFuture<Response> restore(SimStream stream, byte[] rank, OldDisk.Part part) {
         CompletableFuture<Response> answer = new CompletableFuture<>();
-        ask(new Request.Restore(ID, stream.name(), stream.record().epoch(), firstPosition, events), answer::complete);
+        ask(
+                new Request.Restore(
+                        ID, stream.name(), stream.record().epoch(), rank, part.firstPosition(), part.events()),
+                answer::complete);
         return answer;
     }
 
