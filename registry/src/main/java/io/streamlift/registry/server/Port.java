@@ -9,6 +9,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
+import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.tls.Tls;
 import io.streamlift.registry.wire.Addresses;
 import io.streamlift.registry.wire.Answer;
@@ -22,9 +23,32 @@ import org.jspecify.annotations.Nullable;
 
 /** The member's one listening socket, for nodes and other members alike. */
 final class Port implements AutoCloseable {
+    /** Leaves room for RocksDB and the log under a usual limit of 20,000 open files. */
+    private static final int MAX_CONNECTIONS = 16_000;
+
+    private static final int HEAP_BYTES_A_CONNECTION = 64 << 10;
+
     private final Channel listener;
 
     Port(String listen, @Nullable Tls tls, EventLoopGroup loops, Function<Call, CompletableFuture<Answer>> service)
+            throws IOException {
+        this(
+                listen,
+                tls,
+                loops,
+                service,
+                Budget.ofHeap(HEAP_BYTES_A_CONNECTION, 1, MAX_CONNECTIONS),
+                Budget.ofHeap(4, 64 << 20, Long.MAX_VALUE));
+    }
+
+    /** {@code memory} is for unfinished frames and unsent answers. */
+    Port(
+            String listen,
+            @Nullable Tls tls,
+            EventLoopGroup loops,
+            Function<Call, CompletableFuture<Answer>> service,
+            Budget connections,
+            Budget memory)
             throws IOException {
         SslContext serving = tls == null ? null : RegistryTls.serving(tls);
         InetSocketAddress address = Addresses.parse(listen);
@@ -41,7 +65,8 @@ final class Port implements AutoCloseable {
                             // A caller that speaks in the clear gets through, to be refused with a sentence.
                             channel.pipeline().addLast(new OptionalSslHandler(serving));
                         }
-                        channel.pipeline().addLast(new CallHandler(service, serving != null));
+                        channel.pipeline()
+                                .addLast(new CallHandler(channel, service, serving != null, connections, memory));
                     }
                 })
                 .bind(new InetSocketAddress(address.getHostString(), address.getPort()))
@@ -50,6 +75,10 @@ final class Port implements AutoCloseable {
             throw new IOException("cannot listen on " + listen + ": " + binding.cause(), binding.cause());
         }
         listener = binding.channel();
+    }
+
+    InetSocketAddress address() {
+        return (InetSocketAddress) listener.localAddress();
     }
 
     @Override
