@@ -11,6 +11,7 @@ import io.streamlift.node.peer.PeerFrame;
 import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.node.replica.IdBudget;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.shard.Shard;
 import io.streamlift.node.stats.NodeStats;
@@ -80,6 +81,7 @@ public final class Node {
 
     private void serve(RegistryReply.Booted booted, Identity identity, long journalPosition) {
         long memoryBytes = settings.memoryBytes() / hosts.size();
+        IdBudget idBudget = new IdBudget(settings.memoryBytes());
         List<Shard> all = new ArrayList<>();
         for (Host host : hosts) {
             int index = all.size();
@@ -90,7 +92,8 @@ public final class Node {
                     new Membership(booted),
                     index,
                     journalPosition,
-                    memoryBytes);
+                    memoryBytes,
+                    idBudget);
             booted.shunned().stream().forEach(peer -> context.peers.setShunned(peer, true));
             all.add(new Shard(context, memoryBytes / 5));
         }

@@ -22,8 +22,11 @@ public final class Limits {
 
     public static final int MAX_FACTOR = 5;
 
+    /** How far apart the nodes' clocks may be. A time that is further ahead than this came from a wrong clock. */
+    public static final long MAX_CLOCK_SKEW_MILLIS = 30_000;
+
     /** How long event ids are remembered: the two minutes of P6, and slack for clocks that disagree. */
-    public static final long ID_MEMORY_MILLIS = 150_000;
+    public static final long ID_MEMORY_MILLIS = 120_000 + MAX_CLOCK_SKEW_MILLIS;
 
     private Limits() {}
 }

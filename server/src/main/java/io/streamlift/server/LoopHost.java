@@ -7,12 +7,11 @@ import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.registry.link.RegistryLink;
 import io.streamlift.server.access.Gate;
 import io.streamlift.server.loop.Loop;
-import io.streamlift.server.loop.WallClock;
 import io.streamlift.server.net.PeerLinks;
 import java.util.function.Consumer;
 
 /** One shard's world, for real. */
-record LoopHost(Loop loop, WallClock clock, PeerLinks peers, RegistryLink registry, Gate gate) implements Host {
+record LoopHost(Loop loop, PeerLinks peers, RegistryLink registry, Gate gate) implements Host {
     @Override
     public void execute(Runnable task) {
         loop.execute(task);
@@ -30,7 +29,7 @@ record LoopHost(Loop loop, WallClock clock, PeerLinks peers, RegistryLink regist
 
     @Override
     public long wallMillis() {
-        return clock.millis();
+        return System.currentTimeMillis();
     }
 
     @Override

@@ -18,7 +18,6 @@ import io.streamlift.server.http.HttpApi;
 import io.streamlift.server.loop.Halt;
 import io.streamlift.server.loop.Loop;
 import io.streamlift.server.loop.MachineLoad;
-import io.streamlift.server.loop.WallClock;
 import io.streamlift.server.metrics.NodeMetrics;
 import io.streamlift.server.metrics.Warnings;
 import io.streamlift.server.net.Addresses;
@@ -89,14 +88,11 @@ public final class NodeServer {
         gate = new Gate(options.tls(), registry::ask);
         port = new NativePort(Addresses.resolve(options.listen()), gate, acceptor, loops, heapBytes / 4);
 
-        WallClock clock = new WallClock(System::nanoTime, System::currentTimeMillis);
-        acceptor.repeat(WallClock.STEER_MILLIS, clock::steer);
-
         Optional<SslContext> peerTls = gate.peerTls();
         List<Host> hosts = new ArrayList<>();
         for (Loop loop : loops) {
             PeerLinks peers = new PeerLinks(loop, hosts.size(), serving, peerTls, heapBytes / 2 / loops.size());
-            Host host = new LoopHost(loop, clock, peers, registry, gate);
+            Host host = new LoopHost(loop, peers, registry, gate);
             hosts.add(faults.map(switched -> switched.wrap(host)).orElse(host));
         }
         NodeSettings settings = new NodeSettings(

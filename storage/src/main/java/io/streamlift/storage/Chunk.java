@@ -3,7 +3,7 @@ package io.streamlift.storage;
 import io.streamlift.protocol.stream.EventBlock;
 
 /**
- * A run of committed events, never empty, stored and checksummed as one. Times never fall within a stream.
+ * A run of committed events, never empty, stored and checksummed as one.
  *
  * @param label a few bytes that storage keeps with the events and does not interpret
  */

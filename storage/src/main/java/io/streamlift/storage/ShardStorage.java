@@ -56,10 +56,17 @@ public interface ShardStorage {
             Consumer<List<Chunk>> read);
 
     /**
-     * Fetches the ids of the sealed events in a range whose time is {@code sinceMillis} or later, and
-     * perhaps of some earlier ones, reading payloads only of small chunks. Gives null if they are damaged.
+     * Fetches the ids of consecutive whole chunks that overlap a sealed range, from the high end down, reading payloads
+     * only of small chunks. It stops after a chunk that begins before {@code sinceMillis}, once it has {@code maxIds},
+     * or short of damage, as {@link #readHistory} does. Chunks that have been mended may overlap.
      */
-    void readIds(StreamName stream, long from, long toExclusive, long sinceMillis, Consumer<@Nullable SealedIds> read);
+    void readIds(
+            StreamName stream,
+            long from,
+            long toExclusive,
+            long sinceMillis,
+            int maxIds,
+            Consumer<List<SealedIds>> read);
 
     /**
      * Checks a sealed range against its checksums, in the background and a piece at a time. Gives the first position

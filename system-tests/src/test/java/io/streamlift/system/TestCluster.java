@@ -46,9 +46,11 @@ final class TestCluster implements AutoCloseable {
     }
 
     TestCluster(String label, int nodes, boolean secured) throws IOException {
+        this(label, ClusterOptions.of(nodes).withLoops(2).withHeapMib(512).withFaults(), secured);
+    }
+
+    TestCluster(String label, ClusterOptions options, boolean secured) throws IOException {
         this.label = label;
-        ClusterOptions options =
-                ClusterOptions.of(nodes).withLoops(2).withHeapMib(512).withFaults();
         local = LocalCluster.start(Files.createTempDirectory("streamlift-" + label), options, secured);
         client = connect();
         blocking = client.blocking();

@@ -117,7 +117,10 @@ final class Importer {
     private void stage(Import open, Replica replica, StreamMessage.Replicate message) {
         List<Chunk> chunks = Runs.toChunks(message.piece().runs());
         open.latest = message;
-        open.latestTimeMillis = chunks.getLast().events().lastTimeMillis();
+        for (Chunk chunk : chunks) {
+            open.latestTimeMillis =
+                    Math.max(open.latestTimeMillis, chunk.events().latestTimeMillis());
+        }
         shard.strain.observeMove();
         shard.stats.add(Stat.IMPORTED_BYTES, message.piece().sizeBytes());
         open.storing++;

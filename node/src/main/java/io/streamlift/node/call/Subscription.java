@@ -31,11 +31,16 @@ public final class Subscription extends Call {
         caller.intake.countSubscriptions(1);
     }
 
-    public void open(Source by, long firstKept, long committedEnd) {
+    /** Says whether it was still wanted. */
+    public boolean open(Source by, long firstKept, long committedEnd) {
         release();
+        if (ended) {
+            return false;
+        }
         source = by;
         next = from == Request.END ? committedEnd : Math.max(from, firstKept);
         caller.send(new Response.Subscribed(id(), next));
+        return true;
     }
 
     /** Passes over events that are gone, and tells the client. */
@@ -61,7 +66,10 @@ public final class Subscription extends Call {
     }
 
     public void setReading(boolean reading) {
-        this.reading = reading;
+        if (ended && this.reading) {
+            caller.intake.countSubscriptions(-1);
+        }
+        this.reading = reading && !ended;
     }
 
     public void deliver(EventBlock events) {
@@ -77,6 +85,7 @@ public final class Subscription extends Call {
             cancel();
             super.answer(response);
         }
+        release();
     }
 
     void credit(int bytes) {
@@ -86,11 +95,11 @@ public final class Subscription extends Call {
         }
     }
 
+    /** It still counts against the node's bounds for as long as it lies in a queue, waiting to be opened or for a read. */
     void cancel() {
         ended = true;
-        release();
         caller.subscriptions.remove(id());
-        caller.intake.countSubscriptions(-1);
+        caller.intake.countSubscriptions(reading ? 0 : -1);
         if (source != null) {
             source.ended(this);
         }

@@ -17,10 +17,10 @@ public interface Host extends Executor {
 
     void schedule(long delayMillis, Runnable task);
 
-    /** A monotonic clock, for timeouts and pacing only. */
+    /** A monotonic clock, for every duration and timer. */
     long nanoTime();
 
-    /** The time of day, for stamping events and forgetting their ids. */
+    /** The system's time of day, for stamping events and judging their age. It may step either way at any time. */
     long wallMillis();
 
     /** Sends a frame, connecting if need be. It may be lost, but never reaches a node with another id. */

@@ -2,7 +2,6 @@ package io.streamlift.node.leader;
 
 import io.streamlift.node.ballot.Term;
 import io.streamlift.node.call.Call;
-import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
@@ -34,7 +33,7 @@ final class Appends {
     private final ArrayDeque<Call> waiting = new ArrayDeque<>(1);
     private final ArrayDeque<Written> written = new ArrayDeque<>(1);
     private @Nullable RecentIds ids;
-    private @Nullable Object idsLoading;
+    private @Nullable IdLoader loader;
 
     private int uncommittedBytes;
 
@@ -81,8 +80,8 @@ final class Appends {
         Request.Append append = (Request.Append) call.request();
         EventBlock events = append.events();
         long end = replica.log().last().position();
-        long first = known.find(events.idHigh(0), events.idLow(0));
-        if (!isWholly(first, events, known)) {
+        long first = known.find(events);
+        if (first == RecentIds.OVERLAPPING) {
             call.fail(ErrorCode.INVALID, "some of these event ids were used by another append to the stream");
         } else if (first != RecentIds.ABSENT) {
             shard.stats.count(Stat.APPENDS_REPEATED);
@@ -95,6 +94,9 @@ final class Appends {
         } else if (append.expected() != Request.ANY_POSITION && append.expected() != end) {
             shard.stats.count(Stat.APPENDS_CONFLICTED);
             reads.addConflict(call, term, end);
+        } else if (!hasRoomForIds(known)) {
+            shard.stats.count(Stat.REQUESTS_OVERLOADED);
+            call.fail(ErrorCode.REFUSED, "the node has no room for more of this stream's ids; send larger appends");
         } else {
             shard.stats.count(Stat.APPENDS);
             shard.meter.appended(append.stream());
@@ -103,8 +105,8 @@ final class Appends {
             // If an earlier ballot wrote this call, its bytes may still be in a log, and must not change there.
             EventBlock stamped =
                     call.isWritten() ? EventBlock.decode(events.bytes().clone()) : events;
-            stamped.stamp(Math.max(known.lastMillis(), shard.host.wallMillis()));
-            known.addAll(end, stamped);
+            stamped.stamp(shard.host.wallMillis(), known.latestTimeMillis());
+            known.add(end, stamped, shard.nowMillis() + Limits.ID_MEMORY_MILLIS);
             call.markWritten();
             written.add(new Written(call, end, end + events.count(), events.sizeBytes()));
             uncommittedBytes += events.sizeBytes();
@@ -112,68 +114,42 @@ final class Appends {
         }
     }
 
-    /** Whether the events are all new, if {@code first} is absent, or else all stored in a row from there. */
-    private static boolean isWholly(long first, EventBlock events, RecentIds known) {
-        long position = first;
-        for (int offset = events.after(0); offset < events.sizeBytes(); offset = events.after(offset)) {
-            position += first == RecentIds.ABSENT ? 0 : 1;
-            if (known.find(events.idHigh(offset), events.idLow(offset)) != position) {
-                return false;
-            }
+    /** Ids are never forgotten early (P6), so a stream that has used up its share must wait for some to expire. */
+    private boolean hasRoomForIds(RecentIds known) {
+        if (shard.idBudget.mayGrow(known.sizeBytes())) {
+            return true;
         }
-        return true;
+        forgetOldIds(shard.nowMillis());
+        shard.cache.account(replica);
+        return shard.idBudget.mayGrow(known.sizeBytes());
     }
 
     /** Gathers the recent ids. Returns null if some must first be read from storage. */
     private @Nullable RecentIds loadIds() {
-        if (idsLoading != null) {
+        if (loader != null) {
             return null;
         }
-        StreamLog log = replica.log();
-        long sealedEnd = log.memoryStart();
-        long sealedTime = log.sealedTimeMillis();
-        long since = shard.host.wallMillis() - Limits.ID_MEMORY_MILLIS;
-        EventBlock inMemory = log.events(sealedEnd, log.last().position(), false, Integer.MAX_VALUE);
-        if (sealedEnd <= log.floor() || sealedTime < since) {
-            return takeIds(new RecentIds(sealedTime, shard.turn.nowNanos()), sealedEnd, inMemory);
+        IdLoader begun = new IdLoader(shard, replica);
+        if (begun.isComplete()) {
+            ids = begun.ids();
+            return ids;
         }
-        Object attempt = new Object();
-        idsLoading = attempt;
-        shard.stats.count(Stat.IDS_LOADED);
-        shard.storage.readIds(replica.stream(), replica.log().floor(), sealedEnd, since, stored -> {
-            if (!attempt.equals(idsLoading)) {
-                return;
-            }
-            idsLoading = null;
-            if (stored == null) {
-                shard.history.mendRecent(replica, since);
-                refuseWaiting();
-                return;
-            }
-            RecentIds known = new RecentIds(sealedTime, shard.turn.nowNanos());
-            long[] halves = stored.halves();
-            for (int i = 0; 2 * i < halves.length && stored.firstPosition() + i < sealedEnd; i++) {
-                known.add(stored.firstPosition() + i, sealedTime, halves[2 * i], halves[2 * i + 1]);
-            }
-            takeIds(known, sealedEnd, inMemory);
-            idsLoaded.run();
-        });
+        loader = begun;
+        begun.start(
+                () -> {
+                    loader = null;
+                    ids = begun.ids();
+                    idsLoaded.run();
+                },
+                this::refuseWaiting);
         return null;
     }
 
-    private RecentIds takeIds(RecentIds known, long position, EventBlock inMemory) {
-        known.addAll(position, inMemory);
-        ids = known;
-        forgetOldIds(shard.host.wallMillis());
-        return known;
-    }
-
-    private void refuseWaiting() {
+    private void refuseWaiting(String reason) {
+        forgetIds();
+        shard.cache.account(replica);
         while (!waiting.isEmpty()) {
-            waiting.remove()
-                    .fail(
-                            ErrorCode.REFUSED,
-                            "the stream's recent history is damaged, so a retry could not be told from a new append");
+            waiting.remove().fail(ErrorCode.REFUSED, reason);
         }
     }
 
@@ -189,7 +165,10 @@ final class Appends {
     /** The log has been replaced by another replica's. */
     void forgetIds() {
         ids = null;
-        idsLoading = null;
+        if (loader != null) {
+            loader.cancel();
+            loader = null;
+        }
     }
 
     void timeOut(long nowMillis) {
@@ -221,10 +200,15 @@ final class Appends {
         return waiting.isEmpty() && written.isEmpty();
     }
 
-    /** Not while an append is unanswered: a jump of the clock must not make a change of ballot store it twice. */
-    void forgetOldIds(long wallMillis) {
-        if (ids != null && written.isEmpty() && waiting.stream().noneMatch(Call::isWritten)) {
-            ids.forgetExpired(wallMillis);
+    /** Loading may take longer than an append waits, and must go on for the sake of its retry. */
+    boolean isLoadingIds() {
+        return loader != null;
+    }
+
+    /** Keeps those that were recent when the oldest unanswered append arrived, since it may be checked again. */
+    void forgetOldIds(long nowMillis) {
+        if (ids != null) {
+            ids.forgetExpired(nowMillis - oldestMillis(nowMillis));
         }
     }
 
@@ -234,8 +218,9 @@ final class Appends {
         return ids;
     }
 
-    long sizeBytes() {
-        return ids == null ? 0 : ids.sizeBytes();
+    long idBytes() {
+        RecentIds held = loader == null ? ids : loader.ids();
+        return held == null ? 0 : held.sizeBytes();
     }
 
     private static EventBlock eventsOf(Call call) {

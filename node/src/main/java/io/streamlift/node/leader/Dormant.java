@@ -1,6 +1,7 @@
 package io.streamlift.node.leader;
 
 import io.streamlift.node.log.Ballot;
+import io.streamlift.node.replica.IdBudget;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.Role;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -24,9 +25,9 @@ record Dormant(int self, Replica replica, RecentIds ids) implements Role {
     }
 
     @Override
-    public boolean tidy(long wallMillis, boolean shrink) {
-        ids.forgetExpired(wallMillis);
-        if (shrink && ids.isBulky()) {
+    public boolean tidy(long nowMillis, boolean shrink) {
+        ids.forgetExpired(nowMillis);
+        if (shrink && idBytes() > IdBudget.EXEMPT_BYTES) {
             replica.setRole(null);
         }
         return true;
@@ -34,6 +35,11 @@ record Dormant(int self, Replica replica, RecentIds ids) implements Role {
 
     @Override
     public long sizeBytes() {
+        return ids.sizeBytes();
+    }
+
+    @Override
+    public long idBytes() {
         return ids.sizeBytes();
     }
 }

@@ -70,7 +70,8 @@ final class Keeper {
         }
         long now = shard.nowMillis();
         long wallMillis = shard.host.wallMillis();
-        if (searchedMillis > now - call.ageMillis(now) || !retention.hasExpired(unexpired.timeMillis(), wallMillis)) {
+        if (searchedMillis > now - call.ageMillis(now)
+                || !TimeSearch.mayFindMore(unexpired.timeMillis(), retention.maxAgeMillis(), wallMillis)) {
             return true;
         }
         if (!searching) {
@@ -84,6 +85,7 @@ final class Keeper {
     /**
      * Whether events that were read from that position may be shown. A search cannot see past damage, so some may have
      * expired before the call arrived. {@link #firstKept} then moves past them, and the call must begin again.
+     * An event that is out of order says nothing of the age of those before it.
      */
     boolean mayShow(Call call, long position, EventBlock events) {
         Retention retention = replica.record().retention();
@@ -93,7 +95,9 @@ final class Keeper {
         long arrivedMillis = shard.host.wallMillis() - call.ageMillis(shard.nowMillis());
         long kept = position;
         for (int offset = 0;
-                offset < events.sizeBytes() && retention.hasExpired(events.timeMillis(offset), arrivedMillis);
+                offset < events.sizeBytes()
+                        && !events.isOutOfOrder(offset)
+                        && retention.hasExpired(events.timeMillis(offset), arrivedMillis);
                 offset = events.after(offset)) {
             kept++;
         }
@@ -110,7 +114,7 @@ final class Keeper {
         long since = retention.maxAgeMillis() == Retention.UNLIMITED
                 ? 0
                 : shard.host.wallMillis() - retention.maxAgeMillis();
-        TimeSearch.run(shard.history, replica, firstKept(), since, found -> {
+        TimeSearch.run(shard, replica, firstKept(), since, found -> {
             searching = false;
             if (retention.equals(searchedUnder)) {
                 searchedMillis = began;

@@ -9,6 +9,7 @@ import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.node.replica.IdBudget;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.Role;
 import io.streamlift.node.replica.ShardContext;
@@ -349,6 +350,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
         int preferred = replica.record().quorum().get(0);
         return !over
                 && appends.isEmpty()
+                && !appends.isLoadingIds()
                 && reads.isEmpty()
                 && !hasTails()
                 && (keeper == null || keeper.isIdle())
@@ -449,17 +451,21 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
     }
 
     @Override
-    public boolean tidy(long wallMillis, boolean shrink) {
-        RecentIds ids = appends.ids();
-        if (shrink && !isTicking() && ids != null && ids.isBulky()) {
+    public boolean tidy(long nowMillis, boolean shrink) {
+        if (shrink && !isTicking() && idBytes() > IdBudget.EXEMPT_BYTES) {
             appends.forgetIds();
         }
-        appends.forgetOldIds(wallMillis);
-        return !isTicking() && !hasTails() && (keeper == null || keeper.isIdle());
+        appends.forgetOldIds(nowMillis);
+        return !isTicking() && !hasTails() && !appends.isLoadingIds() && (keeper == null || keeper.isIdle());
     }
 
     @Override
     public long sizeBytes() {
-        return OVERHEAD_BYTES + appends.sizeBytes() + (tails == null ? 0 : tails.sizeBytes());
+        return OVERHEAD_BYTES + idBytes() + (tails == null ? 0 : tails.sizeBytes());
+    }
+
+    @Override
+    public long idBytes() {
+        return appends.idBytes();
     }
 }

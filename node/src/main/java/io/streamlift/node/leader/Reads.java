@@ -72,17 +72,31 @@ final class Reads {
      * expected position are looked at: they may be its own.
      */
     private void answerConflict(Call call, Request.Append append, long end) {
-        EventBlock own = append.events();
-        long first = append.expected();
-        if (first > end - own.count() || first < replica.log().floor()) {
+        if (append.expected() > end - append.events().count()
+                || append.expected() < replica.log().floor()) {
             call.answer(new Response.WrongPosition(call.id(), end));
-            return;
+        } else {
+            compareIds(call, append, end, append.expected(), 0);
         }
-        Pages.fetch(shard, replica, call, first, first + 1, false, stored -> {
-            if (stored.idHigh(0) == own.idHigh(0) && stored.idLow(0) == own.idLow(0)) {
-                call.answer(new Response.Appended(call.id(), first, first + own.count()));
-            } else {
-                call.answer(new Response.WrongPosition(call.id(), end));
+    }
+
+    /** Compares the append's ids from an offset on with those stored from a position on. It is a retry only if all match. */
+    private void compareIds(Call call, Request.Append append, long end, long position, int offset) {
+        EventBlock own = append.events();
+        long next = append.expected() + own.count();
+        // Nearly every conflict shows in the first event.
+        Pages.fetch(shard, replica, call, position, offset == 0 ? position + 1 : next, false, stored -> {
+            int at = offset;
+            for (int theirs = 0; theirs < stored.sizeBytes(); theirs = stored.after(theirs), at = own.after(at)) {
+                if (stored.idHigh(theirs) != own.idHigh(at) || stored.idLow(theirs) != own.idLow(at)) {
+                    call.answer(new Response.WrongPosition(call.id(), end));
+                    return;
+                }
+            }
+            if (at == own.sizeBytes()) {
+                call.answer(new Response.Appended(call.id(), append.expected(), next));
+            } else if (!call.timeOutIfOverdue(shard.nowMillis(), replica.record())) {
+                compareIds(call, append, end, position + stored.count(), at);
             }
         });
     }

@@ -1,15 +1,31 @@
 package io.streamlift.node.leader;
 
-import static io.streamlift.protocol.Invariants.check;
-
+import io.streamlift.node.replica.IdBudget;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.storage.SealedIds;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** P6: the ids of a stream's recent events, and their positions. Kept in generations, so that forgetting is free. */
+/**
+ * A hash table from the ids of a stream's recent events to their positions, by which a retry is recognised (P6). It is
+ * kept in generations, so that forgetting is free, and they expire by the monotonic clock.
+ *
+ * <p>Once the table is large, a large append takes only three entries: its first id, its last id, and a digest of all
+ * its ids. So a bulk import needs memory for each append and not for each event.
+ */
 final class RecentIds {
+    /** None of the append's ids is known. */
     static final long ABSENT = -1;
+
+    /** Some of the append's ids are known, but it is not a retry. */
+    static final long OVERLAPPING = -2;
+
+    /** Every id of an append of up to this many events is always remembered. */
+    static final int SMALL_APPEND_EVENTS = 8;
 
     private static final long GENERATION_MILLIS = Limits.ID_MEMORY_MILLIS / 2;
 
@@ -22,68 +38,72 @@ final class RecentIds {
     /** Up to this many ids are searched one by one. */
     private static final int UNINDEXED_IDS = 16;
 
-    private static final int BULKY_BYTES = 1 << 10;
+    private static final int ENTRY_LONGS = 3;
+    private static final int ENTRY_BYTES = ENTRY_LONGS * Long.BYTES + 2 * Integer.BYTES;
     private static final int[] NO_INDEX = new int[0];
 
     private static final class Generation {
-        final long firstPosition;
-        final long firstMillis;
+        final long firstExpiryMillis;
         final long salt;
-        long lastMillis;
-        long[] halves;
+        long expiryMillis;
+
+        /** For each id its high half, its low half and its position. */
+        long[] entries = new long[2 * ENTRY_LONGS];
 
         /**
          * Open addressing. A slot holds an id's ordinal plus one, and above that some bits of its hash, so that a new
-         * id is turned away without a look at {@link #halves}.
+         * id is turned away without a look at {@link #entries}.
          */
         int[] index = NO_INDEX;
 
         int count;
 
         @Nullable
-        Generation older;
+        Generation previous;
 
-        Generation(long firstPosition, long firstMillis, long salt, @Nullable Generation older) {
+        Generation(long expiryMillis, long salt, @Nullable Generation previous) {
             this.salt = salt;
-            this.firstPosition = firstPosition;
-            this.firstMillis = firstMillis;
-            this.older = older;
-            resize(older != null && older.count == MAX_GENERATION_IDS ? MAX_GENERATION_IDS : 2);
+            this.firstExpiryMillis = expiryMillis;
+            this.expiryMillis = expiryMillis;
+            this.previous = previous;
         }
 
-        void add(long high, long low) {
-            if (2 * count == halves.length) {
-                resize(2 * count);
+        void add(long high, long low, long position) {
+            int at = ENTRY_LONGS * count;
+            if (at == entries.length) {
+                grow();
             }
-            halves[2 * count] = high;
-            halves[2 * count + 1] = low;
+            entries[at] = high;
+            entries[at + 1] = low;
+            entries[at + 2] = position;
             enter(count++);
         }
 
         long find(long high, long low, long hash) {
             if (index.length == 0) {
-                for (int i = 0; i < count; i++) {
-                    if (halves[2 * i] == high && halves[2 * i + 1] == low) {
-                        return firstPosition + i;
+                for (int at = 0; at < ENTRY_LONGS * count; at += ENTRY_LONGS) {
+                    if (entries[at] == high && entries[at + 1] == low) {
+                        return entries[at + 2];
                     }
                 }
                 return ABSENT;
             }
             for (int slot = slotOf(hash); index[slot] != 0; slot = (slot + 1) & (index.length - 1)) {
-                int i = (index[slot] & ORDINAL_MASK) - 1;
-                if ((index[slot] & ~ORDINAL_MASK) == tagOf(hash) && halves[2 * i] == high && halves[2 * i + 1] == low) {
-                    return firstPosition + i;
+                int at = ENTRY_LONGS * ((index[slot] & ORDINAL_MASK) - 1);
+                if ((index[slot] & ~ORDINAL_MASK) == tagOf(hash) && entries[at] == high && entries[at + 1] == low) {
+                    return entries[at + 2];
                 }
             }
             return ABSENT;
         }
 
         long sizeBytes() {
-            return 64 + 8L * halves.length + 4L * index.length;
+            return 64 + 8L * entries.length + 4L * index.length;
         }
 
-        private void resize(int capacity) {
-            halves = count == 0 ? new long[2 * capacity] : Arrays.copyOf(halves, 2 * capacity);
+        private void grow() {
+            int capacity = 2 * count;
+            entries = Arrays.copyOf(entries, ENTRY_LONGS * capacity);
             if (capacity > UNINDEXED_IDS) {
                 index = new int[2 * capacity];
                 for (int i = 0; i < count; i++) {
@@ -94,7 +114,7 @@ final class RecentIds {
 
         private void enter(int ordinal) {
             if (index.length > 0) {
-                long hash = hash(halves[2 * ordinal], halves[2 * ordinal + 1], salt);
+                long hash = hash(entries[ENTRY_LONGS * ordinal], entries[ENTRY_LONGS * ordinal + 1], salt);
                 int slot = slotOf(hash);
                 while (index[slot] != 0) {
                     slot = (slot + 1) & (index.length - 1);
@@ -112,53 +132,112 @@ final class RecentIds {
         }
     }
 
+    private final IdBudget budget;
     private final long salt;
-    private @Nullable Generation newest;
-    private long olderBytes;
-    private long lastMillis;
+    private @Nullable Generation current;
+    private long previousBytes;
+    private long latestTimeMillis;
 
     /**
      * Starts with none.
      *
-     * @param lastMillis no earlier than the time of any event before those that will be added
+     * @param latestTimeMillis the latest time of any event that the stream has
      * @param salt anything that a writer cannot guess, so that it cannot choose ids that collide
      */
-    RecentIds(long lastMillis, long salt) {
+    RecentIds(IdBudget budget, long latestTimeMillis, long salt) {
+        this.budget = budget;
         this.salt = salt;
-        this.lastMillis = lastMillis;
+        this.latestTimeMillis = latestTimeMillis;
     }
 
     /** No event of the stream has a later time than this. */
-    long lastMillis() {
-        return lastMillis;
+    long latestTimeMillis() {
+        return latestTimeMillis;
     }
 
-    /** Adds the id of the event that follows the last one added. */
-    void add(long position, long timeMillis, long high, long low) {
-        Generation generation = newest;
+    /** Remembers an append that has just been stamped, until that time on the monotonic clock at least. */
+    void add(long position, EventBlock append, long expiryMillis) {
+        latestTimeMillis = Math.max(latestTimeMillis, append.timeMillis(0));
+        if (append.count() == 1) {
+            generationFor(1, expiryMillis).add(append.idHigh(0), append.idLow(0), position);
+        } else {
+            addAppend(SealedIds.of(position, append), 0, append.count(), expiryMillis);
+        }
+    }
+
+    /** Remembers the appends that were read from the log, up to a position. */
+    void addAll(SealedIds ids, long endPosition, long expiryMillis) {
+        int end = (int) Math.min(ids.count(), endPosition - ids.firstPosition());
+        for (int start = end - 1; start >= 0; start--) {
+            if (start == 0 || !ids.continued()[start - 1]) {
+                addAppend(ids, start, end, expiryMillis);
+                end = start;
+            }
+        }
+    }
+
+    /** The position from which all the append's ids are stored, in order. Else {@link #ABSENT} or {@link #OVERLAPPING}. */
+    long find(EventBlock append) {
+        long first = find(append.idHigh(0), append.idLow(0));
+        long expected = first;
+        for (int offset = append.after(0); offset < append.sizeBytes(); offset = append.after(offset)) {
+            expected += first == ABSENT ? 0 : 1;
+            if (find(append.idHigh(offset), append.idLow(offset)) != expected) {
+                return first != ABSENT && findDigest(append) == first ? first : OVERLAPPING;
+            }
+        }
+        return first;
+    }
+
+    void forgetExpired(long nowMillis) {
+        while (current != null && current.expiryMillis < nowMillis) {
+            current = current.previous;
+        }
+        previousBytes = 0;
+        for (Generation generation = current; generation != null; generation = generation.previous) {
+            while (generation.previous != null && generation.previous.expiryMillis < nowMillis) {
+                generation.previous = generation.previous.previous;
+            }
+            previousBytes += generation.previous == null ? 0 : generation.previous.sizeBytes();
+        }
+    }
+
+    long sizeBytes() {
+        return previousBytes + (current == null ? 0 : current.sizeBytes());
+    }
+
+    private void addAppend(SealedIds ids, int start, int end, long expiryMillis) {
+        long[] halves = ids.halves();
+        int count = end - start;
+        boolean verbatim =
+                count <= SMALL_APPEND_EVENTS || sizeBytes() + (long) count * ENTRY_BYTES <= budget.verbatimBytes();
+        Generation generation = generationFor(verbatim ? count : 3, expiryMillis);
+        for (int i = start; i < end; i += verbatim ? 1 : count - 1) {
+            generation.add(halves[2 * i], halves[2 * i + 1], ids.firstPosition() + i);
+        }
+        if (!verbatim) {
+            ByteBuffer digest = digest(halves, start, end);
+            generation.add(digest.getLong(0), digest.getLong(Long.BYTES), ids.firstPosition() + start);
+        }
+    }
+
+    /** An append lies in one generation, so that it is never half forgotten. */
+    private Generation generationFor(int entries, long expiryMillis) {
+        Generation generation = current;
         if (generation == null
-                || generation.count == MAX_GENERATION_IDS
-                || timeMillis - generation.firstMillis > GENERATION_MILLIS) {
-            olderBytes += generation == null ? 0 : generation.sizeBytes();
-            generation = new Generation(position, timeMillis, salt, generation);
-            newest = generation;
+                || generation.count + entries > MAX_GENERATION_IDS
+                || Math.abs(expiryMillis - generation.firstExpiryMillis) > GENERATION_MILLIS) {
+            previousBytes += generation == null ? 0 : generation.sizeBytes();
+            generation = new Generation(expiryMillis, salt, generation);
+            current = generation;
         }
-        check(position == generation.firstPosition + generation.count, "ids are added in order");
-        generation.add(high, low);
-        generation.lastMillis = timeMillis;
-        lastMillis = Math.max(lastMillis, timeMillis);
+        generation.expiryMillis = Math.max(generation.expiryMillis, expiryMillis);
+        return generation;
     }
 
-    void addAll(long firstPosition, EventBlock events) {
-        long position = firstPosition;
-        for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset)) {
-            add(position++, events.timeMillis(offset), events.idHigh(offset), events.idLow(offset));
-        }
-    }
-
-    long find(long high, long low) {
+    private long find(long high, long low) {
         long hash = hash(high, low, salt);
-        for (Generation generation = newest; generation != null; generation = generation.older) {
+        for (Generation generation = current; generation != null; generation = generation.previous) {
             long position = generation.find(high, low, hash);
             if (position != ABSENT) {
                 return position;
@@ -167,27 +246,20 @@ final class RecentIds {
         return ABSENT;
     }
 
-    void forgetExpired(long wallMillis) {
-        long oldestMillis = wallMillis - Limits.ID_MEMORY_MILLIS;
-        if (newest != null && newest.lastMillis < oldestMillis) {
-            newest = null;
-        }
-        olderBytes = 0;
-        for (Generation generation = newest; generation != null; generation = generation.older) {
-            if (generation.older != null && generation.older.lastMillis < oldestMillis) {
-                generation.older = null;
-            }
-            olderBytes += generation.older == null ? 0 : generation.older.sizeBytes();
-        }
+    private long findDigest(EventBlock append) {
+        ByteBuffer digest = digest(SealedIds.of(0, append).halves(), 0, append.count());
+        return find(digest.getLong(0), digest.getLong(Long.BYTES));
     }
 
-    long sizeBytes() {
-        return olderBytes + (newest == null ? 0 : newest.sizeBytes());
-    }
-
-    /** Whether it is worth dropping, and reading again if need be, when memory is short. */
-    boolean isBulky() {
-        return sizeBytes() > BULKY_BYTES;
+    /** The first 128 bits stand for the append in the table, as if they were one more id. */
+    private static ByteBuffer digest(long[] halves, int start, int end) {
+        ByteBuffer ids = ByteBuffer.allocate(2 * Long.BYTES * (end - start));
+        ids.asLongBuffer().put(halves, 2 * start, 2 * (end - start));
+        try {
+            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(ids.array()));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every Java platform has SHA-256", e);
+        }
     }
 
     private static long hash(long high, long low, long salt) {

@@ -28,10 +28,9 @@ final class Tails implements Subscription.Source {
     }
 
     void add(Subscription subscription) {
-        if (!subscription.isEnded()) {
+        if (subscription.open(
+                this, keeper.firstKept(), replica.log().committed().position())) {
             subscriptions.add(subscription);
-            subscription.open(
-                    this, keeper.firstKept(), replica.log().committed().position());
             pump(subscription);
         }
     }
@@ -97,6 +96,7 @@ final class Tails implements Subscription.Source {
     /** If its client is not taking what it was sent, the subscription is left for a later tick. */
     private boolean canTake(Subscription subscription) {
         if (subscription.isEnded()) {
+            subscription.setReading(false);
             return false;
         }
         boolean writable = subscription.isWritable();

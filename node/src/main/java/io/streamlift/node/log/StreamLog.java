@@ -91,8 +91,8 @@ public final class StreamLog {
     }
 
     /** The log that follows this one once storage holds the history up to a later point. */
-    StreamLog skippedTo(Point end, long lastTimeMillis) {
-        return new StreamLog(end, lastTimeMillis, floor, floorMillis);
+    StreamLog skippedTo(Point end, long latestTimeMillis) {
+        return new StreamLog(end, Math.max(sealedTimeMillis, latestTimeMillis), floor, floorMillis);
     }
 
     /** The log that follows this one once it has taken a piece with a gap. Nothing before the gap's end is kept. */
@@ -121,7 +121,7 @@ public final class StreamLog {
         return floor;
     }
 
-    /** No event from the floor on is older than this. */
+    /** No more events can expire until one with this time has. It is 0 if that is not known. */
     public long floorMillis() {
         return floorMillis;
     }
@@ -129,10 +129,10 @@ public final class StreamLog {
     /** Says whether that changed anything. */
     public boolean raiseFloor(long position, long timeMillis) {
         check(position <= committedPosition, "only committed events are let go", position, committedPosition);
-        boolean changed = position > floor || (position == floor && timeMillis > floorMillis);
+        boolean changed = position > floor || (position == floor && timeMillis > 0 && timeMillis != floorMillis);
         if (changed) {
             floor = position;
-            floorMillis = Math.max(floorMillis, timeMillis);
+            floorMillis = timeMillis;
         }
         return changed;
     }
@@ -289,7 +289,9 @@ public final class StreamLog {
         }
         List<Chunk> chunks = Runs.toChunks(Runs.merge(runs(sealed, committed(), Integer.MAX_VALUE)));
         sealed = committed();
-        sealedTimeMillis = chunks.getLast().events().lastTimeMillis();
+        for (Chunk chunk : chunks) {
+            sealedTimeMillis = Math.max(sealedTimeMillis, chunk.events().latestTimeMillis());
+        }
         return chunks;
     }
 

@@ -14,6 +14,7 @@ import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.storage.Chunk;
+import io.streamlift.storage.SealedIds;
 import io.streamlift.storage.ShardStorage;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,12 @@ import org.jspecify.annotations.Nullable;
 public final class History {
     /** Small enough that a piece never holds up the appends that share its connection and its flush. */
     public static final int PIECE_BYTES = 128 << 10;
+
+    /** Few enough that entering them in a table does not hold up the loop. */
+    private static final int IDS_PER_PAGE = 16 << 10;
+
+    /** Twice what those take, since a page ends only with a chunk. */
+    private static final int ID_PAGE_BYTES = 512 << 10;
 
     private record Copied(StreamLog log, long from, long toExclusive, EventBlock events) {}
 
@@ -38,6 +45,9 @@ public final class History {
     private final ReadBudget fromMemory;
     private final ReadBudget fromDisk;
 
+    /** A third, so that an append never waits behind readers. */
+    private final ReadBudget forIds;
+
     /** A stream's tails all ask for the same events, one after another. */
     private @Nullable Copied lastCopied;
 
@@ -48,7 +58,9 @@ public final class History {
             Sealer sealer,
             Stats stats,
             ReadBudget fromMemory,
-            ReadBudget fromDisk) {
+            ReadBudget fromDisk,
+            ReadBudget forIds) {
+        this.forIds = forIds;
         this.fromMemory = fromMemory;
         this.fromDisk = fromDisk;
         this.storage = storage;
@@ -98,6 +110,31 @@ public final class History {
         });
     }
 
+    /**
+     * Reads a page of the sealed ids before a position, as {@link ShardStorage#readIds} does.
+     *
+     * @param stillWanted as for {@link #events}
+     */
+    public void ids(
+            Replica replica, long end, long sinceMillis, BooleanSupplier stillWanted, Consumer<List<SealedIds>> done) {
+        Runnable read = () -> {
+            forIds.reserve(ID_PAGE_BYTES);
+            storage.readIds(replica.stream(), replica.log().floor(), end, sinceMillis, IDS_PER_PAGE, page -> {
+                forIds.settle(ID_PAGE_BYTES, 0);
+                done.accept(page);
+            });
+        };
+        if (forIds.hasRoom()) {
+            read.run();
+        } else {
+            forIds.await(() -> {
+                if (stillWanted.getAsBoolean()) {
+                    read.run();
+                }
+            });
+        }
+    }
+
     /** Whether so many reads wait for the disk that one from this position should be refused. */
     public boolean isSwamped(Replica replica, long from) {
         return from < replica.log().memoryStart() && fromDisk.isSwamped();
@@ -108,6 +145,7 @@ public final class History {
         lastCopied = null;
         fromMemory.flush();
         fromDisk.flush();
+        forIds.flush();
     }
 
     private void readEvents(
@@ -222,21 +260,6 @@ public final class History {
     public void mendAt(Replica replica, long position) {
         if (position >= replica.log().floor() && position < replica.log().memoryStart()) {
             sealedRuns(replica, position, position + 1, false, 1, true, _ -> {});
-        }
-    }
-
-    /** Walks back through the history since that time until it meets damage, which is then fetched again. */
-    public void mendRecent(Replica replica, long sinceMillis) {
-        walkBack(replica, replica.log().memoryStart(), sinceMillis);
-    }
-
-    private void walkBack(Replica replica, long end, long sinceMillis) {
-        if (end > replica.log().floor()) {
-            sealedRuns(replica, replica.log().floor(), end, true, PIECE_BYTES, true, runs -> {
-                if (!runs.isEmpty() && runs.get(0).events().timeMillis(0) >= sinceMillis) {
-                    walkBack(replica, runs.get(0).firstPosition(), sinceMillis);
-                }
-            });
         }
     }
 

@@ -25,6 +25,7 @@ public final class Replica {
     boolean verifying;
     long usedAtMillis;
     long accountedBytes;
+    long accountedIdBytes;
 
     // Owned by the sealer.
     boolean dirty;

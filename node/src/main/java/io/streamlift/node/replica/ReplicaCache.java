@@ -28,28 +28,37 @@ public final class ReplicaCache {
 
     private static final int LOADS_PER_CALL = 128;
     private static final int MAX_LOADS_PENDING = 20_000;
+    private static final int MAX_ACTIONS_WAITING = 100_000;
+
+    /** Eviction keeps the cache near its limit. If it falls behind, clients can load no more beyond this multiple. */
+    private static final int HARD_LIMIT_FACTOR = 3;
+
+    private static final long MIN_HARD_LIMIT_BYTES = 8 << 20;
 
     private final ShardStorage storage;
     private final Turn turn;
     private final Stats stats;
     private final long limitBytes;
+    private final IdBudget idBudget;
     private final ReplicaTable replicas = new ReplicaTable();
     private final Prefetcher prefetcher = new Prefetcher(replicas);
     private final Map<StreamName, List<Consumer<Replica>>> loading = new HashMap<>();
     private final ArrayDeque<Replica> clock = new ArrayDeque<>();
     private List<StreamName> toLoad = new ArrayList<>();
     private long sizeBytes;
+    private long idBytes;
+    private int actionsWaiting;
     private long tickMillis;
-    private long tickWallMillis;
     private long roundBeganMillis;
     private int leftInRound;
     private int futileSteps;
 
-    public ReplicaCache(ShardStorage storage, Turn turn, Stats stats, long limitBytes) {
+    public ReplicaCache(ShardStorage storage, Turn turn, Stats stats, long limitBytes, IdBudget idBudget) {
         this.storage = storage;
         this.turn = turn;
         this.stats = stats;
         this.limitBytes = limitBytes;
+        this.idBudget = idBudget;
         this.tickMillis = turn.nowMillis();
     }
 
@@ -80,6 +89,7 @@ public final class ReplicaCache {
             }
         }
         waiting.add(action);
+        actionsWaiting++;
     }
 
     /** Starts this turn's loads, and makes room. */
@@ -93,13 +103,13 @@ public final class ReplicaCache {
         }
     }
 
-    public void tick(long wallMillis) {
+    public void tick() {
         tickMillis = turn.nowMillis();
-        tickWallMillis = wallMillis;
         futileSteps = 0;
         visit(Math.ceilDiv(clock.size(), TICKS_PER_ROUND), false);
         stats.set(Stat.CACHED_REPLICAS, replicas.size());
         stats.set(Stat.CACHED_BYTES, sizeBytes);
+        stats.set(Stat.ID_BYTES, idBytes);
     }
 
     /** Takes note of a replica's present size. */
@@ -108,19 +118,32 @@ public final class ReplicaCache {
         long size = REPLICA_OVERHEAD_BYTES + replica.log().sizeBytes() + (role == null ? 0 : role.sizeBytes());
         sizeBytes += size - replica.accountedBytes;
         replica.accountedBytes = size;
+        accountIds(replica, role == null ? 0 : role.idBytes());
     }
 
     public Prefetcher prefetcher() {
         return prefetcher;
     }
 
-    /** Whether so many replicas are being loaded that no client should add to them. */
+    /** Whether so many replicas are being loaded, or cannot be evicted, that no client should add to them. */
     public boolean isSwamped() {
-        return loading.size() > MAX_LOADS_PENDING;
+        // Ids have a bound of their own, and one stream's must not keep others out.
+        return loading.size() > MAX_LOADS_PENDING
+                || actionsWaiting > MAX_ACTIONS_WAITING
+                || sizeBytes - idBytes > Math.max(MIN_HARD_LIMIT_BYTES, HARD_LIMIT_FACTOR * limitBytes);
     }
 
     public List<Replica> all() {
         return List.copyOf(clock);
+    }
+
+    private void accountIds(Replica replica, long bytes) {
+        long charged = bytes <= IdBudget.EXEMPT_BYTES ? 0 : bytes;
+        if (charged != replica.accountedIdBytes) {
+            idBudget.charge(charged - replica.accountedIdBytes);
+            idBytes += charged - replica.accountedIdBytes;
+            replica.accountedIdBytes = charged;
+        }
     }
 
     private void startLoading() {
@@ -140,6 +163,7 @@ public final class ReplicaCache {
             clock.add(replica);
             account(replica);
             for (Consumer<Replica> action : requireNonNull(loading.remove(replica.stream()))) {
+                actionsWaiting--;
                 action.accept(replica);
             }
         }
@@ -163,12 +187,12 @@ public final class ReplicaCache {
             roundBeganMillis = tickMillis;
         }
         Role role = replica.role();
-        boolean idle = (role == null || role.tidy(tickWallMillis, underPressure && replica.isCold(tickMillis)))
-                && !replica.dirty
-                && replica.pins == 0;
+        boolean shrink = replica.isCold(tickMillis) && (underPressure || idBudget.isTight());
+        boolean idle = (role == null || role.tidy(tickMillis, shrink)) && !replica.dirty && replica.pins == 0;
         if (idle && replica.usedAtMillis <= (underPressure ? roundBeganMillis : tickMillis - IDLE_MILLIS)) {
             replicas.remove(replica);
             sizeBytes -= replica.accountedBytes;
+            accountIds(replica, 0);
             stats.count(Stat.REPLICAS_EVICTED);
         } else {
             account(replica);

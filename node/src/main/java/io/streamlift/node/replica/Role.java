@@ -16,7 +16,10 @@ public interface Role {
      *
      * @param shrink whether to let go of what can be read again, too
      */
-    boolean tidy(long wallMillis, boolean shrink);
+    boolean tidy(long nowMillis, boolean shrink);
 
     long sizeBytes();
+
+    /** The part of its size that is the ids of recent events. */
+    long idBytes();
 }

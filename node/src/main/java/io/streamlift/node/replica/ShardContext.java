@@ -26,6 +26,8 @@ public final class ShardContext {
     public final ShardStorage storage;
     public final Stats stats;
     public final Membership membership;
+    public final IdBudget idBudget;
+    public final SteadyClock steadyClock;
     public final Turn turn;
     public final Strain strain = new Strain();
     public final Pacer pacer;
@@ -50,12 +52,15 @@ public final class ShardContext {
             Membership membership,
             int index,
             long journalPosition,
-            long memoryBytes) {
+            long memoryBytes,
+            IdBudget idBudget) {
         this.index = index;
         this.host = host;
         this.storage = storage;
         this.stats = stats;
         this.membership = membership;
+        this.idBudget = idBudget;
+        steadyClock = new SteadyClock(host);
         turn = new Turn(host);
         pacer = new Pacer(host, turn, stats);
         journal = new Journal(host, storage, turn, stats, journalPosition, strain::observeFlush);
@@ -70,7 +75,7 @@ public final class ShardContext {
                 host, turn, () -> new Witness(membership.self(), membership.boot(), journal.durablePosition()));
         replies = new Replies(turn);
         setbacks = new Setbacks(turn);
-        cache = new ReplicaCache(storage, turn, stats, memoryBytes / 2);
+        cache = new ReplicaCache(storage, turn, stats, memoryBytes / 2, idBudget);
         sealer = new Sealer(storage, journal, cache, turn, stats, memoryBytes / 5);
         replicas = new Replicas(membership, journal, cache, sealer, stats);
         history = new History(
@@ -80,7 +85,8 @@ public final class ShardContext {
                 sealer,
                 stats,
                 new ReadBudget(host, turn, memoryBytes / 16),
-                new ReadBudget(host, turn, memoryBytes / 4));
+                new ReadBudget(host, turn, memoryBytes / 4),
+                new ReadBudget(host, turn, memoryBytes / 8));
 
         turn.atEveryEnd(journal::submit);
         turn.atEveryEnd(peers::flush);

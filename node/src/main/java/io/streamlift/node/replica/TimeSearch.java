@@ -1,17 +1,24 @@
 package io.streamlift.node.replica;
 
 import io.streamlift.node.log.StreamLog;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.stream.EventBlock;
 import java.util.function.Consumer;
 
-/** Finds where a stream's committed events reach a time. Times never fall within a stream, so it halves the range. */
+/**
+ * Finds how many of a stream's committed events are older than a time. They are taken in order, up to the first that is
+ * not. An event whose time is in the future was stamped by a wrong clock, and is as old as the next one that is not.
+ *
+ * <p>It is a binary search wherever that is safe. An old event proves that all before it are old, unless it is
+ * {@linkplain EventBlock#isOutOfOrder out of order}: its own clock may have been the wrong one, so those are read one by one.
+ */
 public final class TimeSearch {
     private static final int PROBE_BYTES = 16 << 10;
 
     /**
      * Every event below the position is older than was asked.
      *
-     * @param timeMillis no event from the position on is older than this
+     * @param timeMillis another search finds no more until it asks for a later time than this; 0 if that is not known
      * @param blocked whether history could not be read, so that some from the position on may be older too
      */
     public record Found(long position, long timeMillis, boolean blocked) {}
@@ -20,50 +27,79 @@ public final class TimeSearch {
     private final Replica replica;
     private final StreamLog log;
     private final long sinceMillis;
+    private final long futureMillis;
+    private final long end;
     private final Consumer<Found> done;
-    private long low;
-    private long high;
-    private long highMillis;
 
-    private TimeSearch(History history, Replica replica, long from, long sinceMillis, Consumer<Found> done) {
-        this.history = history;
+    /** The events below this are old, and those from here to {@link #low} are in the future. */
+    private long old;
+
+    private long low;
+
+    /** The search cannot leap to this position. */
+    private long high;
+
+    private TimeSearch(ShardContext shard, Replica replica, long from, long sinceMillis, Consumer<Found> done) {
+        this.history = shard.history;
         this.replica = replica;
         this.log = replica.log();
         this.sinceMillis = sinceMillis;
+        this.futureMillis = shard.host.wallMillis() + Limits.MAX_CLOCK_SKEW_MILLIS;
         this.done = done;
-        high = log.committed().position();
-        low = Math.min(high, Math.max(from, log.floor()));
+        end = log.committed().position();
+        old = Math.min(end, Math.max(from, log.floor()));
+        low = old;
     }
 
     /** Looks for the first event from that position on that is not older than the time. */
-    public static void run(History history, Replica replica, long from, long sinceMillis, Consumer<Found> done) {
-        TimeSearch search = new TimeSearch(history, replica, from, sinceMillis, done);
+    public static void run(ShardContext shard, Replica replica, long from, long sinceMillis, Consumer<Found> done) {
+        TimeSearch search = new TimeSearch(shard, replica, from, sinceMillis, done);
         // The last search has usually left it close.
         search.probe(search.low);
     }
 
+    /** Whether it is worth searching again for events above an age, given the time that the last search found. */
+    public static boolean mayFindMore(long foundMillis, long ageMillis, long wallMillis) {
+        // A time in the future means that the clock has since been set back.
+        return wallMillis - foundMillis > ageMillis || foundMillis - wallMillis > Limits.MAX_CLOCK_SKEW_MILLIS;
+    }
+
     private void probe(long position) {
-        if (low >= high) {
-            done.accept(new Found(high, highMillis, false));
-        } else {
-            history.events(replica, position, high, false, PROBE_BYTES, () -> true, events -> narrow(position, events));
+        if (low >= end) {
+            done.accept(new Found(old, 0, false));
+            return;
         }
+        high = low < high ? high : end;
+        history.events(replica, position, end, false, PROBE_BYTES, () -> true, events -> narrow(position, events));
     }
 
     private void narrow(long position, EventBlock events) {
         if (events.count() == 0 || !log.equals(replica.log())) {
-            done.accept(new Found(low, 0, true));
+            done.accept(new Found(old, 0, true));
             return;
         }
-        long at = position;
-        for (int offset = 0; offset < events.sizeBytes() && at < high; offset = events.after(offset), at++) {
-            if (events.timeMillis(offset) < sinceMillis) {
-                low = at + 1;
-            } else {
-                high = at;
-                highMillis = events.timeMillis(offset);
+        boolean mayLeap = true;
+        if (position > low && !mayLeapTo(events, 0)) {
+            high = position;
+        } else {
+            low = position;
+            for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset)) {
+                long time = events.timeMillis(offset);
+                if (time >= sinceMillis && time <= futureMillis) {
+                    done.accept(new Found(old, time, false));
+                    return;
+                }
+                low++;
+                old = time < sinceMillis ? low : old;
+                mayLeap = mayLeapTo(events, offset);
             }
         }
-        probe((low + high) >>> 1);
+        probe(mayLeap && low < high ? (low + high) >>> 1 : low);
+    }
+
+    /** Whether the events from {@link #low} to this one need not be read: it goes on the same run, future or old. */
+    private boolean mayLeapTo(EventBlock events, int offset) {
+        long time = events.timeMillis(offset);
+        return old < low ? time > futureMillis : time < sinceMillis && !events.isOutOfOrder(offset);
     }
 }

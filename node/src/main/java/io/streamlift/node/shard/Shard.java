@@ -56,6 +56,7 @@ public final class Shard {
     }
 
     public void start() {
+        context.steadyClock.tick();
         context.host.schedule(TICK_MILLIS, this::tick);
     }
 
@@ -206,7 +207,8 @@ public final class Shard {
         context.setbacks.tick();
         context.meter.tick(TICK_MILLIS);
         context.sealer.tick();
-        context.cache.tick(context.host.wallMillis());
+        context.steadyClock.tick();
+        context.cache.tick();
     }
 
     private Response inspect(long id, Replica replica) {

@@ -55,10 +55,13 @@ public final class Trimmer {
         Retention retention = state.record().retention();
         StreamLog log = state.log();
         long end = log.last().position();
-        boolean gone = retention.firstKept(end) > log.floor() || retention.hasExpired(log.floorMillis(), wallMillis);
+        boolean gone = retention.firstKept(end) > log.floor()
+                || (retention.maxAgeMillis() != Retention.UNLIMITED
+                        && TimeSearch.mayFindMore(log.floorMillis(), retention.maxAgeMillis(), wallMillis));
         return log.floor() < end
                 && gone
-                && (retention.deleted() || log.floorMillis() < wallMillis - Limits.ID_MEMORY_MILLIS);
+                && (retention.deleted()
+                        || TimeSearch.mayFindMore(log.floorMillis(), Limits.ID_MEMORY_MILLIS, wallMillis));
     }
 
     /**
@@ -66,7 +69,7 @@ public final class Trimmer {
      * asked after the time was taken, still has its epoch. A count needs no such care: an old epoch commits nothing.
      */
     public void trim(List<StreamName> streams, Runnable done) {
-        long now = shard.host.wallMillis();
+        long now = shard.steadyClock.millis();
         Map<StreamName, StreamRecord> confirmed = new HashMap<>();
         Runnable one = Countdown.of(streams.size(), () -> trimInTurn(streams, now, confirmed, done));
         for (StreamName stream : streams) {
@@ -116,8 +119,8 @@ public final class Trimmer {
         }
         boolean byAge = confirmed && retention.maxAgeMillis() != Retention.UNLIMITED;
         long keptSince = byAge ? now - retention.maxAgeMillis() : 0;
-        TimeSearch.run(shard.history, replica, 0, now - Limits.ID_MEMORY_MILLIS, recent -> {
-            TimeSearch.run(shard.history, replica, 0, keptSince, unexpired -> {
+        TimeSearch.run(shard, replica, 0, now - Limits.ID_MEMORY_MILLIS, recent -> {
+            TimeSearch.run(shard, replica, 0, keptSince, unexpired -> {
                 long gone = Math.max(retention.firstKept(end), unexpired.position());
                 if (log.equals(replica.log())) {
                     boolean byIds = recent.position() <= gone;
@@ -138,7 +141,7 @@ public final class Trimmer {
     /** Damaged events do not tell their age, but are no younger than any later one. Until they go, no copy can be made. */
     private void trimOverDamage(Replica replica, long gone, long recentSince, Runnable done) {
         StreamLog log = replica.log();
-        TimeSearch.run(shard.history, replica, gone, recentSince, recent -> {
+        TimeSearch.run(shard, replica, gone, recentSince, recent -> {
             if (log.equals(replica.log())) {
                 if (recent.position() > gone) {
                     shard.replicas.trim(replica, gone, 0);

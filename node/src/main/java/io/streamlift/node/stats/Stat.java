@@ -61,6 +61,7 @@ public enum Stat {
     PACER_CUTS,
     CACHED_REPLICAS(true),
     CACHED_BYTES(true),
+    ID_BYTES(true),
     REQUEST_BYTES(true),
     SUBSCRIPTIONS(true),
     MOVES_OPEN(true),

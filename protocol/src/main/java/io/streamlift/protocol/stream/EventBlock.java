@@ -28,6 +28,7 @@ public final class EventBlock {
     private static final int DATA_LENGTH = 28;
     private static final int JSON_FLAG = 1 << 24;
     private static final int CONTINUED_FLAG = 2 << 24;
+    private static final int OUT_OF_ORDER_FLAG = 4 << 24;
 
     private final byte[] bytes;
     private final int count;
@@ -138,21 +139,36 @@ public final class EventBlock {
         return Bytes.getLong(bytes, offset + TIME);
     }
 
-    /** The time of the last event. The block must not be empty. */
-    public long lastTimeMillis() {
-        return timeMillis(skip(0, count - 1));
+    /** The latest time of any of the events, or 0 if there are none. */
+    public long latestTimeMillis() {
+        long latest = 0;
+        for (int offset = 0; offset < bytes.length; offset = after(offset)) {
+            latest = Math.max(latest, timeMillis(offset));
+        }
+        return latest;
+    }
+
+    /** Whether an earlier event of the stream has a later time. One of the two was then stamped by a wrong clock. */
+    public boolean isOutOfOrder(int offset) {
+        return (Bytes.getInt(bytes, offset + SHAPE) & OUT_OF_ORDER_FLAG) != 0;
     }
 
     /**
      * Makes the block one append, in place: gives every event its time, and flags all but the last as continued. Only for
      * the leader, before anyone else holds the block.
+     *
+     * @param latestMillis the latest time in the stream so far. Ordinary clock skew does not make times fall below it, but
+     *     one that is far ahead is not followed, and the events are flagged as out of order instead.
      */
-    public void stamp(long timeMillis) {
+    public void stamp(long nowMillis, long latestMillis) {
+        boolean outOfOrder = latestMillis - nowMillis > Limits.MAX_CLOCK_SKEW_MILLIS;
+        long timeMillis = Math.max(nowMillis, outOfOrder ? 0 : latestMillis);
         for (int offset = 0, next; offset < bytes.length; offset = next) {
             next = after(offset);
-            int shape = Bytes.getInt(bytes, offset + SHAPE) & ~CONTINUED_FLAG;
+            int shape = Bytes.getInt(bytes, offset + SHAPE) & ~(CONTINUED_FLAG | OUT_OF_ORDER_FLAG);
+            int flags = (next < bytes.length ? CONTINUED_FLAG : 0) | (outOfOrder ? OUT_OF_ORDER_FLAG : 0);
             Bytes.putLong(bytes, offset + TIME, timeMillis);
-            Bytes.putInt(bytes, offset + SHAPE, next < bytes.length ? shape | CONTINUED_FLAG : shape);
+            Bytes.putInt(bytes, offset + SHAPE, shape | flags);
         }
     }
 

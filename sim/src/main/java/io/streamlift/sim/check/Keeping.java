@@ -208,8 +208,8 @@ public final class Keeping {
     /** Below this, no replica of a cluster that has been left alone for some minutes may store anything. */
     public long reclaimableBelow() {
         long end = history.knownEnd();
-        if (!history.clocksAlwaysAgreed() && !recorded.deleted()) {
-            return 0; // An event that was stamped days ahead must be kept until then, in case it is retried.
+        if (history.clocks().mayHoldBackSpace() && !recorded.deleted()) {
+            return 0;
         }
         return recorded.hasExpired(0, Limits.ID_MEMORY_MILLIS) ? end : recorded.firstKept(end);
     }
@@ -250,8 +250,9 @@ public final class Keeping {
         Append last = history.appendAt(position - 1);
         return retention.maxAgeMillis() != Retention.UNLIMITED
                 && (last == null
-                        || !history.clocksAlwaysAgreed()
-                        || (atNanos - last.begunNanos) / 1_000_000 + StreamHistory.CLOCK_AGREEMENT.toMillis()
+                        || (atNanos - last.begunNanos) / 1_000_000
+                                        + StreamHistory.CLOCK_AGREEMENT.toMillis()
+                                        + history.clocks().earlyByMillis(last.begunNanos)
                                 >= retention.maxAgeMillis());
     }
 
@@ -280,10 +281,11 @@ public final class Keeping {
     private void requireUnexpired(Outset outset, long position, String how) {
         Append append = history.appendAt(position);
         boolean inForce = confirmedSinceNanos <= outset.nanos;
-        if (append != null && inForce && history.clocksAlwaysAgreed()) {
+        if (append != null && inForce) {
             long leastAge = millisSince(append.placedNanos)
                     - millisSince(outset.nanos)
-                    - StreamHistory.CLOCK_AGREEMENT.toMillis();
+                    - StreamHistory.CLOCK_AGREEMENT.toMillis()
+                    - history.clocks().lateByMillis(append.begunNanos, append.placedNanos, outset.nanos);
             require(!recorded.hasExpired(0, leastAge), "event " + position + " " + how + " after it had expired");
         }
     }

@@ -47,6 +47,7 @@ public final class StreamHistory {
     private final Map<Long, Origin> sequence = new HashMap<>();
     private final Map<Long, Long> times = new HashMap<>();
     private final List<Duplicate> lateDuplicates = new ArrayList<>();
+    private final WrongClocks clocks;
     private final Keeping keeping;
     private final WholeAppends whole;
     private long knownEnd;
@@ -59,13 +60,16 @@ public final class StreamHistory {
 
     private long checkedBelow = Long.MAX_VALUE;
 
-    private long clocksAgreeSinceNanos;
-
     public StreamHistory(World world, StreamName name) {
         this.world = world;
         this.name = name;
+        this.clocks = new WrongClocks(world);
         this.keeping = new Keeping(world, this);
         this.whole = new WholeAppends(name);
+    }
+
+    public WrongClocks clocks() {
+        return clocks;
     }
 
     public Keeping keeping() {
@@ -190,16 +194,6 @@ public final class StreamHistory {
         return origin == null ? null : origin.event().id();
     }
 
-    /** Waives P6 for appends with no expected position, because clocks are further apart than it allows. */
-    public void excuseDuplicates() {
-        clocksAgreeSinceNanos = Long.MAX_VALUE;
-    }
-
-    /** P6 holds again, for appends that begin from now on. */
-    public void clocksAgree() {
-        clocksAgreeSinceNanos = Math.min(clocksAgreeSinceNanos, world.nowNanos());
-    }
-
     /** Stops checking positions from {@code end} on, where answers from before and after a permitted loss will clash. */
     public void forgiveLossFrom(long end) {
         checkedBelow = Math.min(checkedBelow, end);
@@ -286,13 +280,9 @@ public final class StreamHistory {
 
     /** There is no bound if an append may have been stored twice, or the end has moved back. */
     long highestPossibleEnd() {
-        return clocksAlwaysAgreed() && !isForgiven() && lateDuplicates.isEmpty()
+        return clocks.wereAlwaysRight() && !isForgiven() && lateDuplicates.isEmpty()
                 ? Math.max(knownEnd, uncheckedEnd) + eventsInDoubt
                 : Long.MAX_VALUE;
-    }
-
-    boolean clocksAlwaysAgreed() {
-        return clocksAgreeSinceNanos == 0;
     }
 
     private void shown(String promise, long first, List<StoredEvent> events) {
@@ -383,7 +373,7 @@ public final class StreamHistory {
     }
 
     private boolean clocksAgreedFor(Append append) {
-        return append.begunNanos >= clocksAgreeSinceNanos;
+        return !clocks.excuseForgetting(append.begunNanos);
     }
 
     private boolean isStored(Append append) {

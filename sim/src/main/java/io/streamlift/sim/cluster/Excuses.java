@@ -3,9 +3,12 @@ package io.streamlift.sim.cluster;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.sim.check.WrongClocks;
 import io.streamlift.storage.DamagedException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 
@@ -65,12 +68,37 @@ final class Excuses {
         shortened.keySet().removeIf(replica -> replica.node == node);
     }
 
-    void clocksDisagreed() {
-        cluster.streams().forEach(stream -> stream.history().excuseDuplicates());
+    /** A wrong clock excuses something only for the streams that its node holds. See {@link WrongClocks}. */
+    void clockStepped(SimNode machine, boolean forward) {
+        for (SimStream stream : streamsOn(machine)) {
+            noteClocks(stream);
+            if (forward) {
+                stream.history().clocks().steppedForward();
+            }
+        }
     }
 
-    void clocksAgree() {
-        cluster.streams().forEach(stream -> stream.history().clocksAgree());
+    void started(SimNode machine) {
+        streamsOn(machine).forEach(this::nodesChanged);
+    }
+
+    void nodesChanged(SimStream stream) {
+        stream.history().clocks().processesChanged(stream.record().nodes().size() == 1);
+        noteClocks(stream);
+    }
+
+    private void noteClocks(SimStream stream) {
+        LongSummaryStatistics skews = stream.record().nodes().stream()
+                .mapToLong(id -> cluster.machineOf(id).clock.skewMillis())
+                .summaryStatistics();
+        stream.history().clocks().are(skews.getMax(), -skews.getMin());
+    }
+
+    private List<SimStream> streamsOn(SimNode machine) {
+        return cluster.streams().stream()
+                .filter(stream -> stream.record().nodes().stream()
+                        .anyMatch(id -> cluster.machineOf(id).equals(machine)))
+                .toList();
     }
 
     /** No answer from before a rollback is on its way any more, so what came after it is held to every promise. */

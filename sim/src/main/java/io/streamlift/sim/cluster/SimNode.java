@@ -1,7 +1,6 @@
 package io.streamlift.sim.cluster;
 
 import io.streamlift.protocol.registry.AdminRequest;
-import io.streamlift.sim.check.StreamHistory;
 import io.streamlift.sim.world.Clock;
 import io.streamlift.sim.world.Dice;
 import io.streamlift.sim.world.Network;
@@ -84,6 +83,7 @@ public final class SimNode {
         powered = true;
         if (life == null) {
             world.note(this, "starts");
+            cluster.excuses().started(this);
             life = new Life(this);
         }
     }
@@ -145,10 +145,11 @@ public final class SimNode {
     }
 
     public void skewClock(Duration skew) {
-        world.note(this, "has a clock that is off by " + skew);
-        clock.skewBy(skew);
-        if (skew.abs().compareTo(StreamHistory.CLOCK_AGREEMENT.dividedBy(2)) > 0) {
-            cluster.excuses().clocksDisagreed();
+        long stepMillis = skew.toMillis() - clock.skewMillis();
+        if (stepMillis != 0) {
+            world.note(this, "has a clock that is off by " + skew);
+            clock.skewBy(skew);
+            cluster.excuses().clockStepped(this, stepMillis > 0);
         }
     }
 

@@ -201,7 +201,11 @@ public final class SimStream {
             settledAtNanos = cluster.world().nowNanos();
         }
         boolean existed = record.exists();
+        boolean moved = !record.nodes().equals(changed.nodes());
         record = changed;
+        if (moved) {
+            cluster.excuses().nodesChanged(this);
+        }
         if (existed) {
             history.keeping().recorded(changed.retention());
         } else {

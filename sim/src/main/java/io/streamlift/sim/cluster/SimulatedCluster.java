@@ -218,12 +218,11 @@ public final class SimulatedCluster {
         registry.lagBy(Duration.ZERO);
         registry.slowBy(Duration.ZERO);
         for (SimNode node : nodes()) {
-            node.clock.skewBy(Duration.ZERO);
+            node.skewClock(Duration.ZERO);
             node.disk().recover();
             node.resume();
             node.start();
         }
-        excuses.clocksAgree();
     }
 
     public int heals() {

@@ -27,6 +27,8 @@ enum Fault {
     FAILING_DISK,
     /** Within what P6 allows. */
     CLOCK_SKEW,
-    /** By up to days, which waives P6 and nothing else. */
-    CLOCK_JUMP
+    /** A running node's clock steps by up to days, either way, and later steps back. */
+    CLOCK_JUMP,
+    /** A node boots with a clock that is off by up to years, which is corrected while it runs. */
+    BOOT_WITH_WRONG_CLOCK
 }

@@ -115,7 +115,7 @@ final class Load {
     }
 
     private int batchSize() {
-        return dice.chance(0.7) ? 1 : dice.between(2, 4);
+        return dice.chance(0.7) ? 1 : dice.between(2, mix.maxEventBytes() <= 1_000 && dice.chance(0.2) ? 20 : 4);
     }
 
     private void write(SimStream stream, int count, int maxBytes, long expected) {

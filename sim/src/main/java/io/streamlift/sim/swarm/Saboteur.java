@@ -75,6 +75,12 @@ final class Saboteur {
             case FAILING_DISK -> failDisk(victim);
             case CLOCK_SKEW -> skew(victim, StreamHistory.CLOCK_AGREEMENT.dividedBy(2));
             case CLOCK_JUMP -> skew(victim, Duration.ofDays(3));
+            case BOOT_WITH_WRONG_CLOCK -> {
+                victim.crash();
+                Runnable correction = skew(victim, Duration.ofDays(3_650));
+                victim.start();
+                yield correction;
+            }
         };
     }
 

@@ -24,6 +24,10 @@ public final class Clock {
         return START_WALL_MILLIS + world.nowNanos() / 1_000_000 + skewMillis;
     }
 
+    public long skewMillis() {
+        return skewMillis;
+    }
+
     /** Makes the time of day jump to this far from the truth. */
     public void skewBy(Duration skew) {
         skewMillis = skew.toMillis();

@@ -9,6 +9,7 @@ import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.world.Trace;
 import io.streamlift.sim.world.Violation;
 import io.streamlift.sim.world.World;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -86,7 +87,7 @@ class StreamHistoryTest {
         history.acknowledged(append, 0, 1);
 
         breaks("P6", () -> history.acknowledged(append, 1, 2));
-        history.excuseDuplicates();
+        history.clocks().are(60_000, 0);
         history.acknowledged(append, 2, 3);
     }
 
@@ -146,16 +147,29 @@ class StreamHistoryTest {
 
     @Test
     void aWildClockExcusesNeitherAConditionalRetryNorLaterAppends() {
-        history.excuseDuplicates();
+        history.clocks().are(60_000, 0);
         Append conditional = call(0);
         history.acknowledged(conditional, 0, 1);
         history.called(conditional);
         breaks("P6", () -> history.conflicted(conditional, 1, 1));
 
-        history.clocksAgree();
+        history.clocks().are(0, 0);
+        world.runFor(Duration.ofMillis(1));
         Append later = call(Request.ANY_POSITION);
         history.acknowledged(later, 1, 2);
         breaks("P6", () -> history.acknowledged(later, 2, 3));
+    }
+
+    @Test
+    void aWildClockDoesNotExcuseAProcessThatHasHadTheStreamToItself() {
+        history.clocks().processesChanged(true);
+        world.runFor(Duration.ofMillis(1));
+        Append append = call(Request.ANY_POSITION);
+        history.acknowledged(append, 0, 1);
+        history.clocks().are(3_600_000, 0);
+        history.clocks().steppedForward();
+
+        breaks("P6", () -> history.acknowledged(append, 1, 2));
     }
 
     @Test

@@ -113,11 +113,13 @@ final class Shard implements ShardStorage {
 
     @Override
     public void readIds(
-            StreamName stream, long from, long toExclusive, long sinceMillis, Consumer<@Nullable SealedIds> read) {
-        workers.foreground().execute(() -> {
-            SealedIds ids = history.readIds(stream, from, toExclusive, sinceMillis);
-            loop.execute(() -> read.accept(ids));
-        });
+            StreamName stream,
+            long from,
+            long toExclusive,
+            long sinceMillis,
+            int maxIds,
+            Consumer<List<SealedIds>> read) {
+        read(workers.foreground(), () -> history.readIds(stream, from, toExclusive, sinceMillis, maxIds), read);
     }
 
     @Override

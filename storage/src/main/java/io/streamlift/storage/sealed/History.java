@@ -36,8 +36,8 @@ public final class History {
     }
 
     /** As {@link ShardStorage#readIds}. Stored ids only save work: where they are missing, the chunks have them too. */
-    public @Nullable SealedIds readIds(StreamName stream, long from, long toExclusive, long sinceMillis) {
-        return store.<@Nullable SealedIds>read(layers -> readIds(layers, stream, from, toExclusive, sinceMillis));
+    public List<SealedIds> readIds(StreamName stream, long from, long toExclusive, long sinceMillis, int maxIds) {
+        return store.read(layers -> readIds(layers, stream, from, toExclusive, sinceMillis, maxIds));
     }
 
     /** Checks the next stretch of a range, and returns how far it is intact: to {@code from} if that is damaged. */
@@ -89,35 +89,30 @@ public final class History {
         return new Page(thorough, from, toExclusive, backward, maxBytes).read();
     }
 
-    private static @Nullable SealedIds readIds(
-            Layers layers, StreamName stream, long from, long toExclusive, long sinceMillis) {
-        List<ChunkIds> newestFirst = new ArrayList<>();
+    private static List<SealedIds> readIds(
+            Layers layers, StreamName stream, long from, long toExclusive, long sinceMillis, int maxIds) {
+        List<SealedIds> newestFirst = new ArrayList<>();
         ChunkFinder finder = new ChunkFinder(layers, stream, from, toExclusive, true, STRETCH_BYTES, 0);
         long first = toExclusive;
-        while (first > from && (newestFirst.isEmpty() || newestFirst.getLast().firstTimeMillis() >= sinceMillis)) {
-            ChunkIds ids = idsAt(finder, stream, first - 1);
+        while (first > Math.max(from, toExclusive - maxIds)
+                && (newestFirst.isEmpty() || newestFirst.getLast().firstTimeMillis() >= sinceMillis)) {
+            SealedIds ids = idsAt(finder, stream, first - 1);
             if (ids == null) {
                 finder = new ChunkFinder(layers, stream, from, first, true, SEARCH_BYTES, SEARCH_BYTES);
                 ids = idsAt(finder, stream, first - 1);
             }
             if (ids == null) {
-                return null;
+                break;
             }
             newestFirst.add(ids);
             first = ids.firstPosition();
         }
-
-        long[] halves = new long[Math.toIntExact(2 * (toExclusive - first))];
-        for (ChunkIds ids : newestFirst) {
-            int offset = (int) (2 * (ids.firstPosition() - first));
-            System.arraycopy(ids.halves(), 0, halves, offset, Math.min(ids.halves().length, halves.length - offset));
-        }
-        return new SealedIds(first, halves);
+        return newestFirst;
     }
 
-    private static @Nullable ChunkIds idsAt(ChunkFinder finder, StreamName stream, long position) {
+    private static @Nullable SealedIds idsAt(ChunkFinder finder, StreamName stream, long position) {
         for (Place place; (place = finder.holding(position, false)) != null; finder.reject(place)) {
-            ChunkIds ids = switch (place) {
+            SealedIds ids = switch (place) {
                 case Place.Buffered buffered -> ChunkIds.of(buffered.chunk());
                 case Place.Stored(var run, var entry) -> storedIds(run, stream, entry);
             };
@@ -128,10 +123,10 @@ public final class History {
         return null;
     }
 
-    private static @Nullable ChunkIds storedIds(SortedRun run, StreamName stream, Entry chunk) {
+    private static @Nullable SealedIds storedIds(SortedRun run, StreamName stream, Entry chunk) {
         Entry beside =
                 chunk.length() < ChunkIds.WORTH_STORING_BYTES ? null : run.find(stream.utf8(), Kind.IDS, chunk.end());
-        ChunkIds ids = beside != null && beside.end() == chunk.end() ? ChunkIds.read(beside) : null;
+        SealedIds ids = beside != null && beside.end() == chunk.end() ? ChunkIds.read(beside) : null;
         if (ids != null && ids.firstPosition() == chunk.first()) {
             return ids;
         }

@@ -108,7 +108,7 @@ public final class Spill {
 
         private void writeChunk(Place.Buffered place) {
             place.writeTo(history, name);
-            if (place instanceof Place.Whole(var large) && large.events().lastTimeMillis() >= idsSinceMillis) {
+            if (place instanceof Place.Whole(var large) && large.events().latestTimeMillis() >= idsSinceMillis) {
                 wantingIds.add(large);
             }
         }

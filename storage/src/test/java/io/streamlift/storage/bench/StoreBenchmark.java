@@ -179,7 +179,10 @@ public final class StoreBenchmark {
         long cpu = Bench.othersCpuNanos();
         for (int i = 0; i < calls; i++) {
             int stream = random.nextInt(STREAMS);
-            bench.call(CALL, () -> bench.shard.readIds(names[stream], 0, ends[stream], 0, Objects::requireNonNull));
+            bench.call(
+                    CALL,
+                    () -> bench.shard.readIds(
+                            names[stream], 0, ends[stream], 0, Integer.MAX_VALUE, Objects::requireNonNull));
         }
         bench.finish();
         System.out.printf("all ids of a stream: %.1f us each%n", (Bench.othersCpuNanos() - cpu) / 1e3 / calls);

@@ -207,12 +207,15 @@ class StoreModelTest {
                     0,
                     end,
                     0,
-                    ids -> assertThat(possible(since, stream)).anyMatch(replica -> {
-                        List<Chunk> all = page(replica, 0, end, true);
-                        boolean whole =
-                                end == 0 || (!all.isEmpty() && all.getFirst().firstPosition() == 0);
-                        return ids == null ? !whole : whole && ids.halves().length == 2 * end;
-                    }));
+                    Integer.MAX_VALUE,
+                    ids -> assertThat(possible(since, stream))
+                            .anyMatch(replica -> page(replica, 0, end, true).reversed().stream()
+                                    .map(chunk -> chunk.firstPosition() + "+"
+                                            + chunk.events().count())
+                                    .toList()
+                                    .equals(ids.stream()
+                                            .map(each -> each.firstPosition() + "+" + each.count())
+                                            .toList())));
         }
 
         /** A scan is no snapshot, so it is checked only if nothing was sealed meanwhile. */

@@ -1,6 +1,5 @@
 package io.streamlift.storage.sealed;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.Limits;
@@ -19,7 +18,6 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,19 +95,29 @@ class HistoryTest {
         sealCutAt(0, 10, 20, 30);
         damage(0, 10);
         damage(20, 30);
-        assertIds(history.readIds(STREAM, 0, 30, 0), 0, 30);
+        assertIds(history.readIds(STREAM, 0, 30, 0, ALL), 0, 30);
     }
 
     @Test
     void idsComeFromTheChunksWhenTheyAreSmallOrTheirIdsAreDamaged() {
         sealCutAt(0, 1, 3, 20, 21, 40);
-        assertIds(history.readIds(STREAM, 0, 40, 0), 0, 40);
+        assertIds(history.readIds(STREAM, 0, 40, 0, ALL), 0, 40);
         damage(Kind.IDS, 3, 20);
-        assertIds(history.readIds(STREAM, 0, 40, 0), 0, 40);
-        assertIds(history.readIds(STREAM, 0, 30, 0), 0, 30);
+        assertIds(history.readIds(STREAM, 0, 40, 0, ALL), 0, 40);
+        assertIds(history.readIds(STREAM, 0, 30, 0, ALL), 0, 30);
 
         damage(1, 3);
-        assertThat(history.readIds(STREAM, 0, 40, 0)).isNull();
+        assertIds(history.readIds(STREAM, 0, 40, 0, ALL), 3, 40);
+        assertThat(history.readIds(STREAM, 0, 3, 0, ALL)).isEmpty();
+    }
+
+    @Test
+    void idsComeAPageAtATimeAndShowWhereAppendsEnd() {
+        sealCutAt(0, 10, 20, 30);
+        List<SealedIds> page = history.readIds(STREAM, 0, 30, 0, 15);
+
+        assertIds(page, 10, 30);
+        assertThat(page.getFirst().continued()).startsWith(true).endsWith(true, false);
     }
 
     @Test
@@ -122,7 +130,7 @@ class HistoryTest {
                         Samples.chunk(STREAM, 50, 100, DATA_BYTES, old))));
         assertThat(stored(Kind.IDS)).isEmpty();
         sealCutAt(100, 110);
-        assertIds(history.readIds(STREAM, 0, 110, old + 1), 50, 110);
+        assertIds(history.readIds(STREAM, 0, 110, old + 1, ALL), 50, 110);
     }
 
     @Test
@@ -134,7 +142,7 @@ class HistoryTest {
         assertThat(read(0, 40, false, ALL)).isEmpty();
         assertThat(read(0, 40, true, ALL)).isEqualTo("10-20 20-30 30-40");
 
-        assertIds(history.readIds(STREAM, 15, 40, 0), 10, 40);
+        assertIds(history.readIds(STREAM, 15, 40, 0, ALL), 10, 40);
 
         seal(new Seal(
                 STREAM, new byte[1], Seal.KEEP_ALL, 45, List.of(Samples.chunk(STREAM, 40, 45, DATA_BYTES)), false));
@@ -147,7 +155,7 @@ class HistoryTest {
         seal(Samples.dropping(STREAM));
 
         assertThat(read(0, 20, true, ALL)).isEmpty();
-        assertThat(history.readIds(STREAM, 0, 20, 0)).isNull();
+        assertThat(history.readIds(STREAM, 0, 20, 0, ALL)).isEmpty();
         assertThat(history.read(StreamName.of("a b"), 0, 50, false, ALL)).hasSize(1);
         assertThat(history.read(StreamName.of("A"), 0, 50, true, ALL)).hasSize(1);
     }
@@ -183,7 +191,7 @@ class HistoryTest {
                             chunks.getLast().endPosition());
             at = chunks.getFirst().firstPosition();
         }
-        assertIds(history.readIds(STREAM, 0, end, 0), 0, end);
+        assertIds(history.readIds(STREAM, 0, end, 0, ALL), 0, end);
     }
 
     private static List<Chunk> consecutive(List<Chunk> chunks) {
@@ -195,12 +203,18 @@ class HistoryTest {
         return chunks;
     }
 
-    private static void assertIds(@Nullable SealedIds ids, long from, long to) {
-        assertThat(requireNonNull(ids).firstPosition()).isEqualTo(from);
-        assertThat(ids.halves())
-                .isEqualTo(LongStream.range(from, to)
-                        .flatMap(position -> LongStream.of(STREAM.hashCode(), position))
-                        .toArray());
+    private static void assertIds(List<SealedIds> newestFirst, long from, long to) {
+        long reached = to;
+        for (SealedIds ids : newestFirst) {
+            long end = ids.firstPosition() + ids.count();
+            assertThat(reached).isBetween(ids.firstPosition() + 1, end);
+            assertThat(ids.halves())
+                    .isEqualTo(LongStream.range(ids.firstPosition(), end)
+                            .flatMap(position -> LongStream.of(STREAM.hashCode(), position))
+                            .toArray());
+            reached = ids.firstPosition();
+        }
+        assertThat(reached).isEqualTo(from);
     }
 
     /** The stream's entries, with the newest first among equals. */

@@ -8,6 +8,7 @@ import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Samples;
+import io.streamlift.storage.SealedIds;
 import io.streamlift.storage.file.Checksums;
 import io.streamlift.storage.memory.MemoryFolder;
 import io.streamlift.storage.table.StoreSizes;
@@ -50,7 +51,7 @@ class SealedFormatsFuzzTest {
                         .usingRecursiveComparison()
                         .isEqualTo(ChunkIds.of(chunk));
             }
-            ChunkIds ids = ChunkIds.parse(7, count, value);
+            SealedIds ids = ChunkIds.parse(7, count, value);
             if (ids != null) {
                 assertThat(ids.halves()).isNotEmpty().hasSize(2 * count);
             }
@@ -94,7 +95,7 @@ class SealedFormatsFuzzTest {
         try (SealedStore store = new SealedStore(folder, StoreSizes.TINY)) {
             assertThat(new States(store).load(STREAM)).isIn(null, STREAM.utf8());
             new States(store).scanUnsettled(null, 9, _ -> {});
-            new History(store).readIds(STREAM, 0, EVENTS, 0);
+            new History(store).readIds(STREAM, 0, EVENTS, 0, EVENTS);
             List<Chunk> chunks = new History(store).read(STREAM, 0, EVENTS, false, Integer.MAX_VALUE);
             chunks.forEach(chunk -> Samples.assertIntact(STREAM, chunk, 3));
             return chunks.size() * EVENTS;

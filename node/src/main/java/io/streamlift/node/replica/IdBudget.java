@@ -1,0 +1,54 @@
+package io.streamlift.node.replica;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The memory that a node's streams may use for their recent event ids. All shards share it, from their own threads.
+ *
+ * <p>It is divided by a dynamic threshold, as a switch divides its buffer among ports: a stream may grow only while it
+ * holds less than is still free. So one stream stops at half, and the largest streams are always the first to be refused.
+ */
+public final class IdBudget {
+    /** Up to this much counts as part of the replica. It is never refused, and goes when the replica is evicted. */
+    public static final int EXEMPT_BYTES = 1536;
+
+    private static final long MIN_LIMIT_BYTES = 4 << 20;
+    private static final long MAX_VERBATIM_BYTES = 2 << 20;
+
+    private final long limitBytes;
+    private final long verbatimBytes;
+    private final AtomicLong usedBytes = new AtomicLong();
+
+    public IdBudget(long nodeMemoryBytes) {
+        limitBytes = Math.max(MIN_LIMIT_BYTES, nodeMemoryBytes / 2);
+        verbatimBytes = Math.min(MAX_VERBATIM_BYTES, nodeMemoryBytes / 64);
+    }
+
+    /** Whether a stream whose ids take this much may have another append. */
+    public boolean mayGrow(long sizeBytes) {
+        return sizeBytes <= EXEMPT_BYTES || sizeBytes < freeBytes();
+    }
+
+    /** Whether it may go on loading. That is allowed more, since a new leader must hold all that the last one did. */
+    public boolean mayLoad(long sizeBytes) {
+        return sizeBytes <= EXEMPT_BYTES || sizeBytes < 4 * freeBytes();
+    }
+
+    /** The size up to which a stream remembers every id of a large append. */
+    public long verbatimBytes() {
+        return Math.min(verbatimBytes, freeBytes() / 16);
+    }
+
+    /** Whether streams that are not in use should give up their ids, and read them again when they need them. */
+    boolean isTight() {
+        return freeBytes() < limitBytes / 2;
+    }
+
+    void charge(long bytes) {
+        usedBytes.addAndGet(bytes);
+    }
+
+    private long freeBytes() {
+        return limitBytes - usedBytes.get();
+    }
+}

@@ -1,0 +1,109 @@
+package io.streamlift.sim.check;
+
+import io.streamlift.protocol.Limits;
+import io.streamlift.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/**
+ * When the clocks of the nodes that hold one stream were wrong, and by how much. It answers what the limits in
+ * docs/guarantees.md allow because of that, for P6 and for a maximum age. Other nodes' clocks excuse nothing.
+ */
+public final class WrongClocks {
+    /** Clocks that are within this of the truth agree as well as they must. */
+    public static final long TOLERANCE_MILLIS = Limits.MAX_CLOCK_SKEW_MILLIS / 2;
+
+    /** A time during which the fastest and the slowest clock were that far off. One that is within tolerance counts as 0. */
+    private record Period(long fromMillis, long untilMillis, long aheadMillis, long behindMillis) {}
+
+    /** A node's process can follow this many steps of its clock within the time that an id is kept. */
+    private static final int STEPS_FOLLOWED = 3;
+
+    private static final long OPEN = Long.MAX_VALUE;
+
+    private final World world;
+    private final List<Period> periods = new ArrayList<>();
+    private final List<Long> stepsMillis = new ArrayList<>();
+    private long oneProcessSinceMillis = OPEN;
+
+    WrongClocks(World world) {
+        this.world = world;
+    }
+
+    /** From now on, the fastest of the clocks is that far ahead and the slowest that far behind. */
+    public void are(long aheadMillis, long behindMillis) {
+        long ahead = aheadMillis > TOLERANCE_MILLIS ? aheadMillis : 0;
+        long behind = behindMillis > TOLERANCE_MILLIS ? behindMillis : 0;
+        if (!periods.isEmpty() && periods.getLast().untilMillis == OPEN) {
+            Period last = periods.removeLast();
+            periods.add(new Period(last.fromMillis, nowMillis(), last.aheadMillis, last.behindMillis));
+        }
+        if (ahead > 0 || behind > 0) {
+            periods.add(new Period(nowMillis(), OPEN, ahead, behind));
+        }
+    }
+
+    public void steppedForward() {
+        stepsMillis.add(nowMillis());
+    }
+
+    /** The stream's nodes have changed, or one of them has started. It is {@code alone} if there is only one. */
+    public void processesChanged(boolean alone) {
+        oneProcessSinceMillis = alone ? nowMillis() : OPEN;
+    }
+
+    /** Whether an append that was first sent then may have had its ids forgotten early. */
+    boolean excuseForgetting(long begunNanos) {
+        long begun = begunNanos / 1_000_000;
+        boolean followed = oneProcessSinceMillis < begun
+                && stepsMillis.stream().filter(step -> step >= begun).count() <= STEPS_FOLLOWED;
+        return !followed && periods.stream().anyMatch(period -> period.untilMillis >= begun);
+    }
+
+    boolean wereAlwaysRight() {
+        return periods.isEmpty();
+    }
+
+    /** How much older than it is an event may have looked: stamped by the slowest clock, and judged by the fastest. */
+    long earlyByMillis(long begunNanos) {
+        return most(begunNanos, Period::aheadMillis) + most(begunNanos, Period::behindMillis);
+    }
+
+    /** How much younger than it is an event that was stored between two times may look, to a call that began at the third. */
+    long lateByMillis(long begunNanos, long placedNanos, long askedNanos) {
+        long stampedAhead = periods.stream()
+                .filter(period -> period.fromMillis <= placedNanos / 1_000_000)
+                .filter(period -> period.untilMillis >= begunNanos / 1_000_000 || mayLookRight(period))
+                .mapToLong(Period::aheadMillis)
+                .max()
+                .orElse(0);
+        return stampedAhead + most(askedNanos, Period::behindMillis);
+    }
+
+    /** Whether a stamp from a fast clock may now pass for that of an event that could still be retried. */
+    boolean mayHoldBackSpace() {
+        long recentMillis = nowMillis() - Limits.ID_MEMORY_MILLIS - Limits.MAX_CLOCK_SKEW_MILLIS;
+        return periods.stream()
+                .anyMatch(period -> mayLookRight(period) && period.untilMillis > recentMillis - period.aheadMillis);
+    }
+
+    /** A stamp holds back the events after it only once it is no longer plainly in the future. */
+    private boolean mayLookRight(Period period) {
+        return period.aheadMillis > 0
+                && period.fromMillis + period.aheadMillis
+                        <= nowMillis() + TOLERANCE_MILLIS + Limits.MAX_CLOCK_SKEW_MILLIS;
+    }
+
+    private long most(long sinceNanos, ToLongFunction<Period> error) {
+        return periods.stream()
+                .filter(period -> period.untilMillis >= sinceNanos / 1_000_000)
+                .mapToLong(error)
+                .max()
+                .orElse(0);
+    }
+
+    private long nowMillis() {
+        return world.nowNanos() / 1_000_000;
+    }
+}

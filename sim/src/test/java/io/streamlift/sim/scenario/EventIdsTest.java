@@ -1,0 +1,128 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.sim.check.Append;
+import io.streamlift.sim.cluster.Hardware;
+import io.streamlift.sim.cluster.SimClient;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** P6: what counts as a retry, and the bound on the memory that it takes to recognise one. */
+class EventIdsTest {
+    private static final long SEED = 6;
+    private static final long MEMORY_BYTES = 8 << 20;
+
+    private final SimulatedCluster cluster = SimulatedCluster.of(SEED);
+    private final SimNode a;
+    private final SimStream stream;
+
+    EventIdsTest() {
+        for (String name : List.of("a", "b", "c")) {
+            cluster.addNode(name, new Hardware(name, 1, MEMORY_BYTES, false));
+        }
+        cluster.startAll();
+        a = cluster.node("a");
+        stream = cluster.createStreamOn("a");
+    }
+
+    @Test
+    void anAppendThatSharesOnlySomeIdsWithAForgottenOneIsNotAcknowledged() {
+        // It takes several pages to read back.
+        String large = "x".repeat(600_000);
+        Append old = stream.prepare(0, "first", large, large, large, "last");
+        cluster.await(stream.send(old));
+        cluster.runFor(ofMinutes(5));
+
+        assertThat(ask(a, old)).isInstanceOf(Response.Appended.class);
+        for (int changed = 1; changed < 5; changed++) {
+            assertThat(ask(a, withAnotherIdAt(changed, old))).isInstanceOf(Response.WrongPosition.class);
+        }
+    }
+
+    @Test
+    void aBulkImportIsNeverRefusedAndTheNextLeaderKnowsItsAppends() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        List<Append> sent = new ArrayList<>();
+        for (int i = 0; i < 40; i++) {
+            sent.add(emptyEvents(2_000));
+            assertThat(ask(a, sent.getLast())).isInstanceOf(Response.Appended.class);
+        }
+        cluster.runFor(ofSeconds(15));
+        assertThat(a.stats().get("id_bytes")).isBetween(1L, MEMORY_BYTES / 16);
+
+        a.kill();
+        for (Append append : sent) {
+            assertThat(cluster.await(stream.send(append))).isEqualTo(SimClient.Outcome.STORED);
+        }
+
+        SimNode heir = cluster.node(stream.inspectOn("b").leading() ? "b" : "c");
+        assertThat(stream.inspectOn(heir.name()).committedEnd()).isEqualTo(80_000);
+        assertThat(heir.stats().get("id_bytes")).isBetween(1L, MEMORY_BYTES / 16);
+        assertThat(ask(heir, withAnotherIdAt(1_000, sent.get(20))))
+                .isInstanceOfSatisfying(
+                        Response.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.INVALID));
+    }
+
+    @Test
+    void aStreamThatHasUsedUpItsShareIsRefusedUntilIdsExpireAndOthersAreNot() {
+        SimStream other = cluster.createStreamOn("a");
+        Append first = emptyEvents(8);
+        ask(a, first);
+        List<Response> answers = List.of();
+        for (int round = 0; round < 40 && answers.stream().allMatch(Response.Appended.class::isInstance); round++) {
+            List<CompletableFuture<Response>> open = Stream.generate(
+                            () -> a.door().append(stream, emptyEvents(8), false))
+                    .limit(500)
+                    .toList();
+            answers = open.stream().map(cluster::await).toList();
+        }
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(ask(a, emptyEvents(1)))
+                .isInstanceOfSatisfying(
+                        Response.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.REFUSED));
+        assertThat(a.stats().get("id_bytes")).isBetween(MEMORY_BYTES / 8, MEMORY_BYTES / 2);
+        assertThat(ask(a, first)).isInstanceOf(Response.Appended.class);
+        for (int i = 0; i < 1_000; i++) {
+            assertThat(cluster.await(a.door().append(other, other.prepare(i, "other"), false)))
+                    .isInstanceOf(Response.Appended.class);
+        }
+
+        a.kill();
+        a.start();
+        assertThat(cluster.await(stream.send(first))).isEqualTo(SimClient.Outcome.STORED);
+        cluster.runFor(ofSeconds(150));
+        assertThat(ask(a, emptyEvents(1))).isInstanceOf(Response.Appended.class);
+    }
+
+    private Response ask(SimNode node, Append append) {
+        return cluster.await(node.door().append(stream, append, false));
+    }
+
+    private Append emptyEvents(int count) {
+        return stream.prepare(
+                Request.ANY_POSITION, Collections.nCopies(count, "").toArray(String[]::new));
+    }
+
+    private Append withAnotherIdAt(int index, Append original) {
+        List<Event> events = new ArrayList<>(original.events());
+        events.set(index, emptyEvents(1).events().getFirst());
+        return stream.history().prepare(events, original.expected());
+    }
+}
