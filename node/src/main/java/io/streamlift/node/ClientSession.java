@@ -75,8 +75,7 @@ public final class ClientSession {
                 case Request.Ping(var id) ->
                     caller.send(new Response.Pong(id, context.membership.view().version()));
                 case Request.FetchView(var id) -> caller.send(new Response.View(id, context.membership.view()));
-                case Request.Administer(var id, var admin) ->
-                    context.host.ask(admin, reply -> caller.send(new Response.Administered(id, reply)));
+                case Request.Administer administer -> shard.forward(caller, administer);
             }
         }
     }

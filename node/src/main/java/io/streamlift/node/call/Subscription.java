@@ -31,16 +31,11 @@ public final class Subscription extends Call {
         caller.intake.countSubscriptions(1);
     }
 
-    /** Says whether it was still wanted. */
-    public boolean open(Source by, long firstKept, long committedEnd) {
+    public void open(Source by, long firstKept, long committedEnd) {
         release();
-        if (ended) {
-            return false;
-        }
         source = by;
         next = from == Request.END ? committedEnd : Math.max(from, firstKept);
         caller.send(new Response.Subscribed(id(), next));
-        return true;
     }
 
     /** Passes over events that are gone, and tells the client. */
@@ -49,6 +44,11 @@ public final class Subscription extends Call {
             next = firstKept;
             caller.send(new Response.Subscribed(id(), next));
         }
+    }
+
+    /** Lets go of one that was cancelled while it waited to be opened. */
+    public void discard() {
+        release();
     }
 
     /** The position of the next event to deliver. */

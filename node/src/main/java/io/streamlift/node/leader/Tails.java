@@ -28,10 +28,13 @@ final class Tails implements Subscription.Source {
     }
 
     void add(Subscription subscription) {
-        if (subscription.open(
-                this, keeper.firstKept(), replica.log().committed().position())) {
+        if (!subscription.isEnded()) {
             subscriptions.add(subscription);
+            subscription.open(
+                    this, keeper.firstKept(), replica.log().committed().position());
             pump(subscription);
+        } else {
+            subscription.discard();
         }
     }
 

@@ -19,11 +19,16 @@ import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.registry.RegistryReply;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The streams of one event loop. Every method must be called on that loop. */
 public final class Shard {
     static final long TICK_MILLIS = 50;
+
+    /** A quarter of what the link to the registry takes, so that clients cannot crowd out the node's heartbeats. */
+    private static final int MAX_FORWARDED = 1024;
 
     private final ShardContext context;
     private final Leaders leaders;
@@ -34,6 +39,7 @@ public final class Shard {
     private final Auditor auditor;
     private final Restorer restorer;
     private final Trimmer trimmer;
+    private int forwarded;
     private boolean stopped;
 
     public Shard(ShardContext context, long requestBytes) {
@@ -96,6 +102,21 @@ public final class Shard {
             case Request.Inspect inspect ->
                 context.cache.with(inspect.stream(), replica -> caller.send(inspect(inspect.id(), replica)));
         }
+    }
+
+    /** Passes an operator's request on to the registry. */
+    public void forward(Caller caller, Request.Administer request) {
+        Consumer<RegistryReply> answer = reply -> caller.send(new Response.Administered(request.id(), reply));
+        if (forwarded == MAX_FORWARDED) {
+            context.stats.count(Stat.REQUESTS_OVERLOADED);
+            answer.accept(new RegistryReply.Unavailable("too many requests are waiting for the registry"));
+            return;
+        }
+        forwarded++;
+        context.host.ask(request.request(), reply -> {
+            forwarded--;
+            answer.accept(reply);
+        });
     }
 
     public void receive(Sender sender, List<PeerMessage> messages) {

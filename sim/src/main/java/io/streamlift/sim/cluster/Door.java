@@ -1,5 +1,7 @@
 package io.streamlift.sim.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.streamlift.node.ClientSession;
 import io.streamlift.node.host.ClientLink;
@@ -93,6 +95,23 @@ public final class Door {
         CompletableFuture<Response> answer = new CompletableFuture<>();
         ask(new Request.Restore(ID, stream.name(), stream.record().epoch(), firstPosition, events), answer::complete);
         return answer;
+    }
+
+    /** Opens a connection for a client that keeps to no rules. Its answers are not checked, only handed on. */
+    public Consumer<List<Request>> connect(Consumer<Response> answered) {
+        Life life = requireNonNull(machine.life());
+        ClientSession session = life.node.connect(new ClientLink() {
+            @Override
+            public void send(List<Response> responses) {
+                responses.forEach(answered);
+            }
+
+            @Override
+            public boolean isWritable() {
+                return true;
+            }
+        });
+        return requests -> life.input.execute(() -> session.receive(requests));
     }
 
     /** A node that does not serve, or dies first, never answers. */

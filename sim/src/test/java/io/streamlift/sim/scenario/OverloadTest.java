@@ -8,6 +8,9 @@ import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
@@ -20,6 +23,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -35,10 +40,13 @@ class OverloadTest {
     private final SimNode node = cluster.addNode("a", new Hardware("zone", 1, MEMORY_BYTES, false));
     private final Map<String, Long> peaks = new HashMap<>();
     private final SimStream stream;
+    private final List<Response> flooded = new ArrayList<>();
+    private final Consumer<List<Request>> flooder;
 
     OverloadTest() {
         cluster.startAll();
         stream = cluster.createStreamOn("a");
+        flooder = node.door().connect(flooded::add);
         cluster.world()
                 .every(ofMillis(25), () -> node.stats().forEach((name, value) -> peaks.merge(name, value, Math::max)));
     }
@@ -120,6 +128,78 @@ class OverloadTest {
         tails.subList(3_000, 4_000).forEach(SimTail::close);
         stream.appendAndAwaitAck("after");
         cluster.runUntil(() -> tails.subList(0, 3_000).stream().allMatch(tail -> tail.nextPosition() == 4));
+    }
+
+    @Test
+    void subscriptionsThatAreCancelledWhileTheyWaitToBeOpened() {
+        cluster.registry().lagBy(ofMillis(700));
+        StreamName unknown = StreamName.of("unknown");
+        flood(10_000, id -> List.of(subscribe(id, unknown), new Request.Unsubscribe(id, unknown)));
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(node.stats().get("requests_overloaded_total")).isPositive();
+        assertThat(node.stats().get("request_bytes")).isZero();
+    }
+
+    @Test
+    void subscriptionsThatAreCancelledWhileTheyWaitForTheDisk() {
+        stream.appendAndAwaitAck("x".repeat(200_000));
+        cluster.runFor(ofSeconds(15));
+        node.disk().slowTo(ofMillis(400));
+        for (int round = 0; round < 10; round++) {
+            flood(500, id -> List.of(subscribe(id, stream.name())));
+            flood(500, id -> List.of(new Request.Unsubscribe(id, stream.name())));
+        }
+        assertThat(node.stats().get("requests_overloaded_total")).isPositive();
+
+        node.disk().recover();
+        cluster.runFor(ofSeconds(5));
+        assertThat(node.stats().get("subscriptions")).isZero();
+    }
+
+    @Test
+    void moreRequestsThanMayWaitForOneReplicaToLoad() {
+        StreamName cold = StreamName.of("cold");
+        flood(110_000, id -> List.of(new Request.Inspect(id, cold)));
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(flooded).hasSize(110_000).anyMatch(Response.Failure.class::isInstance);
+    }
+
+    @Test
+    void moreReplicasThanCanBeEvicted() {
+        for (int round = 0; round < 20; round++) {
+            String prefix = round + "/";
+            flood(5_000, id -> List.of(new Request.Inspect(id, StreamName.of(prefix + id))));
+        }
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(peaks.get("cached_bytes")).isLessThan(2 * MEMORY_BYTES);
+        cluster.stream("new").appendAndAwaitAck("after");
+    }
+
+    @Test
+    void moreRequestsForTheRegistryThanANodePassesOn() {
+        flood(1_500, id -> List.of(new Request.Administer(id, new AdminRequest.Status())));
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(flooded)
+                .hasSize(1_500)
+                .filteredOn(answer -> ((Response.Administered) answer).reply() instanceof RegistryReply.Unavailable)
+                .hasSize(1_500 - 1_024);
+    }
+
+    /** Sends the requests for that many ids all at once. */
+    private void flood(int ids, IntFunction<List<Request>> requests) {
+        flooder.accept(IntStream.rangeClosed(1, ids)
+                .mapToObj(requests)
+                .flatMap(List::stream)
+                .toList());
+        cluster.runFor(ofMillis(5));
+    }
+
+    private static Request subscribe(int id, StreamName name) {
+        return new Request.Subscribe(id, name, 0, false, 0, 1 << 20);
     }
 
     private void requireSomeRefusedAndNoneFailed(List<CompletableFuture<Response>> answers) {
