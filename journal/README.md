@@ -6,6 +6,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 
 - [A log with no index](log-without-an-index.md)
 - [Remembering event ids](recent-ids.md)
+- [Wrong clocks](clocks.md)
 - [How a replica converges when nobody asks for it](unsettled-replicas.md)
 - [Pacing a wave](waves-under-load.md)
 - [Fewer steps for the move of a short stream](cheaper-moves.md)

@@ -13,3 +13,22 @@ its growth to stall the loop. A stream whose last event is older than the window
 
 **The price.** Taking over a hot stream reads about 10 MB of ids and builds the table on the loop; that has not been timed on its own. And forgetting
 goes by the clock, which the simulator punished twice: see [first-simulator-runs](bugs/first-simulator-runs.md) and [restamped-in-place](bugs/restamped-in-place.md).
+
+## A bound for the table
+
+**Problem.** The table had no bound. One client that imported 16-byte events, 5,000 to an append, ran a leader with a 512 MiB heap out of memory. Its successor read all the ids into one array and died too,
+and so did every restart. At the 470,000 events a second that this client reaches, 150 s of ids are 1.7 GB. A second leak was found by reading: ids were forgotten only at moments when the stream had no unanswered append, which a hot stream may never have.
+
+**Options** (reasoned; only the last was built).
+
+1. Only refuse at a bound. With a twelfth of that heap for the stream, the import would average under 10,000 events a second.
+2. Keep a short fingerprint of each id, and read the log on a hit. An append of 5,000 ids needs at least 3 bytes an id to be spared a read, which is still 200 MB.
+3. Leave old ids on disk, in an index. Every new id is then a lookup that misses, which needs a filter in memory: option 2 again.
+4. Remember only a digest of each append. An append that mixes old ids with new ones would no longer be noticed, even on a quiet stream.
+5. Remember every id while the stream's table is small, and beyond that the first id, the last id and a digest of each append of more than 8 events. Refuse at a bound for the whole node.
+
+**Chosen:** 5. The same client stored 56 million events in 120 s, and no node died. A retry is still matched on all its ids. What is given up is noticing an append that reuses only ids from the middle of a bulk append.
+An entry now holds its position, so it takes 32 bytes instead of 24. The ids beside a chunk gained a byte that says where appends end; those in the older form fail to parse, and the chunk is read instead.
+
+The bound is shared by a dynamic threshold, as in a switch's buffer: a stream may grow while it holds less than is free. A fixed share would be too small for one hot stream or too large for ten. It is for the node and not for
+each loop, since a hot stream lives on one loop. Loading goes backward a page at a time, and outlives the request that began it: otherwise a load that takes longer than a request may wait would start again with each retry.

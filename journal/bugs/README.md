@@ -40,6 +40,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Compaction at the lowest priority brought a busy node down](starved-compaction.md)
 - [A starved registry elected no leader](starved-registry-elects-nobody.md)
 - [Sealed states that decoded, and could not be sealed again](states-that-decode-and-do-not-seal.md)
+- [An append that shared only its first id with an old one was acknowledged and not stored](retry-known-by-its-first-id.md)
 - [A tail went silent on an owner that never heard of its own promotion](tail-left-on-a-promoted-owner.md)
 - [A cluster that fell behind never came back](the-idle-leader.md)
 - [Truncating before position -1 deleted the whole stream](truncating-before-minus-one.md)

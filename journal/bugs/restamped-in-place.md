@@ -8,6 +8,7 @@ stamped and written a second time, which also changed the first copy: on the lea
 the difference between replicas is not.
 
 **Fix.** Ids are not forgotten while an append is unanswered, and an append that was written before is stamped on a copy.
+Ids have since come to [expire by the monotonic clock](../clocks.md), which replaced the first of these.
 
 **What it taught.** "Before anyone else holds the block" was true when it was written, and stopped being so when requeueing was added.
 The same run found a request that waited for the registry twice, one second each time, and so missed P4's two seconds.
