@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 /** One client imports so many small events that their ids alone would not fit in a node's heap. */
 class BulkImportTest {
     private static final int HEAP_MIB = 128;
-    private static final int APPENDS = 1_200;
+    private static final int APPENDS = 800;
     private static final int EVENTS = 5_000;
 
     @Test

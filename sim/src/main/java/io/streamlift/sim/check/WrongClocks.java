@@ -4,7 +4,9 @@ import io.streamlift.protocol.Limits;
 import io.streamlift.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 
 /**
  * When the clocks of the nodes that hold one stream were wrong, and by how much. It answers what the limits in
@@ -14,8 +16,9 @@ public final class WrongClocks {
     /** Clocks that are within this of the truth agree as well as they must. */
     public static final long TOLERANCE_MILLIS = Limits.MAX_CLOCK_SKEW_MILLIS / 2;
 
-    /** A time during which the fastest and the slowest clock were that far off. One that is within tolerance counts as 0. */
-    private record Period(long fromMillis, long untilMillis, long aheadMillis, long behindMillis) {}
+    /** A time during which the fastest, the slowest and the least slow of the wrong clocks were that far off. */
+    private record Period(
+            long fromMillis, long untilMillis, long aheadMillis, long behindMillis, long leastBehindMillis) {}
 
     /** A node's process can follow this many steps of its clock within the time that an id is kept. */
     private static final int STEPS_FOLLOWED = 3;
@@ -31,16 +34,23 @@ public final class WrongClocks {
         this.world = world;
     }
 
-    /** From now on, the fastest of the clocks is that far ahead and the slowest that far behind. */
-    public void are(long aheadMillis, long behindMillis) {
-        long ahead = aheadMillis > TOLERANCE_MILLIS ? aheadMillis : 0;
-        long behind = behindMillis > TOLERANCE_MILLIS ? behindMillis : 0;
+    /** From now on the clocks are ahead by these amounts, or behind if they are negative. */
+    public void are(long... skewsMillis) {
         if (!periods.isEmpty() && periods.getLast().untilMillis == OPEN) {
             Period last = periods.removeLast();
-            periods.add(new Period(last.fromMillis, nowMillis(), last.aheadMillis, last.behindMillis));
+            periods.add(new Period(
+                    last.fromMillis, nowMillis(), last.aheadMillis, last.behindMillis, last.leastBehindMillis));
         }
-        if (ahead > 0 || behind > 0) {
-            periods.add(new Period(nowMillis(), OPEN, ahead, behind));
+        long ahead = LongStream.of(skewsMillis)
+                .filter(skew -> skew > TOLERANCE_MILLIS)
+                .max()
+                .orElse(0);
+        LongSummaryStatistics behind = LongStream.of(skewsMillis)
+                .map(skew -> -skew)
+                .filter(lag -> lag > TOLERANCE_MILLIS)
+                .summaryStatistics();
+        if (ahead > 0 || behind.getCount() > 0) {
+            periods.add(new Period(nowMillis(), OPEN, ahead, Math.max(0, behind.getMax()), behind.getMin()));
         }
     }
 
@@ -65,9 +75,23 @@ public final class WrongClocks {
         return periods.isEmpty();
     }
 
-    /** How much older than it is an event may have looked: stamped by the slowest clock, and judged by the fastest. */
+    /**
+     * How much older than it is an event with a right stamp may have looked. A fast clock adds its error. A slow one adds
+     * nothing alone, but if another wrong clock puts the event in the future, it takes the age of the one after it.
+     */
     long earlyByMillis(long begunNanos) {
-        return most(begunNanos, Period::aheadMillis) + most(begunNanos, Period::behindMillis);
+        long behind = most(begunNanos, Period::behindMillis);
+        long leastBehind = periods.stream()
+                .filter(period -> period.untilMillis >= begunNanos / 1_000_000)
+                .mapToLong(Period::leastBehindMillis)
+                .reduce(behind, Math::min);
+        return most(begunNanos, Period::aheadMillis)
+                + (most(0, Period::aheadMillis) > 0 ? behind : behind - leastBehind);
+    }
+
+    /** How far in the past the stamp may be of an event that was stored between two times. */
+    long stampedBehindMillis(long begunNanos, long placedNanos) {
+        return most(begunNanos, period -> period.fromMillis <= placedNanos / 1_000_000 ? period.behindMillis : 0);
     }
 
     /** How much younger than it is an event that was stored between two times may look, to a call that began at the third. */

@@ -8,7 +8,6 @@ import io.streamlift.storage.DamagedException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 
@@ -88,10 +87,10 @@ final class Excuses {
     }
 
     private void noteClocks(SimStream stream) {
-        LongSummaryStatistics skews = stream.record().nodes().stream()
+        long[] skewsMillis = stream.record().nodes().stream()
                 .mapToLong(id -> cluster.machineOf(id).clock.skewMillis())
-                .summaryStatistics();
-        stream.history().clocks().are(skews.getMax(), -skews.getMin());
+                .toArray();
+        stream.history().clocks().are(skewsMillis);
     }
 
     private List<SimStream> streamsOn(SimNode machine) {

@@ -87,7 +87,7 @@ class StreamHistoryTest {
         history.acknowledged(append, 0, 1);
 
         breaks("P6", () -> history.acknowledged(append, 1, 2));
-        history.clocks().are(60_000, 0);
+        history.clocks().are(60_000);
         history.acknowledged(append, 2, 3);
     }
 
@@ -147,13 +147,13 @@ class StreamHistoryTest {
 
     @Test
     void aWildClockExcusesNeitherAConditionalRetryNorLaterAppends() {
-        history.clocks().are(60_000, 0);
+        history.clocks().are(60_000);
         Append conditional = call(0);
         history.acknowledged(conditional, 0, 1);
         history.called(conditional);
         breaks("P6", () -> history.conflicted(conditional, 1, 1));
 
-        history.clocks().are(0, 0);
+        history.clocks().are(0);
         world.runFor(Duration.ofMillis(1));
         Append later = call(Request.ANY_POSITION);
         history.acknowledged(later, 1, 2);
@@ -166,7 +166,7 @@ class StreamHistoryTest {
         world.runFor(Duration.ofMillis(1));
         Append append = call(Request.ANY_POSITION);
         history.acknowledged(append, 0, 1);
-        history.clocks().are(3_600_000, 0);
+        history.clocks().are(3_600_000);
         history.clocks().steppedForward();
 
         breaks("P6", () -> history.acknowledged(append, 1, 2));

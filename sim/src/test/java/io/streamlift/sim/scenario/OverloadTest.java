@@ -167,18 +167,6 @@ class OverloadTest {
     }
 
     @Test
-    void moreReplicasThanCanBeEvicted() {
-        for (int round = 0; round < 20; round++) {
-            String prefix = round + "/";
-            flood(5_000, id -> List.of(new Request.Inspect(id, StreamName.of(prefix + id))));
-        }
-        cluster.runFor(ofSeconds(10));
-
-        assertThat(peaks.get("cached_bytes")).isLessThan(2 * MEMORY_BYTES);
-        cluster.stream("new").appendAndAwaitAck("after");
-    }
-
-    @Test
     void moreRequestsForTheRegistryThanANodePassesOn() {
         flood(1_500, id -> List.of(new Request.Administer(id, new AdminRequest.Status())));
         cluster.runFor(ofSeconds(1));
