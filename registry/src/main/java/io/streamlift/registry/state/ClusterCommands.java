@@ -2,7 +2,9 @@ package io.streamlift.registry.state;
 
 import static io.streamlift.registry.state.Rejection.require;
 
+import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest.Recover;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
@@ -45,13 +47,29 @@ final class ClusterCommands {
 
     Done retire(Retire request) {
         NodeEntry node = Rejection.requireNode(nodes, request.node());
+        String warning = "";
         if (!node.isRetired()) {
             if (!request.force()) {
                 requireHarmless(node);
             }
+            warning = warnOfUnproven(node);
             roster.retire(node.id());
         }
-        return new Done("node '" + node.name() + "' is retired; its files are untouched");
+        return new Done("node '" + node.name() + "' is retired; its files are untouched" + warning);
+    }
+
+    /** Retiring a node is how streams stop waiting for its word, so it is allowed. But that word may have mattered. */
+    private String warnOfUnproven(NodeEntry retiring) {
+        List<String> unproven = nodes.all().stream()
+                .filter(node -> !node.isRetired()
+                        && (node.health.uncompared().contains(retiring.id())
+                                || node.health.witnesses().contains(retiring.id())))
+                .map(NodeEntry::name)
+                .toList();
+        return unproven.isEmpty()
+                ? ""
+                : ". It had yet to vouch for " + String.join(", ", unproven) + " after a crash. If a disk there was"
+                        + " also put back in time, acknowledged events may now be missing; keep the retired node's disk";
     }
 
     private void requireHarmless(NodeEntry node) {
@@ -60,9 +78,7 @@ final class ClusterCommands {
                 !node.isUp() || held == 0,
                 "node '" + node.name() + "' is up and holds " + held
                         + " streams; drain it first, or retire it by force");
-        long doomed = tables.census.sum(shape -> !nodes.isLost(shape.quorum())
-                && !shape.quorum()
-                        .majority(id -> id != node.id() && !nodes.get(id).isRetired()));
+        long doomed = tables.census.sum(shape -> nodes.wouldBeLostWith(shape.quorum(), node.id()));
         require(
                 doomed == 0,
                 doomed + " streams would be lost with node '" + node.name()
@@ -74,8 +90,14 @@ final class ClusterCommands {
         Row row = tables.records.current(request.stream());
         StreamRecord record = row.record();
         require(record.exists(), "there is no stream '" + request.stream() + "'");
-        StreamRecord recovered =
-                new StreamRecord(request.epoch() + 1, NodeList.of(node.id()), NodeList.EMPTY, record.retention());
+        Retention retention = record.retention();
+        int epoch = request.epoch() + 1;
+        StreamRecord recovered = new StreamRecord(
+                epoch,
+                NodeList.of(node.id()),
+                NodeList.EMPTY,
+                retention.deleted() ? retention : retention.from(request.firstPosition()),
+                new ForcedRecovery(epoch, request.source()));
         if (!record.equals(recovered)) {
             require(nodes.isLost(record.quorum()), "stream '" + request.stream() + "' is not lost");
             require(

@@ -193,7 +193,7 @@ class OverloadTest {
     }
 
     private static Request subscribe(int id, StreamName name) {
-        return new Request.Subscribe(id, name, 0, false, 0, 1 << 20);
+        return new Request.Subscribe(id, name, 0, false, 0, 1 << 20, id % 2 == 0);
     }
 
     private void requireSomeRefusedAndNoneFailed(List<CompletableFuture<Response>> answers) {
