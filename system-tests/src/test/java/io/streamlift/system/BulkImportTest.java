@@ -4,7 +4,6 @@ import static io.streamlift.system.TestCluster.names;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.AppendResult;
-import io.streamlift.local.ClusterOptions;
 import io.streamlift.local.LocalProcess;
 import io.streamlift.protocol.stream.Event;
 import java.util.List;
@@ -20,8 +19,7 @@ class BulkImportTest {
 
     @Test
     void neitherTheLeaderNorItsSuccessorRunsOutOfMemoryAndRetriesAreRecognised() throws Exception {
-        ClusterOptions options = ClusterOptions.of(3).withLoops(1).withHeapMib(HEAP_MIB);
-        try (TestCluster cluster = new TestCluster("bulk-import", options, false)) {
+        try (TestCluster cluster = new TestCluster("bulk-import", 3, false, HEAP_MIB)) {
             cluster.appendToEach(List.of("import"));
             cluster.wave("import", 3);
             for (int number = 0; number < APPENDS; number++) {
