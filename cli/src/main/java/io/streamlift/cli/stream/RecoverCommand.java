@@ -176,7 +176,10 @@ final class RecoverCommand implements Callable<Integer> {
         if (plan.reusesPositions() && onDamage == null) {
             return failed(
                     stream,
-                    "it ended at " + plan.knownEnd() + ", but its copies can be read only up to " + plan.end()
+                    "it ended at " + plan.knownEnd()
+                            + (plan.end() < plan.knownEnd()
+                                    ? ", but its copies can be read only up to " + plan.end()
+                                    : ", but its best copy is damaged, and the next best may hold other events")
                             + "; see --on-damage",
                     replicas);
         }
@@ -241,7 +244,10 @@ final class RecoverCommand implements Callable<Integer> {
             notes.add("those before position " + plan.firstPosition() + " are gone");
         }
         if (plan.reusesPositions()) {
-            notes.add("without the " + (plan.knownEnd() - plan.end()) + " from the damage on");
+            notes.add(
+                    plan.end() < plan.knownEnd()
+                            ? "without the " + (plan.knownEnd() - plan.end()) + " from the damage on"
+                            : "its best copy is damaged, so its last events may not be those that were acknowledged");
         }
         return new Recovery(stream.stream().toString(), accepted, node, plan.end(), String.join("; ", notes), replicas);
     }

@@ -18,11 +18,18 @@ import org.jspecify.annotations.Nullable;
  * @param best the copy to go on with, or null if there is none
  * @param firstPosition the events below it are gone, by the record or by any copy
  * @param knownEnd where the stream is known to have ended. It is beyond {@link #end} only if a copy is damaged
+ * @param reusesPositions whether events that a copy knows of cannot be read, so that their positions may go to others:
+ *     to new events, or to the tail of a deposed leader that a worse copy holds
  * @param abandoned the copies that are left out because they are from before an earlier forced recovery
  * @param <T> what holds a copy
  */
 public record RecoveryPlan<T>(
-        StreamRecord record, @Nullable Copy<T> best, long firstPosition, long knownEnd, List<Copy<T>> abandoned) {
+        StreamRecord record,
+        @Nullable Copy<T> best,
+        long firstPosition,
+        long knownEnd,
+        boolean reusesPositions,
+        List<Copy<T>> abandoned) {
     /**
      * What one node or one directory holds of the stream.
      *
@@ -54,7 +61,8 @@ public record RecoveryPlan<T>(
             }
         }
         long first = Math.max(floor, record.retention().firstKept(last.position()));
-        return new RecoveryPlan<>(record, best, first, Math.max(first, last.position()), abandoned);
+        boolean hidden = best != null && last.isAfter(best.intact) && last.position() > first;
+        return new RecoveryPlan<>(record, best, first, Math.max(first, last.position()), hidden, abandoned);
     }
 
     /** The position that the next event will get. */
@@ -66,14 +74,10 @@ public record RecoveryPlan<T>(
         return end() > firstPosition;
     }
 
-    /** Whether events that a copy knows of cannot be read, so that their positions would go to new ones. */
-    public boolean reusesPositions() {
-        return end() < knownEnd;
-    }
-
     /** The plan that uses no known position again. A stream has no gaps, so it gives up the events before a hole too. */
     public RecoveryPlan<T> keepingPositions() {
-        return reusesPositions() ? new RecoveryPlan<>(record, best, knownEnd, knownEnd, abandoned) : this;
+        long next = Math.max(knownEnd, end());
+        return reusesPositions ? new RecoveryPlan<>(record, best, next, next, false, abandoned) : this;
     }
 
     /** The rank of the copy that the stream goes on with. */
