@@ -20,6 +20,7 @@ import io.streamlift.registry.work.JobBoard;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 
 /** Witnesses every disk, and lets only one that is not behind start (P5). */
 final class Boots {
@@ -64,6 +65,10 @@ final class Boots {
         }
         if (predecessor != null && !predecessor.isRetired()) {
             requireDispensable(predecessor, boot.replacesLostDisk());
+            if (!boot.replacesLostDisk() && !isOutlived(predecessor)) {
+                return new Unavailable("the peers of node '" + boot.name()
+                        + "' may have stopped with it, and have yet to show that they have not");
+            }
         }
         NodeEntry node = nodes.add(boot.token(), boot.name());
         issueBoot(node, boot);
@@ -91,6 +96,16 @@ final class Boots {
                         + " start again. If the disk is gone for good, "
                         + (replacesLostDisk ? "" : "start once with --replace-lost-disk, or ")
                         + "run `streamlift node retire " + old.name() + " --force` first");
+    }
+
+    /** Nodes that fail together all look up and proven for some seconds, so only later heartbeats count. */
+    private boolean isOutlived(NodeEntry old) {
+        IntPredicate survivor = id -> nodes.isUp(id)
+                && nodes.get(id).health.isProven()
+                && nodes.get(id).heardMillis - old.heardMillis >= SILENCE_MILLIS;
+        return tables.census.sum(shape ->
+                        shape.quorum().contains(old.id()) && !shape.quorum().majority(survivor))
+                == 0;
     }
 
     /** Whether a quorum that is meant to survive a lost disk would be lost with this node, as others are retired already. */

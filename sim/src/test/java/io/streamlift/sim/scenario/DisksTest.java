@@ -55,6 +55,15 @@ class DisksTest {
         assertThat(stream.readAll()).contains("only on b and c");
     }
 
+    /** For five seconds the registry still takes each of them to be up and proven. */
+    @Test
+    void aMajorityThatFailsTogetherDoesNotVouchForEachOthersRetirement() {
+        growToAll();
+        cluster.runFor(ofSeconds(3));
+
+        startUnmountedAndThenMount(b, c);
+    }
+
     @Test
     void anOnlyCopySurvivesAStartOnAnUnmountedVolume() {
         stream.appendAndAwaitAck("the only copy");
