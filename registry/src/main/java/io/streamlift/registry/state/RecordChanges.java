@@ -76,6 +76,7 @@ final class RecordChanges {
                                 && epoch == record.epoch()
                                 && !record.isMoving()
                                 && isQuorum(next)
+                                && !addsDrainingNode(record, next)
                                 && !waves.overrules(stream, row, next)
                         ? record.movedTo(record.quorum(), next)
                         : record;
@@ -114,6 +115,11 @@ final class RecordChanges {
                 && next.size() <= Limits.MAX_FACTOR
                 && next.all(
                         id -> nodes.exists(id) && !nodes.get(id).isRetired() && next.count(other -> other == id) == 1);
+    }
+
+    /** Nodes queue their work, so a plan may be older than a drain, which may be done and will not move it off again. */
+    private boolean addsDrainingNode(StreamRecord record, NodeList next) {
+        return next.count(id -> nodes.get(id).draining && !record.quorum().contains(id)) > 0;
     }
 
     private StreamRecord promote(StreamRecord record, List<Witness> reliedOn) {

@@ -257,6 +257,25 @@ class WavesTest {
     }
 
     @Test
+    void aMoveThatWasHandedOutBeforeADrainPutsNothingOnTheDrainedNode() {
+        scene.createAtHome("s", 600);
+        Scene.Node added = scene.add();
+        scene.idOf(new Rebalance(scene.token(), 0));
+        scene.pass(1_000);
+        Scene.Node worker = scene.node(1);
+        var job = scene.beat(worker).jobs().getFirst();
+        var queued = scene.work(worker, job);
+        assertThat(queued).anyMatch(item -> item.target().contains(added.id));
+        long drain = scene.idOf(new Drain(scene.token(), added.name, 0));
+        scene.tick();
+        assertDone(drain, 0);
+
+        queued.forEach(item -> scene.change(worker.id, scene.step(job, item)));
+
+        assertThat(scene.status().nodes().get(added.id - 1).replicas()).isZero();
+    }
+
+    @Test
     void addedNodesGetSlotsAndStreamsOnlyByARebalance() {
         List<StreamName> streams = scene.createAtHome("s", 1800);
         List<NodeList> slots = scene.view().slots();
