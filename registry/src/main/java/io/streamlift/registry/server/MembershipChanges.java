@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -24,6 +26,7 @@ import org.slf4j.LoggerFactory;
 /** The leader's side of members joining and leaving, one change at a time. */
 final class MembershipChanges {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipChanges.class);
+    private static final long POLL_MILLIS = 5;
 
     private final ReplicatedRegistry registry;
     private final RaftDivision raft;
@@ -36,15 +39,23 @@ final class MembershipChanges {
         raft = registry.raft();
     }
 
-    /** The voters, then those that may join but have not. */
-    List<MemberStatus> statuses() {
+    /**
+     * The voters, then those that may join but have not. An operator stops the next member once all are up, so this waits
+     * until each voter has either answered since the question, or been silent for so long that it counts as down.
+     */
+    CompletableFuture<List<MemberStatus>> statuses(long askedNanos) {
+        long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - askedNanos);
+        if (raft.voters().stream().anyMatch(peer -> raft.silentMillis(peer) > waitedMillis && raft.hears(peer))) {
+            Executor later = CompletableFuture.delayedExecutor(POLL_MILLIS, TimeUnit.MILLISECONDS);
+            return CompletableFuture.completedFuture(askedNanos).thenComposeAsync(this::statuses, later);
+        }
         Map<String, MemberStatus> byName = new TreeMap<>();
         registry.invitedMembers().forEach(name -> byName.put(name, new MemberStatus(name, "", false, false)));
         raft.voters()
                 .forEach(peer -> byName.put(
                         peer.name(),
                         new MemberStatus(peer.name(), peer.address(), peer.id().equals(self.id()), raft.hears(peer))));
-        return List.copyOf(byName.values());
+        return CompletableFuture.completedFuture(List.copyOf(byName.values()));
     }
 
     CompletableFuture<RegistryReply> join(Call.Join request) {

@@ -74,12 +74,14 @@ final class Service {
         if (request instanceof AdminRequest.RemoveMember remove) {
             return run.changes().remove(remove);
         }
+        long askedNanos = System.nanoTime();
         return run.registry()
                 .serve(request)
-                .thenApply(reply -> reply instanceof RegistryReply.Cluster(ClusterStatus status)
-                        ? new RegistryReply.Cluster(
-                                status.withMembers(run.changes().statuses()))
-                        : reply);
+                .thenCompose(reply -> reply instanceof RegistryReply.Cluster(ClusterStatus status)
+                        ? run.changes()
+                                .statuses(askedNanos)
+                                .thenApply(members -> new RegistryReply.Cluster(status.withMembers(members)))
+                        : CompletableFuture.completedFuture(reply));
     }
 
     private static List<String> addresses(Member.Run run) {

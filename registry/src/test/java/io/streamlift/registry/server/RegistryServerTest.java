@@ -76,6 +76,19 @@ class RegistryServerTest {
     }
 
     @Test
+    void aMemberThatHasJustStoppedIsNotShownAsUp() throws IOException {
+        try (Members members = three()) {
+            String stopped = members.followers().getFirst();
+            members.stop(stopped);
+
+            assertThat(members.status().members())
+                    .filteredOn(MemberStatus::up)
+                    .extracting(MemberStatus::name)
+                    .doesNotContain(stopped);
+        }
+    }
+
+    @Test
     void wipedMembersRejoinFromASnapshotUntilNoOriginalDiskIsLeft() throws IOException {
         try (Members members = three()) {
             members.create("s", 150);
