@@ -52,7 +52,9 @@ public record RecoveryPlan<T>(
         Point last = Point.START;
         long floor = 0;
         for (Copy<T> copy : copies) {
-            if (copy.last.equals(Point.START) || record.recovery().continues(copy.epoch, copy.intact.rank())) {
+            // Every copy that cannot be read at all would pass for the empty one that a recovery may have chosen.
+            Point identity = copy.intact.equals(Point.START) ? copy.last : copy.intact;
+            if (copy.last.equals(Point.START) || record.recovery().continues(copy.epoch, identity.rank())) {
                 best = best == null || copy.intact.isAfter(best.intact) ? copy : best;
                 last = last.max(copy.last);
                 floor = Math.max(floor, copy.floor);

@@ -3,7 +3,9 @@ package io.streamlift.node.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.node.log.RecoveryPlan.Copy;
+import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -25,5 +27,20 @@ class RecoveryPlanTest {
         assertThat(plan.keepingPositions().keepsEvents()).isFalse();
         assertThat(plan.keepingPositions().reusesPositions()).isFalse();
         assertThat(plan.keepingPositions().end()).isGreaterThanOrEqualTo(50);
+    }
+
+    @Test
+    void anAbandonedCopyThatCannotBeReadIsNotTakenForTheEmptyOneThatARecoveryChose() {
+        ForcedRecovery empty = new ForcedRecovery(4, ForcedRecovery.fingerprint(Point.START.rank()));
+        StreamRecord record = new StreamRecord(4, NodeList.of(4), NodeList.EMPTY, Retention.EVERYTHING, empty);
+        Point end = new Point(new Ballot(4, false, 1, 4, 1), 5);
+        Copy<String> present = new Copy<>("present", 4, 0, end, end);
+        Copy<String> old = new Copy<>("old", 3, 1_000, new Point(LATEST, 1_200), Point.START);
+
+        RecoveryPlan<String> plan = RecoveryPlan.of(record, List.of(present, old));
+
+        assertThat(plan.firstPosition()).isZero();
+        assertThat(plan.end()).isEqualTo(5);
+        assertThat(plan.abandoned()).containsExactly(old);
     }
 }
