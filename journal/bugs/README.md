@@ -40,6 +40,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A recovery preferred an unacknowledged tail, and used positions again](recovery-chose-badly.md)
 - [Two starts on unmounted volumes lost replicated streams](unmounted-volume-retires-its-node.md)
 - [A restarted node waited for registry members that had been replaced](restart-forgets-the-registry.md)
+- [Five faults that a review of the statuses and of recovery found](review-of-statuses-and-recovery.md)
 - [A busy node's HTTP answer looked like the end of the stream](short-answer-in-a-crowd.md)
 - [A shrink could keep the one damaged copy](shrinking-onto-damage.md)
 - [Readers over HTTP or gRPC could run a node out of memory](slow-tails-exhaust-the-heap.md)
