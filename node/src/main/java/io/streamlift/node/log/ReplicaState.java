@@ -178,6 +178,10 @@ public final class ReplicaState {
             proposedBoot = 0;
         }
         record = Shared.RECORDS.of(newer);
+        if (!waitsFor.isEmpty()) {
+            // A node that is left out drops its copy, so it can vouch for nothing even if a later move brings it back.
+            waitsFor = waitsFor.filter(newer::lists);
+        }
     }
 
     /** Remembers, in memory only, where a stream lives that this node has never held. */

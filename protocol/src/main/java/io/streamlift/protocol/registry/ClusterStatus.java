@@ -84,7 +84,7 @@ public record ClusterStatus(
      * One voting member of the registry.
      *
      * @param address {@code host:port} at which nodes reach it
-     * @param up whether the leader has heard from it lately
+     * @param up whether it has answered, since the status was asked for, that it votes and has caught up
      */
     public record MemberStatus(String name, String address, boolean leader, boolean up) {
         static MemberStatus read(WireReader in) {

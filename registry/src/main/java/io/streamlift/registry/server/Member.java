@@ -2,7 +2,6 @@ package io.streamlift.registry.server;
 
 import static java.util.Objects.requireNonNull;
 
-import io.streamlift.registry.raft.Carrier;
 import io.streamlift.registry.raft.Floor;
 import io.streamlift.registry.raft.RaftDivision;
 import io.streamlift.registry.raft.RaftSetup;
@@ -33,7 +32,7 @@ final class Member implements AutoCloseable {
 
     private final RegistrySettings settings;
     private final MemberDirectory directory;
-    private final Carrier carrier;
+    private final Wires wires;
     private final BiConsumer<String, Throwable> onFailure;
 
     /** Never stored before it is used, so it has certainly never voted. */
@@ -42,12 +41,8 @@ final class Member implements AutoCloseable {
     private volatile @Nullable Run run;
     private int slowness = 1;
 
-    Member(
-            RegistrySettings settings,
-            MemberDirectory directory,
-            Carrier carrier,
-            BiConsumer<String, Throwable> onFailure) {
-        this.carrier = carrier;
+    Member(RegistrySettings settings, MemberDirectory directory, Wires wires, BiConsumer<String, Throwable> onFailure) {
+        this.wires = wires;
         this.settings = settings;
         this.directory = directory;
         this.onFailure = onFailure;
@@ -170,9 +165,9 @@ final class Member implements AutoCloseable {
                             floor,
                             settings.snapshotEntries(),
                             slowness),
-                    carrier,
+                    wires,
                     onFailure);
-            run = new Run(registry, new MembershipChanges(registry, peer), peer, admitted);
+            run = new Run(registry, new MembershipChanges(registry, peer, wires), peer, admitted);
         } catch (IOException | RuntimeException e) {
             throw new IOException(
                     "cannot load " + directory.path() + ": " + e

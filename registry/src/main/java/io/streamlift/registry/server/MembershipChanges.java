@@ -1,5 +1,7 @@
 package io.streamlift.registry.server;
 
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus.MemberStatus;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -15,8 +17,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -26,36 +26,39 @@ import org.slf4j.LoggerFactory;
 /** The leader's side of members joining and leaving, one change at a time. */
 final class MembershipChanges {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipChanges.class);
-    private static final long POLL_MILLIS = 5;
 
     private final ReplicatedRegistry registry;
     private final RaftDivision raft;
     private final Peer self;
+    private final Wires wires;
     private final AtomicBoolean busy = new AtomicBoolean();
 
-    MembershipChanges(ReplicatedRegistry registry, Peer self) {
+    MembershipChanges(ReplicatedRegistry registry, Peer self, Wires wires) {
+        this.wires = wires;
         this.registry = registry;
         this.self = self;
         raft = registry.raft();
     }
 
     /**
-     * The voters, then those that may join but have not. An operator stops the next member once all are up, so this waits
-     * until each voter has either answered since the question, or been silent for so long that it counts as down.
+     * The voters, then those that may join but have not. An operator stops the next member once all are up, so a voter is
+     * up only if it answers now that it has caught up. That the leader has heard from it lately shows neither.
      */
-    CompletableFuture<List<MemberStatus>> statuses(long askedNanos) {
-        long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - askedNanos);
-        if (raft.voters().stream().anyMatch(peer -> raft.silentMillis(peer) > waitedMillis && raft.hears(peer))) {
-            Executor later = CompletableFuture.delayedExecutor(POLL_MILLIS, TimeUnit.MILLISECONDS);
-            return CompletableFuture.completedFuture(askedNanos).thenComposeAsync(this::statuses, later);
+    CompletableFuture<List<MemberStatus>> statuses() {
+        Map<String, CompletableFuture<MemberStatus>> byName = new TreeMap<>();
+        for (String name : registry.invitedMembers()) {
+            byName.put(name, CompletableFuture.completedFuture(new MemberStatus(name, "", false, false)));
         }
-        Map<String, MemberStatus> byName = new TreeMap<>();
-        registry.invitedMembers().forEach(name -> byName.put(name, new MemberStatus(name, "", false, false)));
-        raft.voters()
-                .forEach(peer -> byName.put(
-                        peer.name(),
-                        new MemberStatus(peer.name(), peer.address(), peer.id().equals(self.id()), raft.hears(peer))));
-        return CompletableFuture.completedFuture(List.copyOf(byName.values()));
+        for (Peer peer : raft.voters()) {
+            boolean leads = peer.id().equals(self.id());
+            CompletableFuture<Boolean> up = leads || !raft.hears(peer)
+                    ? CompletableFuture.completedFuture(leads)
+                    : wires.serves(peer.address(), requireNonNull(registry.cluster()));
+            byName.put(peer.name(), up.thenApply(isUp -> new MemberStatus(peer.name(), peer.address(), leads, isUp)));
+        }
+        return CompletableFuture.allOf(byName.values().toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ ->
+                        byName.values().stream().map(CompletableFuture::join).toList());
     }
 
     CompletableFuture<RegistryReply> join(Call.Join request) {

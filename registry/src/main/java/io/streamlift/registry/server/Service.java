@@ -74,12 +74,11 @@ final class Service {
         if (request instanceof AdminRequest.RemoveMember remove) {
             return run.changes().remove(remove);
         }
-        long askedNanos = System.nanoTime();
         return run.registry()
                 .serve(request)
                 .thenCompose(reply -> reply instanceof RegistryReply.Cluster(ClusterStatus status)
                         ? run.changes()
-                                .statuses(askedNanos)
+                                .statuses()
                                 .thenApply(members -> new RegistryReply.Cluster(status.withMembers(members)))
                         : CompletableFuture.completedFuture(reply));
     }

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +25,7 @@ final class Wires implements Carrier {
     /** Short, since an attempt that began during a partition would go on waiting after it. */
     private static final long GREETING_MILLIS = 3_000;
 
+    private static final long SERVES_MILLIS = 1_000;
     private static final long WATCH_MILLIS = 250;
 
     private record Wire(Connection connection, CompletableFuture<Void> settled) {}
@@ -40,25 +43,38 @@ final class Wires implements Carrier {
     @Override
     public CompletableFuture<byte[]> carry(String address, Call.Raft message) {
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
-        try {
-            loop.execute(() -> send(address, message, reply));
-        } catch (RejectedExecutionException e) {
-            reply.completeExceptionally(new IOException("this member is stopping", e));
-        }
+        var _ = call(address, message).thenAccept(answer -> {
+            if (answer.orElse(null) instanceof Answer.Raft raft) {
+                reply.complete(raft.payload());
+            } else {
+                reply.completeExceptionally(new IOException(address + " did not take the message"));
+            }
+        });
         return reply;
     }
 
-    private void send(String address, Call.Raft message, CompletableFuture<byte[]> reply) {
-        Wire wire = wires.compute(
-                address, (_, old) -> old == null || old.connection().isClosed() ? open(address) : old);
-        var _ = wire.settled()
-                .thenRun(() -> wire.connection().call(message, answer -> {
-                    if (answer instanceof Answer.Raft raft) {
-                        reply.complete(raft.payload());
-                    } else {
-                        reply.completeExceptionally(new IOException(address + " did not take the message"));
-                    }
-                }));
+    /** Whether the member at that address says that it serves nodes, as it does only once it votes and has caught up. */
+    CompletableFuture<Boolean> serves(String address, UUID cluster) {
+        return call(address, new Call.Locate(cluster))
+                .thenApply(answer -> answer.orElse(null) instanceof Answer.Directions directions
+                        && !directions.members().isEmpty())
+                .completeOnTimeout(false, SERVES_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Gives nothing if the connection closes first, or this member is stopping. */
+    private CompletableFuture<Optional<Answer>> call(String address, Call call) {
+        CompletableFuture<Optional<Answer>> answer = new CompletableFuture<>();
+        try {
+            loop.execute(() -> {
+                Wire wire = wires.compute(
+                        address, (_, old) -> old == null || old.connection().isClosed() ? open(address) : old);
+                var _ = wire.settled()
+                        .thenRun(() -> wire.connection().call(call, got -> answer.complete(Optional.ofNullable(got))));
+            });
+        } catch (RejectedExecutionException stopping) {
+            answer.complete(Optional.empty());
+        }
+        return answer;
     }
 
     private Wire open(String address) {
