@@ -1,5 +1,6 @@
 package io.streamlift.cli.stream;
 
+import io.streamlift.node.log.Point;
 import io.streamlift.node.log.RecoveryPlan;
 import io.streamlift.node.log.Salvage;
 import io.streamlift.protocol.stream.StreamName;
@@ -45,8 +46,12 @@ final class OldDirectory implements AutoCloseable {
         return salvage.copyOf(stream, holder);
     }
 
-    void read(StreamName stream, Salvage.Reader reader) {
-        salvage.read(stream, Salvage.PART_BYTES, reader);
+    /** Fails unless the copy can still be read as far as when the recovery was planned. */
+    void read(StreamName stream, Point intact, Salvage.Reader reader) {
+        if (!salvage.read(stream, Salvage.PART_BYTES, reader).equals(intact)) {
+            throw new IllegalStateException(
+                    "the copy of " + stream + " in " + path + " changed while it was read; run the command again");
+        }
     }
 
     @Override

@@ -257,7 +257,7 @@ final class RecoverCommand implements Callable<Integer> {
         Salvage.Reader send = (first, events) -> BlockingClient.await(session.client()
                 .restore(heir.id(), stream.stream(), stream.record().epoch(), plan.rank(), first, events));
         if (plan.keepsEvents() && plan.best() != null && plan.best().holder() instanceof InDirectory from) {
-            from.directory().read(stream.stream(), send);
+            from.directory().read(stream.stream(), plan.best().intact(), send);
         } else {
             send.take(0, EventBlock.EMPTY);
         }
