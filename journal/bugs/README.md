@@ -41,6 +41,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A recovery preferred an unacknowledged tail, and used positions again](recovery-chose-badly.md)
 - [Two starts on unmounted volumes lost replicated streams](unmounted-volume-retires-its-node.md)
 - [A restarted node waited for registry members that had been replaced](restart-forgets-the-registry.md)
+- [Five faults that a review of the statuses and of recovery found](review-of-statuses-and-recovery.md)
 - [A busy node's HTTP answer looked like the end of the stream](short-answer-in-a-crowd.md)
 - [A shrink could keep the one damaged copy](shrinking-onto-damage.md)
 - [Readers over HTTP or gRPC could run a node out of memory](slow-tails-exhaust-the-heap.md)
@@ -48,6 +49,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Compaction at the lowest priority brought a busy node down](starved-compaction.md)
 - [A starved registry elected no leader](starved-registry-elects-nobody.md)
 - [Sealed states that decoded, and could not be sealed again](states-that-decode-and-do-not-seal.md)
+- [An append that shared only its first id with an old one was acknowledged and not stored](retry-known-by-its-first-id.md)
 - [A tail went silent on an owner that never heard of its own promotion](tail-left-on-a-promoted-owner.md)
 - [A cluster that fell behind never came back](the-idle-leader.md)
 - [Truncating before position -1 deleted the whole stream](truncating-before-minus-one.md)

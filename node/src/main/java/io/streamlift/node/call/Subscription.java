@@ -64,6 +64,11 @@ public final class Subscription extends Call {
         }
     }
 
+    /** Lets go of one that was cancelled while it waited to be opened. */
+    public void discard() {
+        release();
+    }
+
     /** The position of the next event to deliver. */
     public long next() {
         return next;
@@ -79,7 +84,10 @@ public final class Subscription extends Call {
     }
 
     public void setReading(boolean reading) {
-        this.reading = reading;
+        if (ended && this.reading) {
+            caller.intake.countSubscriptions(-1);
+        }
+        this.reading = reading && !ended;
     }
 
     public void deliver(EventBlock events) {
@@ -95,6 +103,7 @@ public final class Subscription extends Call {
             cancel();
             super.answer(response);
         }
+        release();
     }
 
     void credit(int bytes) {
@@ -104,11 +113,11 @@ public final class Subscription extends Call {
         }
     }
 
+    /** It still counts against the node's bounds for as long as it lies in a queue, waiting to be opened or for a read. */
     void cancel() {
         ended = true;
-        release();
         caller.subscriptions.remove(id());
-        caller.intake.countSubscriptions(-1);
+        caller.intake.countSubscriptions(reading ? 0 : -1);
         if (source != null) {
             source.ended(this);
         }

@@ -34,6 +34,8 @@ final class Tails implements Subscription.Source {
             subscription.open(
                     this, keeper.firstKept(), replica.log().committed().position(), replica.record());
             pump(subscription);
+        } else {
+            subscription.discard();
         }
     }
 
@@ -103,6 +105,7 @@ final class Tails implements Subscription.Source {
     /** If its client is not taking what it was sent, the subscription is left for a later tick. */
     private boolean canTake(Subscription subscription) {
         if (subscription.isEnded()) {
+            subscription.setReading(false);
             return false;
         }
         boolean writable = subscription.isWritable();

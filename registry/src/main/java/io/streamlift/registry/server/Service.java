@@ -76,10 +76,11 @@ final class Service {
         }
         return run.registry()
                 .serve(request)
-                .thenApply(reply -> reply instanceof RegistryReply.Cluster(ClusterStatus status)
-                        ? new RegistryReply.Cluster(
-                                status.withMembers(run.changes().statuses()))
-                        : reply);
+                .thenCompose(reply -> reply instanceof RegistryReply.Cluster(ClusterStatus status)
+                        ? run.changes()
+                                .statuses()
+                                .thenApply(members -> new RegistryReply.Cluster(status.withMembers(members)))
+                        : CompletableFuture.completedFuture(reply));
     }
 
     private static List<String> addresses(Member.Run run) {

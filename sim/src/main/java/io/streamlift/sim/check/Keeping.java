@@ -201,6 +201,32 @@ public final class Keeping {
 
     /** Whether every event below that position may be gone, for a call that began then. What a limit took stays gone. */
     public boolean mayBeGoneBelow(long position, long sinceNanos) {
+        long below = position;
+        while (!limitsMayHaveTaken(below, sinceNanos)) {
+            if (!mayHaveExpiredByItsStamp(--below)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** A stamp from a slow clock excuses its own event, and none before it. */
+    private boolean mayHaveExpiredByItsStamp(long position) {
+        Append append = history.appendAt(position);
+        long behindMillis =
+                append == null ? 0 : history.clocks().stampedBehindMillis(append.begunNanos, append.placedNanos);
+        if (append == null || behindMillis == 0) {
+            return false;
+        }
+        long apparentAge = millisSince(append.begunNanos)
+                + StreamHistory.CLOCK_AGREEMENT.toMillis()
+                + history.clocks().earlyByMillis(append.begunNanos)
+                + behindMillis;
+        return recorded.hasExpired(0, apparentAge)
+                || past.stream().anyMatch(old -> old.retention.hasExpired(0, apparentAge));
+    }
+
+    private boolean limitsMayHaveTaken(long position, long sinceNanos) {
         return position <= recorded.firstPosition()
                 || limitsAllow(recorded, position)
                 || past.stream()
@@ -212,8 +238,8 @@ public final class Keeping {
     /** Below this, no replica of a cluster that has been left alone for some minutes may store anything. */
     public long reclaimableBelow() {
         long end = history.knownEnd();
-        if (!history.clocksAlwaysAgreed() && !recorded.deleted()) {
-            return 0; // An event that was stamped days ahead must be kept until then, in case it is retried.
+        if (history.clocks().mayHoldBackSpace() && !recorded.deleted()) {
+            return 0;
         }
         return recorded.hasExpired(0, Limits.ID_MEMORY_MILLIS) ? end : recorded.firstKept(end);
     }
@@ -263,8 +289,9 @@ public final class Keeping {
         Append last = history.appendAt(position - 1);
         return retention.maxAgeMillis() != Retention.UNLIMITED
                 && (last == null
-                        || !history.clocksAlwaysAgreed()
-                        || (atNanos - last.begunNanos) / 1_000_000 + StreamHistory.CLOCK_AGREEMENT.toMillis()
+                        || (atNanos - last.begunNanos) / 1_000_000
+                                        + StreamHistory.CLOCK_AGREEMENT.toMillis()
+                                        + history.clocks().earlyByMillis(last.begunNanos)
                                 >= retention.maxAgeMillis());
     }
 
@@ -293,10 +320,11 @@ public final class Keeping {
     private void requireUnexpired(Outset outset, long position, String how) {
         Append append = history.appendAt(position);
         boolean inForce = confirmedSinceNanos <= outset.nanos;
-        if (append != null && inForce && history.clocksAlwaysAgreed()) {
+        if (append != null && inForce) {
             long leastAge = millisSince(append.placedNanos)
                     - millisSince(outset.nanos)
-                    - StreamHistory.CLOCK_AGREEMENT.toMillis();
+                    - StreamHistory.CLOCK_AGREEMENT.toMillis()
+                    - history.clocks().lateByMillis(append.begunNanos, append.placedNanos, outset.nanos);
             require(!recorded.hasExpired(0, leastAge), "event " + position + " " + how + " after it had expired");
         }
     }
