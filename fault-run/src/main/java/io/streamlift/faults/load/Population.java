@@ -56,9 +56,12 @@ public final class Population {
         return byName.containsKey(stream);
     }
 
-    /** Tells the load that a lost stream is back, with so many events. */
-    public void recovered(String name, long length) {
-        requireNonNull(byName.get(name)).recovered(length);
+    /** Tells the load that a lost stream is back, with so many events. Returns whether it was known to have more. */
+    public boolean recovered(String name, long length) {
+        Stream stream = requireNonNull(byName.get(name));
+        boolean shortened = length < stream.length();
+        stream.recovered(length);
+        return shortened;
     }
 
     /** The prefix of the gateway's steady streams. */

@@ -42,6 +42,7 @@ final class Salvage {
     private final Set<Integer> sound = new HashSet<>();
 
     private long retired;
+    private long shortened;
 
     Salvage(Stage stage) throws IOException {
         this.stage = stage;
@@ -62,13 +63,13 @@ final class Salvage {
         sound.add(id);
     }
 
-    /** Whether the streams that only this node holds, with those that are lost already, are few enough to give up. */
+    /** Whether the streams that only this node holds, with those already lost or shortened, are few enough to give up. */
     boolean canSpare(LocalProcess node) throws InterruptedException {
         long alone = stage.operator.streamsOn(stage.operator.idOf(node.name())).stream()
                 .filter(entry -> entry.record().factor() == 1)
                 .count();
         ClusterStatus status = stage.operator.status();
-        return alone + status.lost() < SPARE * status.streams();
+        return alone + status.lost() + shortened < SPARE * status.streams();
     }
 
     /** If a node has been retired since the last time, checks the list of lost streams and recovers what it can. */
@@ -119,8 +120,8 @@ final class Salvage {
                 List<Integer> ids = quorum.stream().boxed().toList();
                 String note = result.get("note").asString();
                 stage.recorder.add(new Entry.Recovery(stream, start, stage.recorder.now(), ids, whole, length, note));
-                if (length != Entry.NOWHERE) {
-                    population.recovered(stream, length);
+                if (length != Entry.NOWHERE && population.recovered(stream, length)) {
+                    shortened++;
                 }
             }
         }
