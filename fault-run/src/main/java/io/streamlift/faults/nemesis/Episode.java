@@ -1,5 +1,6 @@
 package io.streamlift.faults.nemesis;
 
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -62,12 +63,12 @@ public enum Episode {
     /** One or two members of new names join, and as many old ones are removed. */
     SWAP_REGISTRY_MEMBERS;
 
-    /** Every episode, and those that lose a node's disk without warning three times. */
+    /** Every episode, and those that lose a node's disk without warning four times. */
     public static List<Episode> fullDeck() {
         List<Episode> deck = new ArrayList<>(List.of(values()));
-        List<Episode> disks = List.of(EMPTY_DISK, OLD_DISK, SLIGHTLY_OLD_DISK, FLIPPED_BITS);
-        deck.addAll(disks);
-        deck.addAll(disks);
+        for (Episode disk : List.of(EMPTY_DISK, OLD_DISK, SLIGHTLY_OLD_DISK, FLIPPED_BITS)) {
+            deck.addAll(Collections.nCopies(3, disk));
+        }
         return deck;
     }
 }
