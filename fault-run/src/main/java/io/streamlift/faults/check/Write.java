@@ -46,12 +46,10 @@ final class Write {
         return first().expected() != Entry.NOWHERE;
     }
 
-    /** The earliest of the calls whose answers leave room for having stored it. "Deleted" means "not any more". */
+    /** The earliest of the calls whose answers leave room for having stored it. Every other error says that it was not. */
     Optional<Append> storingCall() {
         return calls.stream()
-                .filter(call -> call.outcome() == Outcome.OK
-                        || call.outcome() == Outcome.UNKNOWN
-                        || call.outcome() == Outcome.DELETED)
+                .filter(call -> call.outcome() == Outcome.OK || call.outcome() == Outcome.UNKNOWN)
                 .min(Comparator.comparingLong(Append::start));
     }
 }

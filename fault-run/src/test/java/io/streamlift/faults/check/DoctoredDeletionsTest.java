@@ -17,6 +17,7 @@ import static io.streamlift.faults.history.Outcome.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.faults.history.Entry;
+import io.streamlift.faults.history.Outcome;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -127,6 +128,21 @@ class DoctoredDeletionsTest {
         breaks(
                 BEYOND,
                 story().failed(3, 1, ANY, UNKNOWN).change(delete(true, 3), OK).acknowledged(3, 1, ANY, 3));
+    }
+
+    @Test
+    void anAppendThatWasAnsweredDeletedMustNotHaveBeenStored() {
+        breaks("REFUSAL an append that was turned down is stored", heardThenDeleted(DELETED));
+        passes(heardThenDeleted(UNKNOWN));
+    }
+
+    /** A subscriber gets an append's event, the stream is deleted for good, and only then is the append answered. */
+    private Story heardThenDeleted(Outcome answer) {
+        Story story = story().tail(3, 3);
+        long sent = story.tick();
+        story.delivery(3, 3).change(delete(true, ANY), OK);
+        story.add(new Entry.Append(story.stream, "java", sent, story.tick(), 3, 1, ANY, answer, ANY, ANY, ""));
+        return gone(story.tailEnd(ANY, "deleted"));
     }
 
     @Test
