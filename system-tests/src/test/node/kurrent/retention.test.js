@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { BACKWARDS, END, NO_STREAM, STREAM_EXISTS } from "@kurrent/kurrentdb-client";
 import { METHODS, connect, eventually, follow, http, nodes, numbered, range, read, revisions } from "./cluster.js";
 
@@ -60,6 +61,21 @@ test("an append that expected the stream to exist gets its first answer when it 
   await client.deleteStream("retried");
   assert.equal(await append(), 1n);
   await assert.rejects(kept("retried"), { type: "stream-not-found" });
+});
+
+test("a retry that overlaps its first attempt to write a deleted stream again is not told of a conflict with itself", async () => {
+  await client.appendToStream("again", numbered(0, 1));
+  for (const round of range(1, 31)) {
+    await client.deleteStream("again");
+    const events = numbered(0, 1);
+    const attempt = async (n) => {
+      await sleep(n);
+      const options = { streamState: NO_STREAM, ...METHODS.Append };
+      return (await [client, other][n % 2].appendToStream("again", events, options)).nextExpectedRevision;
+    };
+
+    assert.deepEqual(await Promise.all(range(0, 12).map(attempt)), Array(12).fill(BigInt(round)));
+  }
 });
 
 test("a tombstoned stream says so to everything, and its metadata goes with it", async () => {
