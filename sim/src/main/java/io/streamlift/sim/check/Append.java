@@ -13,6 +13,9 @@ public final class Append {
     /** What the stream was known to hold before the first call, less any loss since. */
     long endBefore;
 
+    /** The first position that the stream's record was known to have before the first call. */
+    final long truncatedBefore;
+
     final long begunNanos;
     /** Calls that are open, were acknowledged or ended unknown. With none, the batch must never be seen. */
     int callsThatMayStore;
@@ -24,10 +27,11 @@ public final class Append {
     /** Whether a call was told that the expected position had gone to someone else. */
     boolean lostItsRace;
 
-    Append(List<Event> events, long expected, long endBefore, long begunNanos) {
+    Append(List<Event> events, long expected, long endBefore, long truncatedBefore, long begunNanos) {
         this.events = events;
         this.expected = expected;
         this.endBefore = endBefore;
+        this.truncatedBefore = truncatedBefore;
         this.begunNanos = begunNanos;
     }
 

@@ -27,6 +27,11 @@ public final class Change {
         return expected != Request.ANY_POSITION;
     }
 
+    /** Whether it is a deletion of whatever the stream holds when it takes effect, provided that this is something. */
+    boolean sparesNothing() {
+        return expected == Request.STREAM_EXISTS;
+    }
+
     @Override
     public String toString() {
         return wanted + (isConditional() ? " expecting " + expected : "");

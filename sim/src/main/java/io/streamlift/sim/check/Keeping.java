@@ -10,7 +10,9 @@ import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.sim.world.Violation;
 import io.streamlift.sim.world.World;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * P8 for one stream: what must be gone, and what may be. Answers pass through here on their way to {@link
@@ -41,6 +43,9 @@ public final class Keeping {
 
     /** Where the stream had to end, if it was deleted for good on that condition. */
     private long deletedAtEnd = NEVER;
+
+    /** The ends at which a deletion that expected the stream to exist, and so spares nothing, has left it empty. */
+    private final Set<Long> emptiedAt = new HashSet<>();
 
     private long goneBelow;
 
@@ -101,12 +106,17 @@ public final class Keeping {
         causes.removeIf(change -> !accountsFor(change, next));
         require(!causes.isEmpty(), "nobody asked for " + next + " after " + recorded + ", only for " + changes);
         causes.forEach(change -> change.possibleEffects.add(causes));
+        long first = next.firstPosition();
         if (next.deleted() && causes.stream().allMatch(Change::isConditional)) {
-            deletedAtEnd =
-                    causes.stream().mapToLong(change -> change.expected).max().orElseThrow();
+            deletedAtEnd = causes.stream()
+                    .mapToLong(change -> change.sparesNothing() ? first : change.expected)
+                    .max()
+                    .orElseThrow();
             reached(history.knownEnd());
         }
-        long first = next.firstPosition();
+        if (causes.stream().allMatch(Change::sparesNothing)) {
+            emptiedAt.add(first);
+        }
         if (!limitsOf(next).equals(limitsOf(recorded))) {
             // Only what expires while they are being set may be kept.
             requireUnexpired(causes.getFirst().outset, first, "was kept by new limits");
@@ -132,7 +142,7 @@ public final class Keeping {
         history.toldEnd(outset.end, end);
         long least = change.before() != Request.END
                 ? change.before()
-                : Math.max(call.expected, Math.min(outset.end, history.knownEnd()));
+                : Math.max(call.sparesNothing() ? 1 : call.expected, Math.min(outset.end, history.knownEnd()));
         require(
                 now.firstPosition() >= least
                         && (change.limits() == null || change.limits().equals(limitsOf(now))),
@@ -153,6 +163,22 @@ public final class Keeping {
         requireAlive(change.outset);
         require(change.isConditional() && change.expected != end, change + " met a conflict at " + end);
         history.toldEnd(change.outset.end, end);
+        if (change.sparesNothing()) {
+            saidAbsent(change, end);
+        }
+    }
+
+    /** A request that expected the stream to exist was told that it does not, and that it ends there. */
+    void saidAbsent(Object request, long end) {
+        require(end <= recorded.firstPosition(), request + " met a conflict at " + end + " under " + recorded);
+    }
+
+    boolean wasEmptiedAt(long end) {
+        return emptiedAt.contains(end);
+    }
+
+    long truncatedBelow() {
+        return truncatedBelow;
     }
 
     /** Any request was answered "deleted". */
@@ -276,6 +302,9 @@ public final class Keeping {
                 || !limitsOf(next).equals(wanted.limits() == null ? limitsOf(recorded) : wanted.limits())
                 || (change.isConditional() && first > change.expected)) {
             return false;
+        }
+        if (change.sparesNothing()) {
+            return first > recorded.firstPosition() && first >= history.knownEnd();
         }
         if (wanted.before() != Request.END) {
             return first == wanted.before() || (first > wanted.before() && mayBeGoneBelow(first, 0));

@@ -78,7 +78,7 @@ public final class StreamHistory {
     }
 
     public Append prepare(List<Event> events, long expected) {
-        Append append = new Append(events, expected, knownEnd(), world.nowNanos());
+        Append append = new Append(events, expected, knownEnd(), keeping.truncatedBelow(), world.nowNanos());
         for (int index = 0; index < events.size(); index++) {
             written.put(events.get(index).id(), new Origin(append, index));
         }
@@ -115,6 +115,17 @@ public final class StreamHistory {
         require(end != append.expected, "P3", "%s met a conflict at the very position that it expected", append);
         requireFresh("P3", "a conflict", endBefore, end);
         endedAt(end);
+        if (append.expected == Request.STREAM_EXISTS) {
+            keeping.saidAbsent(append, end);
+            boolean wasStored = isStored(append) && append.firstPosition < endBefore;
+            require(
+                    !wasStored || !isRemembered(append) || !clocksAgreedFor(append),
+                    "P6",
+                    "%s is stored, but a retry of it met a conflict",
+                    append);
+            refused(append);
+            return;
+        }
         // Once its id is forgotten, a retry is known only by its event, and not at all if that has been deleted.
         boolean recognisable = (isRemembered(append) && clocksAgreedFor(append))
                 || !keeping.mayBeGoneBelow(append.expected + 1, append.begunNanos);
@@ -326,7 +337,9 @@ public final class StreamHistory {
         }
         require(append.callsThatMayStore > 0, "P4", "%s is stored at %d, but was refused", append, first);
         require(
-                append.expected == Request.ANY_POSITION || append.expected == first,
+                append.expected == Request.STREAM_EXISTS
+                        ? first > append.truncatedBefore && !keeping.wasEmptiedAt(first)
+                        : append.expected == Request.ANY_POSITION || append.expected == first,
                 "P3",
                 "%s is stored at %d",
                 append,

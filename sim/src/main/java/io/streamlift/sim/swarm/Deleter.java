@@ -13,7 +13,7 @@ import java.util.List;
 
 /**
  * The application that truncates, deletes and sets limits, in some of the seeds. After each change it asks every node,
- * at its door, for what has just gone.
+ * at its door, for what has just gone. Appends that expect the stream to exist race with its changes.
  */
 final class Deleter {
     private static final double SHARE_OF_SEEDS = 0.4;
@@ -60,7 +60,15 @@ final class Deleter {
         long end = stream.history().knownEnd();
         long expected = dice.chance(0.3) ? end : Request.ANY_POSITION;
         load.burst(stream);
-        dice.pick(cluster.clients()).retain(stream, expected, pickChange(end), answer -> {
+        RetentionChange change = pickChange(end);
+        if (dice.chance(0.2)) {
+            expected = Request.STREAM_EXISTS;
+            change = new RetentionChange(Request.END, null, dice.chance(0.1));
+        }
+        for (int writers = dice.between(0, 4); writers > 0; writers--) {
+            later(dice.spread(Duration.ofNanos(300_000), Duration.ofMillis(500)), () -> load.appendIfExists(stream));
+        }
+        dice.pick(cluster.clients()).retain(stream, expected, change, answer -> {
             if (answer instanceof Response.Retained retained) {
                 later(Duration.ZERO, () -> probe(stream, retained.firstPosition()));
                 later(mix.moment(dice), () -> probe(stream, retained.firstPosition()));

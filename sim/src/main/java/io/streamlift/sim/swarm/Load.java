@@ -99,6 +99,11 @@ final class Load {
         }
     }
 
+    /** Begins an append on the condition that the stream exists. */
+    void appendIfExists(SimStream stream) {
+        write(stream, batchSize(), Math.min(mix.maxEventBytes(), 1_000), Request.STREAM_EXISTS);
+    }
+
     private void operate(SimStream stream) {
         if (dice.chance(0.05)) {
             subscribe(stream);
