@@ -26,3 +26,5 @@ The doubt remains for conditional *limits* when the client has missed an epoch, 
 
 **Checks.** `Keeping` now treats every error but "unknown" as a claim of no effect, also when several calls can have made the same change, and so does the check of appends. Without the fix, the scenarios of `DefiniteErrorsTest` fail, as did 1 of the first 600 seeds.
 With it, 3 of 1,500 seeds failed the final check, which expected "deleted" from an append whose first attempt had gone into a dead connection. That check already repeated such an append for a lost stream, and now does so for a deleted one.
+
+**Found in review.** The registry's rejection of an admin request did not pass through `Call.fail`. So a repeated removal of a registry member was told that there is no such member, as if it had done nothing. After an attempt in doubt, a rejection is now "unknown", with the registry's reason.

@@ -1,5 +1,6 @@
 package io.streamlift.client.core;
 
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
@@ -33,6 +34,8 @@ final class AdminCall extends NodeCall {
         } else if (administered.reply() instanceof RegistryReply.Unavailable unavailable) {
             inDoubt = true;
             dispatcher.retryAfterPause(this, "the registry did not answer: " + unavailable.reason());
+        } else if (inDoubt && administered.reply() instanceof RegistryReply.Rejected rejected) {
+            fail(ErrorCode.UNKNOWN, rejected.reason() + "; but an earlier attempt may have taken effect");
         } else {
             finish(response);
         }

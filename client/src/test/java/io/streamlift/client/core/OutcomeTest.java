@@ -6,7 +6,10 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -34,6 +37,29 @@ class OutcomeTest {
         allNodesFail(ErrorCode.REFUSED);
 
         assertThat(codeOf(cluster.append())).isEqualTo(ErrorCode.REFUSED);
+    }
+
+    /** The registry rejects the removal of a member that it does not have, even if an earlier attempt is the reason. */
+    @Test
+    void anAdminRequestThatMayHaveTakenEffectIsNotReportedAsRejected() {
+        RegistryReply rejected = new RegistryReply.Rejected("there is no registry member named 'r3'");
+
+        assertThat(removeMember(rejected)).extracting("reply").isEqualTo(rejected);
+        assertThat(removeMember(new RegistryReply.Unavailable("timed out"), rejected))
+                .isInstanceOfSatisfying(Response.Failure.class, failure -> {
+                    assertThat(failure.code()).isEqualTo(ErrorCode.UNKNOWN);
+                    assertThat(failure.message()).contains("no registry member");
+                });
+    }
+
+    private Response removeMember(RegistryReply... replies) {
+        Iterator<RegistryReply> next = List.of(replies).iterator();
+        for (int id = 1; id <= 3; id++) {
+            cluster.node(id).answers(request -> new Response.Administered(request.id(), next.next()));
+        }
+        List<Response> answers = new ArrayList<>();
+        cluster.client.administer(new AdminRequest.RemoveMember("r3"), ScriptedCluster.TIMEOUT_MILLIS, answers::add);
+        return cluster.await(answers);
     }
 
     @Test
