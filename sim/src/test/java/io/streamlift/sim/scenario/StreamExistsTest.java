@@ -1,0 +1,48 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.sim.cluster.SimClient;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Appends and deletions that expect their stream to exist. */
+class StreamExistsTest {
+    private static final RetentionChange DELETE = new RetentionChange(Request.END, null, false);
+
+    private final SimulatedCluster cluster = SimulatedCluster.of(8, "a", "b", "c");
+    private final SimStream stream = cluster.createStreamOn("a");
+    private final SimClient deleter = cluster.addPatientClient();
+
+    /** The stream has an event throughout, so only the deletion itself can make it cease to exist. */
+    @Test
+    void anotherClientsTruncationDoesNotPassForTheDeletion() {
+        stream.appendAndAwaitAck("0", "1", "2");
+        stream.moveAndAwaitSettled("a", "b", "c");
+        cluster.runFor(ofSeconds(5));
+        var answer = new CompletableFuture<Response>();
+        deleter.retain(stream, Request.STREAM_EXISTS, DELETE, answer::complete);
+        cluster.runUntil(() -> cluster.counters().getOrDefault("streams_closed_total", 0L) > 0);
+        cluster.node("a").kill();
+        cluster.nodes().forEach(node -> cluster.cut(deleter.endpoint(), node.endpoint()));
+
+        assertThat(appendIfExists("3")).isEqualTo(SimClient.Outcome.STORED);
+        stream.retainAndAwait(new RetentionChange(3, null, false));
+        cluster.heal();
+
+        if (cluster.await(answer) instanceof Response.Retained) {
+            assertThat(stream.readAll()).isEmpty();
+        }
+        cluster.healAndVerify();
+    }
+
+    private SimClient.Outcome appendIfExists(String text) {
+        return cluster.await(stream.send(stream.prepare(Request.STREAM_EXISTS, text)));
+    }
+}
