@@ -1,14 +1,17 @@
 package io.streamlift.sim.scenario;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -42,7 +45,25 @@ class StreamExistsTest {
         cluster.healAndVerify();
     }
 
+    @Test
+    void changingTheLimitsOfAStreamWhoseEventsHaveExpiredDoesNotDeleteIt() {
+        stream.appendAndAwaitAck("0");
+        stream.retainAndAwait(keepFor(ofSeconds(1)));
+        cluster.runFor(ofMinutes(1));
+        assertThat(appendIfExists("1")).isEqualTo(SimClient.Outcome.STORED);
+        cluster.runFor(ofMinutes(1));
+
+        stream.retainAndAwait(keepFor(ofSeconds(2)));
+
+        assertThat(appendIfExists("2")).isEqualTo(SimClient.Outcome.STORED);
+        cluster.healAndVerify();
+    }
+
     private SimClient.Outcome appendIfExists(String text) {
         return cluster.await(stream.send(stream.prepare(Request.STREAM_EXISTS, text)));
+    }
+
+    private static RetentionChange keepFor(Duration age) {
+        return new RetentionChange(0, new RetentionChange.Limits(age.toMillis(), Retention.UNLIMITED), false);
     }
 }
