@@ -6,6 +6,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 
 - [A log with no index](log-without-an-index.md)
 - [Remembering event ids](recent-ids.md)
+- [Wrong clocks](clocks.md)
 - [How a replica converges when nobody asks for it](unsettled-replicas.md)
 - [Statuses that an operator can act on](statuses.md)
 - [Pacing a wave](waves-under-load.md)
@@ -49,6 +50,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [TLS and tokens](security.md)
 - [Tails that may not create their stream](waiting-tails.md)
 - [Serving stock KurrentDB clients](grpc.md)
+- [Sharing a port's connections and memory among callers](port-budgets.md)
 - [The console: where the cluster's append p99 comes from](console.md)
 
 ## Checking

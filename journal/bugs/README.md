@@ -22,6 +22,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [An append to a settled stream was answered after 9 s while the registry was down](late-answer-without-registry.md)
 - [A lone owner could forget what it had synced](lone-owner-forgets-its-sync.md)
 - [Streams lost in mid-move counted as moving for ever](lost-streams-count-as-moving.md)
+- [Nine unfinished requests blocked every HTTP append](nine-requests-block-all-appends.md)
 - [One client could run a node out of memory by reading](one-reader-exhausts-the-heap.md)
 - [Pausing a capped wave made it copy faster](pause-lifts-the-cap.md)
 - [A node was reported proven, and some of its streams then could not lose a peer](proven-before-every-replica-is.md)
@@ -40,6 +41,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A recovery preferred an unacknowledged tail, and used positions again](recovery-chose-badly.md)
 - [Two starts on unmounted volumes lost replicated streams](unmounted-volume-retires-its-node.md)
 - [A restarted node waited for registry members that had been replaced](restart-forgets-the-registry.md)
+- [Five faults that a review of the statuses and of recovery found](review-of-statuses-and-recovery.md)
 - [A busy node's HTTP answer looked like the end of the stream](short-answer-in-a-crowd.md)
 - [A shrink could keep the one damaged copy](shrinking-onto-damage.md)
 - [Readers over HTTP or gRPC could run a node out of memory](slow-tails-exhaust-the-heap.md)
@@ -47,6 +49,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Compaction at the lowest priority brought a busy node down](starved-compaction.md)
 - [A starved registry elected no leader](starved-registry-elects-nobody.md)
 - [Sealed states that decoded, and could not be sealed again](states-that-decode-and-do-not-seal.md)
+- [An append that shared only its first id with an old one was acknowledged and not stored](retry-known-by-its-first-id.md)
 - [A tail went silent on an owner that never heard of its own promotion](tail-left-on-a-promoted-owner.md)
 - [A cluster that fell behind never came back](the-idle-leader.md)
 - [Truncating before position -1 deleted the whole stream](truncating-before-minus-one.md)

@@ -19,7 +19,6 @@ import io.streamlift.server.http.HttpApi;
 import io.streamlift.server.loop.Halt;
 import io.streamlift.server.loop.Loop;
 import io.streamlift.server.loop.MachineLoad;
-import io.streamlift.server.loop.WallClock;
 import io.streamlift.server.metrics.NodeMetrics;
 import io.streamlift.server.metrics.Warnings;
 import io.streamlift.server.net.Addresses;
@@ -93,14 +92,11 @@ public final class NodeServer {
         gate = new Gate(options.tls(), registry::ask);
         port = new NativePort(Addresses.resolve(options.listen()), gate, acceptor, loops, heapBytes / 4);
 
-        WallClock clock = new WallClock(System::nanoTime, System::currentTimeMillis);
-        acceptor.repeat(WallClock.STEER_MILLIS, clock::steer);
-
         Optional<SslContext> peerTls = gate.peerTls();
         List<Host> hosts = new ArrayList<>();
         for (Loop loop : loops) {
             PeerLinks peers = new PeerLinks(loop, hosts.size(), serving, peerTls, heapBytes / 2 / loops.size());
-            Host host = new LoopHost(loop, clock, peers, registry, gate);
+            Host host = new LoopHost(loop, peers, registry, gate);
             hosts.add(faults.map(switched -> switched.wrap(host)).orElse(host));
         }
         NodeSettings settings = new NodeSettings(
@@ -189,6 +185,8 @@ public final class NodeServer {
             InetAddress host =
                     bound.getAddress().isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : bound.getAddress();
             ownClient = StreamliftClient.connect(ClientOptions.of(host.getHostAddress() + ":" + bound.getPort())
+                    // Callers that hang up leave their appends here, where the ports' budgets no longer count them.
+                    .withMaxBytesInFlight(Math.clamp(Runtime.getRuntime().maxMemory() / 4, 32 << 20, 256 << 20))
                     .withCredentials(options.tls() == null ? Credentials.NONE : Credentials.of(options.tls())));
         }
         return ownClient;
@@ -196,7 +194,7 @@ public final class NodeServer {
 
     private NodeMetrics stats() {
         Map<String, Long> stats = new TreeMap<>(node.stats().snapshot());
-        stats.put("connections", (long) port.connections());
+        stats.put("connections", port.connections());
         if (options.tls() != null) {
             stats.put(
                     "certificate_expiry_timestamp_seconds",

@@ -57,7 +57,9 @@ final class WaitingTails implements Subscription.Source {
         if (waiting.size() >= MAX_NAMES && !waiting.containsKey(tail.request().stream())) {
             shard.stats.count(Stat.REQUESTS_OVERLOADED);
             tail.fail(ErrorCode.REFUSED, "too many tails are waiting for streams that do not exist");
-        } else if (!tail.isEnded()) {
+        } else if (tail.isEnded()) {
+            tail.discard();
+        } else {
             waiting.computeIfAbsent(tail.request().stream(), _ -> LinkedHashSet.newLinkedHashSet(1))
                     .add(tail);
             tail.open(this, 0, 0, StreamRecord.NONE);

@@ -228,11 +228,10 @@ public final class SimulatedCluster {
         network.heal();
         endPassingFaults();
         for (SimNode node : nodes()) {
-            node.clock.skewBy(Duration.ZERO);
+            node.skewClock(Duration.ZERO);
             node.resume();
             node.start();
         }
-        excuses.clocksAgree();
     }
 
     /**
