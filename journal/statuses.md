@@ -52,4 +52,5 @@ that no report had named. None gave a wrong answer, and each froze streams or a 
 | 1 of 6,000 | The same for a sitting leader, which resumed its useless ballot at each request. | It hands the stream over. |
 
 One more seed failed on the checker. After an excused rollback of a stream's only copy, it demanded that a truncation be in force as soon as the registry had it, though nobody had been answered yet.
-It now goes by the truncations that were answered, as P8 does.
+It now goes by the truncations that were answered, as P8 does. Two seeds in 11,000 failed because the check of "waiting" counted its six seconds from a kill, while an earlier fault
+delivered the dead node's last heartbeat two seconds after it. No failure detector can tell such a heartbeat from a fresh one, so the check now counts from its arrival.

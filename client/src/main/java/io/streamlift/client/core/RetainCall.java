@@ -52,8 +52,12 @@ final class RetainCall extends StreamCall {
             failOn(response);
         } else if (basis == null) {
             begin(now, dispatcher);
-        } else if (change.isMetBy(now.record().retention())) {
+        } else if (isDoneIn(now)) {
             finish(now);
+        } else if (inDoubt && change.isMetBy(now.record().retention())) {
+            fail(
+                    ErrorCode.UNKNOWN,
+                    "the stream has events, but an earlier attempt may have deleted it before they came");
         } else {
             // Limits can be set and set back, so if epochs have gone by unseen, ours may have been among them.
             mayHaveBeenReplaced |= change.limits() != null && epochOf(now) > epochOf(basis) + 1;
@@ -76,6 +80,18 @@ final class RetainCall extends StreamCall {
         } else {
             super.rejected(failure, dispatcher);
         }
+    }
+
+    /**
+     * A deletion that expects the stream to exist spares no append, so a truncation of what it first saw is not enough. The
+     * leader that makes it answers with the stream as that left it, empty.
+     */
+    private boolean isDoneIn(Response.Retained now) {
+        Retention retention = now.record().retention();
+        return change.isMetBy(retention)
+                && (expected != Request.STREAM_EXISTS
+                        || change.forGood()
+                        || !Request.isAsExpected(expected, retention, now.nextPosition()));
     }
 
     private void begin(Response.Retained now, Dispatcher dispatcher) {

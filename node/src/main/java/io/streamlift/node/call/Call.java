@@ -6,6 +6,7 @@ import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import org.jspecify.annotations.Nullable;
 
 /** A request that is owed an answer. */
 public sealed class Call permits Subscription {
@@ -15,6 +16,7 @@ public sealed class Call permits Subscription {
     final Caller caller;
     private final Request.Routed request;
     private final long arrivedNanos;
+    private @Nullable StreamRecord emptiedBy;
     private int heldBytes;
     private boolean maybeStored;
 
@@ -48,6 +50,15 @@ public sealed class Call permits Subscription {
 
     public boolean isWritten() {
         return maybeStored;
+    }
+
+    /** Notes that this call, a deletion that expects its stream to exist, has made that record. */
+    public void markEmptiedBy(StreamRecord record) {
+        emptiedBy = record;
+    }
+
+    public @Nullable StreamRecord emptiedBy() {
+        return emptiedBy;
     }
 
     /** Gives the final answer. */

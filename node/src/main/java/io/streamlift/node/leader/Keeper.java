@@ -133,7 +133,12 @@ final class Keeper {
         boolean deletesAll = request.expected() == Request.STREAM_EXISTS;
         // An append that is in flight will move the end, but cannot make the stream cease to exist.
         boolean endIsMoving = conditional && !deletesAll && log.last().position() != end;
-        if (request.ifEpoch() != record.epoch()) {
+        StreamRecord emptiedBy = call.emptiedBy();
+        if (emptiedBy != null) {
+            // Appends may have followed, so the present end would not show what the call did.
+            long first = emptiedBy.retention().firstPosition();
+            call.answer(new Response.Retained(call.id(), emptiedBy, first, first));
+        } else if (request.ifEpoch() != record.epoch()) {
             call.answer(new Response.Retained(call.id(), record, firstKept(), end));
         } else if (endIsMoving || !Request.isAsExpected(request.expected(), record.retention(), end)) {
             call.answer(new Response.Retained(call.id(), record, firstKept(), end));
@@ -182,6 +187,8 @@ final class Keeper {
 
     private void change(Call call, Retention wanted) {
         int epoch = replica.record().epoch();
+        boolean empties = ((Request.Retain) call.request()).expected() == Request.STREAM_EXISTS
+                && replica.state().isClosed();
         changesOut++;
         call.markWritten();
         shard.stats.count(Stat.RETENTION_CHANGES);
@@ -189,7 +196,14 @@ final class Keeper {
             changesOut--;
             if (record == null || record.epoch() <= epoch) {
                 call.fail(ErrorCode.UNKNOWN, "the registry did not take the change");
+            } else if (empties && record.epoch() > epoch + 1) {
+                call.fail(
+                        ErrorCode.UNKNOWN,
+                        "the stream's record has changed again, and no longer shows who deleted from it");
             } else {
+                if (empties && record.retention().equals(wanted)) {
+                    call.markEmptiedBy(record);
+                }
                 serveAgain(call);
             }
         });

@@ -44,6 +44,9 @@ public final class Statuses {
     private final SimulatedCluster cluster;
     private final Map<Integer, Integer> provenBoots = new HashMap<>();
 
+    /** When the registry last heard from a node that had already died or frozen, by a message that a fault had delayed. */
+    private long heardFromTheDeadNanos;
+
     Statuses(SimulatedCluster cluster) {
         this.cluster = cluster;
     }
@@ -91,6 +94,7 @@ public final class Statuses {
                         .filter(stream -> stream.record().exists() && !stream.isLost())
                         .toList(),
                 LAG);
+        awaitSilenceOfTheDead();
         ClusterStatus status = cluster.registry().status();
         Set<StreamName> listed = listed(StreamCondition.WAITING);
         // One that has only just become able to serve may have missed the last attempt.
@@ -105,6 +109,20 @@ public final class Statuses {
                         "%s and %d more do not serve, but %d are counted as waiting, and these are listed: %s"
                                 .formatted(stream, stillWaiting.size() - 1, status.waiting(), listed));
             }
+        }
+    }
+
+    /** The registry counts a node's silence from the last message that it has had, however long that was under way. */
+    public void awaitSilenceOfTheDead() {
+        while (heardFromTheDeadNanos > 0 && cluster.world().nowNanos() < heardFromTheDeadNanos + LAG.toNanos()) {
+            cluster.runFor(POLL);
+        }
+    }
+
+    void heardFrom(SimNode machine) {
+        Life life = machine.life();
+        if (life == null || life.process.isPaused()) {
+            heardFromTheDeadNanos = cluster.world().nowNanos();
         }
     }
 
@@ -127,6 +145,7 @@ public final class Statuses {
     void committed(NodeRequest.Heartbeat beat) {
         int id = beat.disk().node();
         int boot = beat.disk().boot();
+        heardFrom(cluster.machineOf(id));
         if (boot == 1
                 || provenBoots.getOrDefault(id, 0) == boot
                 || !cluster.registry().status().nodes().get(id - 1).proven()) {

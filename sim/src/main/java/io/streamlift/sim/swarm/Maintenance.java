@@ -109,6 +109,7 @@ final class Maintenance {
     /** Nodes come back after the registry has had time to miss them, so every heartbeat is of the present state. */
     private void loseANodeOnceHealthy() {
         cluster.runFor(Statuses.LAG);
+        statuses.awaitSilenceOfTheDead();
         bringBack(1);
         if (await(() -> isHealthyButForLostStreams(cluster.registry().status()))) {
             SimNode node = dice.pick(cluster.nodes());

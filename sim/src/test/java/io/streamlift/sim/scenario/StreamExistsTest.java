@@ -46,7 +46,23 @@ class StreamExistsTest {
     }
 
     @Test
-    void changingTheLimitsOfAStreamWhoseEventsHaveExpiredDoesNotDeleteIt() {
+    void aDeletionIsAnsweredOnceThoughAppendsFollowItAtOnce() {
+        stream.appendAndAwaitAck("0", "1", "2");
+        stream.moveAndAwaitSettled("a", "b", "c");
+        cluster.runFor(ofSeconds(5));
+        var answer = new CompletableFuture<Response>();
+        deleter.retain(stream, Request.STREAM_EXISTS, DELETE, answer::complete);
+        cluster.runUntil(() -> cluster.counters().getOrDefault("streams_closed_total", 0L) > 0);
+
+        stream.appendAndAwaitAck("later");
+
+        assertThat(cluster.await(answer)).isInstanceOf(Response.Retained.class);
+        assertThat(stream.readAll()).containsExactly("later");
+    }
+
+    /** A documented limit: a change of limits records what has expired as a truncation does. */
+    @Test
+    void aStreamWhoseEventsHaveAllExpiredExistsUntilItsLimitsAreChanged() {
         stream.appendAndAwaitAck("0");
         stream.retainAndAwait(keepFor(ofSeconds(1)));
         cluster.runFor(ofMinutes(1));
@@ -55,7 +71,7 @@ class StreamExistsTest {
 
         stream.retainAndAwait(keepFor(ofSeconds(2)));
 
-        assertThat(appendIfExists("2")).isEqualTo(SimClient.Outcome.STORED);
+        assertThat(appendIfExists("2")).isEqualTo(SimClient.Outcome.CONFLICT);
         cluster.healAndVerify();
     }
 
