@@ -16,4 +16,6 @@ Filling the hole with invented events was rejected: readers would be shown what 
 **A third fault, found by reading.** An interrupted salvage left its part on the heir, and the next one skipped "what it has already", even if that came from another directory. `--empty-on` kept such a part too.
 Salvaged events now keep their copy's last ballot, and a part of another ballot drops what is there. A flag on the first part would have been simpler, but a late retry of that part could then cut a finished copy short.
 
+**Found later**, in one seed of 12,000: after an interrupted restore, the heir took another copy with the same last ballot for a continuation, though that one began earlier. Its first events were skipped. A part now continues a restore only if it begins within what the heir holds.
+
 **What it taught.** A decision that the simulator makes for itself is a decision that it does not test.

@@ -124,10 +124,15 @@ public final class Replicas {
         }
     }
 
-    /** Whether the replica holds earlier parts of the same copy. Two logs that end in one ballot agree up to the shorter's end. */
+    /**
+     * Whether the part continues what the replica has been given. Two logs that end in one ballot agree up to the shorter's
+     * end, but may have let go of different beginnings.
+     */
     public static boolean isRestoring(Replica replica, Run part) {
         return part.events().count() > 0
                 && replica.state().promised().epoch() == replica.record().epoch()
+                && part.firstPosition() >= replica.log().floor()
+                && part.firstPosition() <= replica.log().last().position()
                 && replica.log().last().ballot().equals(part.ballot());
     }
 

@@ -84,10 +84,9 @@ final class Restorer {
                 && (!part.ballot().isAbove(Ballot.NONE) || part.ballot().epoch() > record.epoch())) {
             return "no copy of " + request.stream() + " can end in ballot " + part.ballot();
         }
-        long end = Replicas.isRestoring(replica, part) ? replica.log().last().position() : 0;
         // A stream with limits may have lost its first events anywhere.
-        return request.firstPosition() > end && (end > 0 || record.retention().keepsEverything())
-                ? "the part begins beyond " + end + ", where the copy ends"
+        return part.firstPosition() > 0 && record.retention().keepsEverything() && !Replicas.isRestoring(replica, part)
+                ? "the part begins beyond where the copy ends"
                 : null;
     }
 }

@@ -156,6 +156,20 @@ class SalvageTest {
         cluster.healAndVerify();
     }
 
+    /** The first salvage stands for one from a replica that had already let go of the first append. */
+    @Test
+    void aSalvageThatBreaksOffDoesNotHideTheBeginningOfALongerCopy() {
+        stream.retainAndAwait(new RetentionChange(0, new RetentionChange.Limits(Retention.UNLIMITED, 100), false));
+        stream.appendAndAwaitAck(LONG, "one");
+        stream.appendAndAwaitAck(LONG, "two");
+        OldDisk.Copy copy = setAside(a);
+        OldDisk.send(stream, copy.summary().intact().rank(), copy.parts().getLast(), b);
+
+        stream.salvageOnto("b", copy);
+
+        assertThat(stream.readAll()).containsExactly(LONG, "one", LONG, "two");
+    }
+
     /** Returns the copies of a and b. That of c, which is as good as b's, is gone. */
     private List<OldDisk.Copy> loseAStreamWithAStaleTailOnA() {
         SimNode c = cluster.addNode("c", Hardware.ordinary("c", 1));
