@@ -33,12 +33,16 @@ All runs were of 4a5402f, on virtual machines of 8 cores, each made once. That `
 | 213 | both clock episodes, extended | P6 three times, after the clock had been corrected, and P8 six times |
 | 212 | both clock episodes and `kill_node` | Passed. Too few appends were retried across the failover, so the episodes now retry one for every steady stream |
 
-On the code with the first fixes they found that [`registry members` showed a member as up before it could vote](#registry-members).
+## What they found after the first fixes
+
+`registry members` showed a member as up for seconds after it had stopped, and again before its new process could vote. The documented rolling restart
+then stopped a second member, and the registry committed nothing until that one was back. [Both are fixed](bugs/review-of-statuses-and-recovery.md).
+All four long runs below were made before that fix, and failed on it and on nothing else. Afterwards seeds 293 and 302 passed, with about twenty restarts of a member between them.
 
 ## Late tails need a crowd
 
 I expected a thousand waiting tails to hold up the upgraded ones, since the old client let 40 retries a second through. They did not: a tail is
-rationed only after a refusal or three failures, and nodes refuse only when more than ten thousand tails ask at once. With the old client:
+rationed only after a refusal or three failures, and that seems to need more than ten thousand tails asking at once. With the old client:
 
 | tails, nodes | upgraded tails that failed or were over a second late |
 |---|---|
@@ -62,7 +66,16 @@ second after the fault had ended. A tail that gives up is now timed from a deadl
 A recovery without a sound copy forks the history, as a rollback does. A stream that it shortens counts against the 10%, like one that is lost.
 Some disks are still destroyed, up to 8% of the streams, since "a lost stream stays lost" needs streams that do.
 
-RESULTS
+| seed | run, on 8 cores | disks harmed | streams | not read back whole |
+|---|---|---|---|---|
+| 233 | 22 minutes | 9 | 23,304 | 0.3% |
+| 261 | 30 minutes | 19 | 29,433 | 0.2% |
+| 262 | 30 minutes, `--extended --rate 2000` | 11 | 31,396 | 1.8% |
+| 270 | 30 minutes, each loss of a disk twice in the deck | 21 | 30,877 | 3.7% |
+
+A run of 30 minutes used to play about 120 episodes and harm about 20 disks. It now plays about 64, since the operator's episodes are longer and
+"healthy" comes later. So the deck now holds each loss of a disk four times, which gives about 20 in one pass. The price is that every other episode is
+played once in half an hour, where it used to be played five times. No long run has been made with that last deck.
 
 ## My own mistakes
 
