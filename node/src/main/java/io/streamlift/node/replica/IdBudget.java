@@ -34,9 +34,12 @@ public final class IdBudget {
         return sizeBytes <= EXEMPT_BYTES || sizeBytes < 4 * freeBytes();
     }
 
-    /** The size up to which a stream remembers every id of a large append. */
+    /**
+     * The size up to which a stream remembers every id of a large append. No retry needs those, so they are kept out of
+     * the second half of the budget, where they would have other streams refused.
+     */
     public long verbatimBytes() {
-        return Math.min(verbatimBytes, freeBytes() / 16);
+        return Math.min(verbatimBytes, (freeBytes() - limitBytes / 2) / 16);
     }
 
     /** Whether streams that are not in use should give up their ids, and read them again when they need them. */

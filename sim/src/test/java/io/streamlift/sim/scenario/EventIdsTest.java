@@ -111,6 +111,28 @@ class EventIdsTest {
         assertThat(ask(a, emptyEvents(1))).isInstanceOf(Response.Appended.class);
     }
 
+    @Test
+    void aBulkImportIntoManyStreamsLeavesRoomForTheIdsOfAHotOne() {
+        List<SimStream> imported =
+                Stream.generate(() -> cluster.createStreamOn("a")).limit(150).toList();
+        // It takes an eighth of the budget, as a stream with 8,000 appends a second does with a heap of 1.6 GiB.
+        for (int round = 0; round < 4; round++) {
+            Stream.generate(() -> a.door().append(stream, emptyEvents(8), false))
+                    .limit(500)
+                    .toList()
+                    .forEach(cluster::await);
+        }
+
+        String[] texts = Collections.nCopies(250, "").toArray(String[]::new);
+        for (int round = 0; round < 4; round++) {
+            for (SimStream each : imported) {
+                assertThat(cluster.await(a.door().append(each, each.prepare(Request.ANY_POSITION, texts), false)))
+                        .isInstanceOf(Response.Appended.class);
+            }
+            assertThat(ask(a, emptyEvents(1))).isInstanceOf(Response.Appended.class);
+        }
+    }
+
     private Response ask(SimNode node, Append append) {
         return cluster.await(node.door().append(stream, append, false));
     }
