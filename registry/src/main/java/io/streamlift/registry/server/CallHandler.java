@@ -30,9 +30,11 @@ final class CallHandler extends FrameHandler {
 
     private final Function<Call, CompletableFuture<Answer>> service;
     private final boolean secured;
+    private final Runnable evict;
     private final Budget.Share slot;
     private final Budget.Share held;
     private long heldBytes;
+    private boolean pinned;
     private boolean mayActAsMember;
     private int open;
 
@@ -44,7 +46,7 @@ final class CallHandler extends FrameHandler {
             Budget memory) {
         this.secured = secured;
         this.service = service;
-        Runnable evict = () -> channel.eventLoop().execute(() -> {
+        evict = () -> channel.eventLoop().execute(() -> {
             complain(channel, "this member needs the room for other callers");
             var _ = channel.close();
         });
@@ -98,7 +100,9 @@ final class CallHandler extends FrameHandler {
             if (!mayActAsMember) {
                 throw new MalformedException("only a member of the registry may make that call");
             }
-            slot.pin(0); // Raft must not give way to nodes.
+            // Raft must not give way to nodes.
+            slot.pin(0);
+            pinned = pinned || held.pin(0);
         }
         open++;
         slot.touch();
@@ -138,7 +142,12 @@ final class CallHandler extends FrameHandler {
     private void charge(Channel channel) {
         long bytes = unfinishedBytes() + (channel.isActive() ? channel.bytesBeforeWritable() : 0);
         if (bytes > heldBytes) {
-            held.hold(bytes - heldBytes);
+            if (!pinned) {
+                held.hold(bytes - heldBytes);
+            } else if (!held.pin(bytes - heldBytes)) {
+                held.close();
+                evict.run();
+            }
         } else if (bytes < heldBytes) {
             held.release(heldBytes - bytes);
         }

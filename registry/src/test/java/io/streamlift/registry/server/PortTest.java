@@ -2,6 +2,7 @@ package io.streamlift.registry.server;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -15,6 +16,7 @@ import io.streamlift.registry.wire.Call;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -79,6 +81,24 @@ class PortTest {
 
         assertThat(first.getInputStream().read()).isEqualTo(-1);
         call(node, LOCATE);
+    }
+
+    @Test
+    void aMembersUnfinishedFrameDoesNotGiveWay() throws IOException {
+        Socket member = greet();
+        call(member, new Call.Probe());
+        byte[] frame = Frames.wrap(new byte[1 << 20]);
+        member.getOutputStream().write(frame, 0, 100);
+        Socket first = greet();
+        first.getOutputStream().write(frame, 0, 100);
+        for (int i = 0; i < 8; i++) {
+            greet().getOutputStream().write(frame, 0, 100);
+        }
+        assertThat(first.getInputStream().read()).isEqualTo(-1);
+
+        // The member's frame is the older one, so it would have been closed first.
+        member.setSoTimeout(1);
+        assertThatThrownBy(member.getInputStream()::read).isInstanceOf(SocketTimeoutException.class);
     }
 
     private Socket connect() throws IOException {
