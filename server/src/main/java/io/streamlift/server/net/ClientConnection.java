@@ -152,6 +152,11 @@ final class ClientConnection extends Connection implements ClientLink {
     @Override
     void afterRead() {
         holdUnfinished(closed ? 0 : frames.heldBytes());
+        if (unfinishedBytes > ALLOWANCE_BYTES) {
+            // Each part counts as progress, since evicting by age would let no large frame finish under overload.
+            // It counts only after the growth, so that among busy connections the one that asks for more gives way.
+            held.identifyAs(slot);
+        }
         updateReading();
     }
 

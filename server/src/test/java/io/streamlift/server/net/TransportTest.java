@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import javax.net.SocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -147,6 +148,35 @@ class TransportTest {
     }
 
     @Test
+    void aFrameThatIsStillArrivingOutlastsNewerOnesThatHaveStalled() throws Exception {
+        port.serve(receiver);
+        byte[] frame = Frames.wrap(new byte[Limits.MAX_FRAME_BYTES]);
+        int start = (5 << 20) + Frames.HEADER_BYTES + 1; // Its last byte makes the node allocate the whole frame.
+        long charge = Limits.MAX_FRAME_BYTES - (16 << 10);
+        try (Socket steady = greet();
+                Socket first = greet();
+                Socket second = greet();
+                Socket third = greet();
+                Socket newcomer = greet()) {
+            steady.getOutputStream().write(frame, 0, 100);
+            awaitHeld(bytes -> bytes > 0);
+            long early = port.clientBytesHeld();
+            for (Socket stalled : List.of(first, second, third)) {
+                stalled.getOutputStream().write(frame, 0, start);
+            }
+            awaitHeld(bytes -> bytes == early + 3 * charge);
+            steady.getOutputStream().write(frame, 100, start - 100);
+            awaitHeld(bytes -> bytes == 4 * charge);
+
+            newcomer.getOutputStream().write(frame, 0, 100);
+            receiver.sessionClosed.await();
+
+            steady.getOutputStream().write(frame, start, frame.length - start);
+            assertThat(ClientCodec.decodeResponses(readFrame(steady))).isNotEmpty();
+        }
+    }
+
+    @Test
     void aCorruptFrameIsExplainedAndEndsTheSession() throws Exception {
         port.serve(receiver);
         try (Socket client = greet()) {
@@ -203,6 +233,12 @@ class TransportTest {
         firstClient.getOutputStream().write(pings(5_000));
         assertThat(receiver.batches.take()).hasSize(5_000);
         CompletableFuture.runAsync(() -> {}, loops.get(1)).join();
+    }
+
+    private void awaitHeld(LongPredicate wanted) throws InterruptedException {
+        while (!wanted.test(port.clientBytesHeld())) {
+            Thread.sleep(10);
+        }
     }
 
     private static byte[] pings(int count) {
