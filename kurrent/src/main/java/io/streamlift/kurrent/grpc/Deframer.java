@@ -49,6 +49,9 @@ final class Deframer {
             byte[] whole = message;
             reset();
             receiver.message(whole);
+        } else if (count > 0) {
+            // Each part counts as progress, since evicting by age would let no large message finish under overload.
+            memory.identifyAs(memory);
         }
     }
 
