@@ -58,6 +58,31 @@ class GrpcServerTest {
     }
 
     @Test
+    void aStrangersBurstOfCallsDoesNotCloseTheConnectionOfAnotherCaller() {
+        GrpcServer small =
+                new GrpcServer(_ -> new OneMessage<>(Empty.parser(), _ -> {}), new Budget(400), new Budget(1 << 20));
+        EmbeddedChannel stranger = connect(small, new EmbeddedChannel());
+        EmbeddedChannel busy = connect(small, new EmbeddedChannel());
+        for (int call = 0; call < 400; call++) {
+            stranger.writeInbound(frame(Http2FrameTypes.HEADERS, Http2Flags.END_HEADERS, 2 * call + 3, HEADERS));
+        }
+
+        // An event loop reads every ready connection before it runs its tasks, and the evictions are among those.
+        EmbeddedChannel burst = connect(small, new EmbeddedChannel());
+        ByteBuf calls = Unpooled.buffer();
+        for (int call = 0; call < 105; call++) {
+            calls.writeBytes(frame(Http2FrameTypes.HEADERS, Http2Flags.END_HEADERS, 2 * call + 3, HEADERS));
+        }
+        burst.writeInbound(calls);
+        for (int call = 0; call < 9; call++) {
+            busy.writeInbound(frame(Http2FrameTypes.HEADERS, Http2Flags.END_HEADERS, 2 * call + 3, HEADERS));
+        }
+
+        assertThat(busy.isOpen()).isTrue();
+        List.of(stranger, burst, busy).forEach(EmbeddedChannel::finishAndReleaseAll);
+    }
+
+    @Test
     void answersToPingsCannotPileUp() {
         EmbeddedChannel connection = connectWithoutReading(server);
         for (int ping = 0; ping < 9_000 && connection.isOpen(); ping++) {
