@@ -78,6 +78,32 @@ class BudgetTest {
     }
 
     @Test
+    void someRequestsFinishHoweverManyAreArrivingAtOnce() {
+        int parts = 64;
+        Budget memory = new Budget(16L * parts);
+        Budget.Share[] bodies = new Budget.Share[256];
+        int[] received = new int[bodies.length];
+        int finished = 0;
+        for (int step = 0; step < 10 * parts * bodies.length; step++) {
+            int sender = step % bodies.length;
+            if (step >= bodies.length && bodies[sender].isClosed()) {
+                bodies[sender].close();
+            }
+            if (step < bodies.length || bodies[sender].isClosed()) {
+                bodies[sender] = memory.open(() -> {});
+                received[sender] = 0;
+            }
+            // Each part counts as progress, as it does at the ports.
+            if (bodies[sender].identify("importer").hold(1) && ++received[sender] == parts) {
+                finished++;
+                bodies[sender].close();
+            }
+        }
+
+        assertThat(finished).isPositive();
+    }
+
+    @Test
     void noSequenceOfStepsExceedsTheCapacityOrLeaks() {
         SplittableRandom random = new SplittableRandom(1);
         List<Budget.Share> open = new ArrayList<>();
