@@ -59,3 +59,15 @@ That replaced two updates of a shared atomic for each batch of answers. The effe
 
 Rates are not limited: a flood of handshakes or of cheap requests takes processor time from everyone. The kernel's socket buffers are not counted.
 HTTP and gRPC callers reach the cluster through one client of the node's, so the core sees them as one caller.
+
+## What a review found
+
+A reader who had not written the budgets reproduced five faults in them, and one in the budget for event ids. None lost data.
+
+| fault | fix |
+|---|---|
+| Large native frames and gRPC messages were evicted by age, so the one nearest its end went first. With 24 senders of 4 MiB frames and a budget of 64 MiB, none finished, where 49 had before the budgets. | Each part counts as progress, and 74 finish. |
+| With far more senders than fit, all were making progress, and still none finished. | The largest request that is still growing is spared. Refusing the newcomer instead would have let one caller who trickles lock out everyone at its address. |
+| A stranger's burst of gRPC calls had another caller's connection closed, after only nine calls of its own. | Calls are turned away one by one, and only 1,000 in a row close a connection. |
+| A registry member's Raft connection could be evicted from the port's memory. | It is pinned. |
+| An import into many streams filled the budget for ids with entries that no retry needs, and a hot stream was refused. | Those entries stay in the budget's first half. |

@@ -34,8 +34,8 @@ public final class GrpcServer {
     private static final int MAX_CALLS = 20_000;
     private static final int HEAP_BYTES_A_CALL = 24 << 10;
 
-    /** While evictions lag behind, a connection that opens more calls than this is closed. */
-    private static final int EXCESS_CALLS_A_CONNECTION = 8;
+    /** A connection is closed once this many of its calls in a row have been turned away. */
+    private static final int MAX_TURNED_AWAY = 1_000;
 
     /** Flow control keeps what is unsent below this, unless the caller provokes frames that it does not govern. */
     private static final int FREE_UNSENT_BYTES = 64 << 10;
@@ -77,7 +77,7 @@ public final class GrpcServer {
                 .encoderEnforceMaxRstFramesPerWindow(MAX_CALLS_A_CONNECTION, RESET_WINDOW_SECONDS)
                 .gracefulShutdownTimeoutMillis(0)
                 .build();
-        AtomicInteger excess = new AtomicInteger();
+        AtomicInteger turnedAway = new AtomicInteger();
         connection.addLast(
                 new LateFlush(),
                 new IdleStateHandler(SILENCE_SECONDS, 0, 0),
@@ -85,7 +85,7 @@ public final class GrpcServer {
                 new Http2MultiplexHandler(new ChannelInitializer<Http2StreamChannel>() {
                     @Override
                     protected void initChannel(Http2StreamChannel stream) {
-                        accept(stream, connectionSlot, excess);
+                        accept(stream, connectionSlot, turnedAway);
                     }
                 }),
                 new Watch(connection.channel(), memory, connectionSlot));
@@ -100,20 +100,23 @@ public final class GrpcServer {
         return memory.used();
     }
 
-    private void accept(Http2StreamChannel stream, Budget.Share connectionSlot, AtomicInteger excessHere) {
+    private void accept(Http2StreamChannel stream, Budget.Share connectionSlot, AtomicInteger turnedAway) {
         boolean evictionsLag = calls.incrementAndGet() > slots.capacity() + slots.capacity() / 4;
         var _ = stream.closeFuture().addListener(_ -> calls.decrementAndGet());
-        if (evictionsLag) {
-            var _ = stream.closeFuture().addListener(_ -> excessHere.decrementAndGet());
-            if (excessHere.incrementAndGet() > EXCESS_CALLS_A_CONNECTION) {
-                disconnect(stream.parent());
-            }
-        }
         if (!stream.parent().isActive()) {
             // The codec goes on with the input that it has read, which may open thousands of calls more.
             var _ = stream.close();
             return;
         }
+        if (evictionsLag) {
+            // Evictions run only after this turn's input, which may open thousands of calls more.
+            evict(stream);
+            if (turnedAway.incrementAndGet() > MAX_TURNED_AWAY) {
+                disconnect(stream.parent());
+            }
+            return;
+        }
+        turnedAway.set(0);
         Runnable evict = () -> stream.eventLoop().execute(() -> evict(stream));
         Call.Shares shares = new Call.Shares(connectionSlot, slots.open(evict), memory.open(evict));
         stream.pipeline().addLast(new CallHandler(stream, methods, shares));

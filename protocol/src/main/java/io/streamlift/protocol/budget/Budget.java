@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A limit on one resource that all callers share: connections, calls or bytes. Each connection, request or call holds
@@ -21,7 +22,8 @@ import java.util.concurrent.atomic.AtomicLong;
  *   <li>The caller: the anonymous ones, while together they hold more than an eighth, and otherwise the identified
  *       caller that holds the most. They keep that eighth because every connection starts out anonymous.
  *   <li>Of that caller's shares, the one that has gone longest without progress, passing over any that is less than
- *       half their average size.
+ *       half their average size. The largest is passed over too while it is making progress, so that one request
+ *       finishes however many are arriving at once.
  * </ol>
  */
 public final class Budget {
@@ -30,6 +32,8 @@ public final class Budget {
 
     /** A share of at most this fraction of the capacity is too small to be held back while evictions complete. */
     private static final int SMALL_FRACTION = 4096;
+
+    private static final long PROGRESS_NANOS = 1_000_000_000;
 
     private final long capacity;
 
@@ -98,11 +102,32 @@ public final class Budget {
         long pinned;
         long draining;
 
+        /** The share that has grown largest in parts, if it is still in the queue, and when it last did grow. */
+        @Nullable
+        Share frontRunner;
+
+        long frontRunnerGrewNanos;
+
+        void grew(Share share) {
+            if (frontRunner == null || !queue.contains(frontRunner) || share.amount >= frontRunner.amount) {
+                frontRunner = share;
+                frontRunnerGrewNanos = System.nanoTime();
+            }
+        }
+
         /** The "second chance" approximation of least recently used, which lets {@link Share#touch} take no lock. */
         Share stalest() {
+            Share spared = frontRunner != null
+                            && queue.size() > 1
+                            && queue.contains(frontRunner)
+                            && System.nanoTime() - frontRunnerGrewNanos < PROGRESS_NANOS
+                    ? frontRunner
+                    : null;
+            long total = evictable - (spared == null ? 0 : spared.amount);
+            int count = queue.size() - (spared == null ? 0 : 1);
             for (int chances = queue.size(); ; chances--) {
                 Share first = queue.iterator().next();
-                if (2 * first.amount * queue.size() >= evictable && !(first.touched && chances > 0)) {
+                if (!first.equals(spared) && 2 * first.amount * count >= total && !(first.touched && chances > 0)) {
                     return first;
                 }
                 first.touched = false;
@@ -169,6 +194,9 @@ public final class Budget {
                     evict();
                 } else {
                     add(more);
+                    if (more > 0 && amount > more) {
+                        requireNonNull(accounts.get(identity)).grew(this);
+                    }
                     evictExcess();
                 }
                 return !isClosed();
