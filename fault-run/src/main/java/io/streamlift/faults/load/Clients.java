@@ -22,7 +22,7 @@ import java.util.random.RandomGenerator;
  * too. All calls are recorded.
  */
 public final class Clients implements AutoCloseable {
-    static final Duration DEADLINE = Duration.ofSeconds(10);
+    static final Duration DEADLINE = Duration.ofMillis(Entry.DEADLINE_MICROS / 1000);
 
     private static final int JAVA_CLIENTS = 3;
     private static final int HTTP_PERCENT = 6;
@@ -75,7 +75,7 @@ public final class Clients implements AutoCloseable {
         }
         this.web = web(reach.access().token());
         this.grpc = grpc(reach.access().token());
-        this.reader = new JavaApi(Entry.READ_BACK, StreamliftClient.connect(options), payloads);
+        this.reader = connect(Entry.READ_BACK);
     }
 
     @Override
@@ -103,6 +103,11 @@ public final class Clients implements AutoCloseable {
     Api anyThatOffers(Change.Kind kind, RandomGenerator random) {
         Api api = any(random);
         return api.offers(kind) ? api : anyHttp(random);
+    }
+
+    /** A new Java client, which the caller must close. */
+    JavaApi connect(String name) {
+        return new JavaApi(name, StreamliftClient.connect(options), payloads);
     }
 
     /** A client whose deadline is shorter than a takeover. */
