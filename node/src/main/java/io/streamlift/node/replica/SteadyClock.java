@@ -13,10 +13,15 @@ public final class SteadyClock {
     /** How far the system's clock was ahead of the monotonic one, at a time on the monotonic one. */
     private record Reading(long offsetMillis, long atMillis) {}
 
+    /** A smaller change may be no more than a pause between the readings of the two clocks. */
+    private static final long SMALLEST_STEP_MILLIS = 100;
+
     private final Host host;
 
     /** A sliding minimum: the readings that no later one has undercut, oldest and lowest first. */
     private final ArrayDeque<Reading> readings = new ArrayDeque<>();
+
+    private long steppedBackMillis = Long.MIN_VALUE;
 
     public SteadyClock(Host host) {
         this.host = host;
@@ -26,6 +31,9 @@ public final class SteadyClock {
     public void tick() {
         long now = monotonicMillis();
         long offset = host.wallMillis() - now;
+        if (isStepBack(offset)) {
+            steppedBackMillis = now;
+        }
         while (!readings.isEmpty() && readings.getLast().offsetMillis() >= offset) {
             readings.removeLast();
         }
@@ -40,6 +48,16 @@ public final class SteadyClock {
         return readings.isEmpty()
                 ? wall
                 : Math.min(wall, monotonicMillis() + readings.getFirst().offsetMillis());
+    }
+
+    /** Whether something that this process stamped within {@link Limits#ID_MEMORY_MILLIS} may now lie in the future. */
+    public boolean hasSteppedBack() {
+        long now = monotonicMillis();
+        return steppedBackMillis >= now - Limits.ID_MEMORY_MILLIS || isStepBack(host.wallMillis() - now);
+    }
+
+    private boolean isStepBack(long offsetMillis) {
+        return !readings.isEmpty() && offsetMillis < readings.getLast().offsetMillis() - SMALLEST_STEP_MILLIS;
     }
 
     private long monotonicMillis() {

@@ -28,6 +28,7 @@ public final class TimeSearch {
     private final StreamLog log;
     private final long sinceMillis;
     private final long futureMillis;
+    private final boolean futureIsOld;
     private final long end;
     private final Consumer<Found> done;
 
@@ -39,12 +40,19 @@ public final class TimeSearch {
     /** The search cannot leap to this position. */
     private long high;
 
-    private TimeSearch(ShardContext shard, Replica replica, long from, long sinceMillis, Consumer<Found> done) {
+    private TimeSearch(
+            ShardContext shard,
+            Replica replica,
+            long from,
+            long sinceMillis,
+            boolean futureIsOld,
+            Consumer<Found> done) {
         this.history = shard.history;
         this.replica = replica;
         this.log = replica.log();
         this.sinceMillis = sinceMillis;
         this.futureMillis = shard.host.wallMillis() + Limits.MAX_CLOCK_SKEW_MILLIS;
+        this.futureIsOld = futureIsOld;
         this.done = done;
         end = log.committed().position();
         old = Math.min(end, Math.max(from, log.floor()));
@@ -53,9 +61,17 @@ public final class TimeSearch {
 
     /** Looks for the first event from that position on that is not older than the time. */
     public static void run(ShardContext shard, Replica replica, long from, long sinceMillis, Consumer<Found> done) {
-        TimeSearch search = new TimeSearch(shard, replica, from, sinceMillis, done);
-        // The last search has usually left it close.
-        search.probe(search.low);
+        new TimeSearch(shard, replica, from, sinceMillis, false, done).start();
+    }
+
+    /**
+     * Looks for the first event from that position on whose retry must still be recognised. Stamps from the future at
+     * the end of the stream would hold back deleted events for as long as the clock was wrong. So they count as old,
+     * unless this node's own clock has just put them there.
+     */
+    public static void runForRetries(
+            ShardContext shard, Replica replica, long from, long sinceMillis, Consumer<Found> done) {
+        new TimeSearch(shard, replica, from, sinceMillis, !shard.steadyClock.hasSteppedBack(), done).start();
     }
 
     /** Whether it is worth searching again for events above an age, given the time that the last search found. */
@@ -64,9 +80,14 @@ public final class TimeSearch {
         return wallMillis - foundMillis > ageMillis || foundMillis - wallMillis > Limits.MAX_CLOCK_SKEW_MILLIS;
     }
 
+    /** The last search has usually left it close. */
+    private void start() {
+        probe(low);
+    }
+
     private void probe(long position) {
         if (low >= end) {
-            done.accept(new Found(old, 0, false));
+            done.accept(new Found(futureIsOld ? end : old, 0, false));
             return;
         }
         high = low < high ? high : end;

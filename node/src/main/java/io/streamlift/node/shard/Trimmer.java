@@ -119,7 +119,7 @@ public final class Trimmer {
         }
         boolean byAge = confirmed && retention.maxAgeMillis() != Retention.UNLIMITED;
         long keptSince = byAge ? now - retention.maxAgeMillis() : 0;
-        TimeSearch.run(shard, replica, 0, now - Limits.ID_MEMORY_MILLIS, recent -> {
+        TimeSearch.runForRetries(shard, replica, 0, now - Limits.ID_MEMORY_MILLIS, recent -> {
             TimeSearch.run(shard, replica, 0, keptSince, unexpired -> {
                 long gone = Math.max(retention.firstKept(end), unexpired.position());
                 if (log.equals(replica.log())) {
@@ -141,7 +141,7 @@ public final class Trimmer {
     /** Damaged events do not tell their age, but are no younger than any later one. Until they go, no copy can be made. */
     private void trimOverDamage(Replica replica, long gone, long recentSince, Runnable done) {
         StreamLog log = replica.log();
-        TimeSearch.run(shard, replica, gone, recentSince, recent -> {
+        TimeSearch.runForRetries(shard, replica, gone, recentSince, recent -> {
             if (log.equals(replica.log())) {
                 if (recent.position() > gone) {
                     shard.replicas.trim(replica, gone, 0);

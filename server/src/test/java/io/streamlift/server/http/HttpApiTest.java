@@ -36,6 +36,8 @@ class HttpApiTest {
     private final AtomicBoolean serving = new AtomicBoolean(true);
     private final CompletableFuture<Boolean> clientIsWanted = new CompletableFuture<>();
     private volatile CompletableFuture<StreamliftClient> clientIsReady = CompletableFuture.completedFuture(client);
+    private final CompletableFuture<Boolean> grpcIsBusy = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> grpcMayGoOn = new CompletableFuture<>();
     private final HttpApi api = new HttpApi(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             Gate.open(),
@@ -45,7 +47,10 @@ class HttpApiTest {
             },
             serving::get,
             () -> NodeMetrics.none().with(Map.of("tails", 2L, "tails_total", 5L)),
-            (_, _) -> {});
+            (_, _) -> {
+                this.grpcIsBusy.complete(true);
+                this.grpcMayGoOn.join();
+            });
     private final HttpClient http = HttpClient.newHttpClient();
 
     @BeforeEach
@@ -91,6 +96,21 @@ class HttpApiTest {
             clientIsReady.complete(client);
         }
         assertThat(stuck).allMatch(answer -> answer.join().statusCode() == 503);
+    }
+
+    @Test
+    void theHealthCheckDoesNotWaitBehindGrpc() throws Exception {
+        try (Socket grpc = new Socket(api.address().getAddress(), api.address().getPort())) {
+            grpc.getOutputStream().write("PRI * HTTP/2.0".getBytes(StandardCharsets.US_ASCII));
+            grpcIsBusy.join();
+
+            // More connections than there are threads, so that each thread has one.
+            for (int i = 0; i < 8; i++) {
+                assertThat(raw("GET /healthz", "Host: localhost")).startsWith("HTTP/1.1 200");
+            }
+        } finally {
+            grpcMayGoOn.complete(true);
+        }
     }
 
     @Test

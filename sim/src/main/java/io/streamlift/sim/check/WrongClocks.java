@@ -16,9 +16,13 @@ public final class WrongClocks {
     /** Clocks that are within this of the truth agree as well as they must. */
     public static final long TOLERANCE_MILLIS = Limits.MAX_CLOCK_SKEW_MILLIS / 2;
 
-    /** A time during which the fastest, the slowest and the least slow of the wrong clocks were that far off. */
+    /** A time during which one fast clock, if any, and the slowest and the least slow of the slow ones were that far off. */
     private record Period(
-            long fromMillis, long untilMillis, long aheadMillis, long behindMillis, long leastBehindMillis) {}
+            long fromMillis, long untilMillis, long aheadMillis, long behindMillis, long leastBehindMillis) {
+        Period endedAt(long millis) {
+            return new Period(fromMillis, millis, aheadMillis, behindMillis, leastBehindMillis);
+        }
+    }
 
     /** A node's process can follow this many steps of its clock within the time that an id is kept. */
     private static final int STEPS_FOLLOWED = 3;
@@ -36,20 +40,15 @@ public final class WrongClocks {
 
     /** From now on the clocks are ahead by these amounts, or behind if they are negative. */
     public void are(long... skewsMillis) {
-        if (!periods.isEmpty() && periods.getLast().untilMillis == OPEN) {
-            Period last = periods.removeLast();
-            periods.add(new Period(
-                    last.fromMillis, nowMillis(), last.aheadMillis, last.behindMillis, last.leastBehindMillis));
-        }
-        long ahead = LongStream.of(skewsMillis)
-                .filter(skew -> skew > TOLERANCE_MILLIS)
-                .max()
-                .orElse(0);
+        periods.replaceAll(period -> period.untilMillis == OPEN ? period.endedAt(nowMillis()) : period);
         LongSummaryStatistics behind = LongStream.of(skewsMillis)
                 .map(skew -> -skew)
                 .filter(lag -> lag > TOLERANCE_MILLIS)
                 .summaryStatistics();
-        if (ahead > 0 || behind.getCount() > 0) {
+        long[] fast = LongStream.of(skewsMillis)
+                .filter(skew -> skew > TOLERANCE_MILLIS)
+                .toArray();
+        for (long ahead : fast.length == 0 && behind.getCount() > 0 ? new long[] {0} : fast) {
             periods.add(new Period(nowMillis(), OPEN, ahead, Math.max(0, behind.getMax()), behind.getMin()));
         }
     }

@@ -43,7 +43,9 @@ final class Convergence {
                 "progress",
                 () -> unrest().or(this::unfinishedWork)
                         .or(this::differingCopies)
-                        .or(this::unrest));
+                        // Comparing the copies takes time, in which the registry may declare a node down.
+                        .or(this::unrest)
+                        .or(this::unfinishedWork));
         cluster.world().note("checker", "the cluster is at rest");
         excuses.clusterIsAtRest();
         List<SimStream> streams = cluster.streams().stream()

@@ -1,5 +1,7 @@
 package io.streamlift.sim.cluster;
 
+import io.streamlift.node.log.Run;
+import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.StreamName;
@@ -10,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Every exception that the checks make, in one place. Each is earned by a fault that was really injected, and reaches
@@ -85,10 +88,30 @@ final class Excuses {
         noteClocks(stream);
     }
 
+    /** A leader that the record has just dropped goes on stamping events until it hears so. Its clock counts for those. */
+    void sent(StreamMessage message) {
+        if (message.body() instanceof StreamMessage.Replicate replicate) {
+            SimStream stream = cluster.stream(message.stream());
+            NodeList nodes = stream.record().nodes();
+            int leader = replicate.ballot().node();
+            if (!nodes.contains(leader) && replicate.piece().runs().stream().anyMatch(Excuses::hasEvents)) {
+                noteClocks(stream, IntStream.concat(nodes.stream(), IntStream.of(leader)));
+                noteClocks(stream);
+            }
+        }
+    }
+
+    private static boolean hasEvents(Run run) {
+        return run.events().count() > 0;
+    }
+
     private void noteClocks(SimStream stream) {
-        long[] skewsMillis = stream.record().nodes().stream()
-                .mapToLong(id -> cluster.machineOf(id).clock.skewMillis())
-                .toArray();
+        noteClocks(stream, stream.record().nodes().stream());
+    }
+
+    private void noteClocks(SimStream stream, IntStream nodes) {
+        long[] skewsMillis =
+                nodes.mapToLong(id -> cluster.machineOf(id).clock.skewMillis()).toArray();
         stream.history().clocks().are(skewsMillis);
     }
 

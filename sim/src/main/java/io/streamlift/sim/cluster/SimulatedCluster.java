@@ -61,6 +61,7 @@ public final class SimulatedCluster {
         this.registry = new SimRegistry(this);
         this.durability = new Durability(this);
         onSentTo(durability::sent);
+        onSentTo((_, message) -> excuses.sent(message));
         world.every(PATROL_PERIOD, this::patrol);
     }
 

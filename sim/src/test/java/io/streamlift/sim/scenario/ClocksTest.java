@@ -79,6 +79,28 @@ class ClocksTest {
     }
 
     @Test
+    void aStampFromTheFutureAtTheEndOfAStreamDoesNotKeepDeletedEventsOnDisk() {
+        a.skewClock(ofDays(365));
+        stream.appendAndAwaitAck(LARGE);
+        a.skewClock(Duration.ZERO);
+        stream.retainAndAwait(new RetentionChange(Request.END, null, false));
+
+        cluster.verifySpaceComesBack();
+    }
+
+    @Test
+    void aStepBackDoesNotMakeARunningNodeForgetIdsEvenOfADeletedAppend() {
+        Append payment = stream.prepare(Request.ANY_POSITION, LARGE);
+        cluster.await(stream.send(payment));
+        stream.retainAndAwait(new RetentionChange(Request.END, null, false));
+        a.skewClock(ofHours(-1));
+        cluster.runFor(ofSeconds(100));
+        cluster.await(stream.send(payment));
+
+        assertThat(stream.inspectOn("a").committedEnd()).isEqualTo(1);
+    }
+
+    @Test
     void stampsFromThePastDoNotTakeTheYoungEventsBeforeThem() {
         keepFor(ofMinutes(10));
         write(3, LARGE);
