@@ -159,6 +159,16 @@ final class Excuses {
         return harmed.contains(node);
     }
 
+    /** Whether this disk and another of one quorum are both gone, as when a stream is created just as both are lost. */
+    boolean hasLostASecondDisk(int node) {
+        return isHarmed(node)
+                && cluster.streams().stream()
+                        .map(stream -> stream.record().quorum())
+                        .anyMatch(quorum -> quorum.contains(node)
+                                && quorum.majority(id -> id != node)
+                                && !quorum.majority(id -> !isHarmed(id)));
+    }
+
     boolean mayFindDamage(SimNode machine) {
         return damaged.contains(machine.id());
     }

@@ -252,6 +252,10 @@ public final class SimNode implements CopyHolder {
         if (exiting.equals(life)) {
             world.note(this, "exits: " + how);
             endLife();
+            if (replacesLostDisk && how.contains("--force") && cluster.excuses().hasLostASecondDisk(id)) {
+                // The registry is right to refuse this start, and the operator does what the refusal says.
+                retire();
+            }
             world.after(RESTART_DELAY, () -> {
                 if (wanted) {
                     start();
