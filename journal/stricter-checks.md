@@ -42,3 +42,17 @@ It now lifts the cap itself, as the random runs' operator does. Its assertions a
 **A second forced recovery** (seed 1021551 at `1dc18a0`). The checker took every chosen copy for a prefix of the present history. A disk that was set aside can hold one that an earlier
 recovery gave up, and the node then keeps exactly that, as documented. For a stream that has been recovered before, and only then, the loss was made to begin where the two differ.
 That excused a real fault. [The system has since been fixed](bugs/salvage-of-an-abandoned-history.md), and the excuse is gone.
+
+## Checks that a review made strict again
+
+| check | what had been relaxed | now |
+|---|---|---|
+| `HalfUpgraded` | With a silent registry, streams that had moved off their slot were not checked at all. | They get one more second for each node that does not hold them, as [client.md](../docs/client.md) says. That held in 24 drills on 5 and 7 nodes with the wave aimed at fixed nodes. |
+| `Statuses.requireFailover` | It asked a sample of 400 streams. | It asks all, 400 at a time. |
+| `SimStream.recover` | Any plan that skipped past its best copy counted as skipping damage. | A damaged copy must reach that far. |
+| `SmallHeapTest` | The readers that never read were cut from 100 to 30. | 100. |
+| `GrpcServerTest` | An older test's budget was cut to 256 KiB for the sake of a new one. | Each has its own. |
+
+**An open finding.** Asking all 12,000 streams of `StatusTest` at once fails. With an append sent to each member every 250 ms, whatever the answer, 7,625 streams still did not serve 12 s after the failover, and
+that number had not moved for 8 s. In the first 8 s, 24,664 elections failed. With one attempt a second, all served within 3 s and no election failed. So the status was true, but callers that do not back off can stall a mass failover.
+To see it, raise `MAX_STREAMS_ASKED` above 12,000.

@@ -171,7 +171,7 @@ class SmallHeapTest {
             withstands(() -> {
                 for (String type : List.of("application/json", "text/event-stream")) {
                     repeat(
-                            30,
+                            100,
                             () -> insider.http("GET /v1/streams/heavy/events", "Accept: " + type + "\r\n\r\n")
                                     .getInputStream()
                                     .read());

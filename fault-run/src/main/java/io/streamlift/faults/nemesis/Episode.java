@@ -1,7 +1,7 @@
 package io.streamlift.faults.nemesis;
 
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** The kinds of trouble. Each begins on a healthy cluster, and is healed before the next. */

@@ -25,7 +25,7 @@ class GrpcServerTest {
                 throw new CallException(Status.UNAUTHENTICATED, "no token");
             },
             new Budget(20_000),
-            new Budget(256 << 10));
+            new Budget(1 << 20));
 
     @Test
     void strangersWhoNeverEndTheirCallsCannotOpenThemWithoutLimit() {
@@ -84,13 +84,15 @@ class GrpcServerTest {
 
     @Test
     void answersToPingsCannotPileUp() {
-        EmbeddedChannel connection = connectWithoutReading(server);
+        GrpcServer small =
+                new GrpcServer(_ -> new OneMessage<>(Empty.parser(), _ -> {}), new Budget(100), new Budget(256 << 10));
+        EmbeddedChannel connection = connectWithoutReading(small);
         for (int ping = 0; ping < 9_000 && connection.isOpen(); ping++) {
             connection.writeInbound(frame(Http2FrameTypes.PING, 0, 0, new byte[8]));
         }
 
         assertThat(connection.isOpen()).isFalse();
-        assertThat(server.heldBytes()).isZero();
+        assertThat(small.heldBytes()).isZero();
     }
 
     private static EmbeddedChannel connectWithoutReading(GrpcServer server) {

@@ -36,6 +36,9 @@ public final class SimStream {
     private StreamRecord record = StreamRecord.NONE;
     private long settledAtNanos = -1;
 
+    /** The furthest end of a damaged copy in the last plan of recovery. Only damage excuses skipping events that are kept. */
+    private long damagedEnd;
+
     SimStream(SimulatedCluster cluster, StreamName name) {
         this.cluster = cluster;
         this.name = name;
@@ -109,6 +112,11 @@ public final class SimStream {
             }
         }
         salvaged.forEach(copy -> copies.add(copy.candidate()));
+        damagedEnd = copies.stream()
+                .filter(copy -> copy.last().isAfter(copy.intact()))
+                .mapToLong(copy -> copy.last().position())
+                .max()
+                .orElse(0);
         return RecoveryPlan.of(record, copies);
     }
 
@@ -132,7 +140,9 @@ public final class SimStream {
         } else if (!(holder instanceof SimNode)) {
             OldDisk.send(this, plan.rank(), new OldDisk.Part(0, EventBlock.EMPTY), heir);
         }
-        boolean skipsDamage = plan.best() != null && plan.best().intact().position() < plan.firstPosition();
+        boolean skipsDamage = plan.best() != null
+                && plan.best().intact().position() < plan.firstPosition()
+                && plan.firstPosition() <= damagedEnd;
         history.keeping().recovering(plan.firstPosition(), skipsDamage);
         cluster.excuses().recovering(this, target, certainEnd);
         cluster.count("forced_recoveries");

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Checks P9: every status that an operator acts on is true. A status is held against what the replicas say and do, and
@@ -34,7 +35,7 @@ public final class Statuses {
     /** A leader that goes without a word is replaced in 1.6 s at worst, and a move that needed it is aborted as soon. */
     private static final Duration FAILOVER = Duration.ofSeconds(4);
 
-    /** Above what a random seed has. Asking for thousands at once would test overload, and not the status. */
+    /** Streams are asked in batches of this many. Thousands at once would test overload, and not the status. */
     private static final int MAX_STREAMS_ASKED = 400;
 
     private static final Duration RETRY = Duration.ofMillis(250);
@@ -66,9 +67,7 @@ public final class Statuses {
     /** Takes the node away because of that status. Every stream that it leaves a majority of three or more must go on. */
     public void requireFailover(String status, SimNode node, Runnable takeAway) {
         Map<SimStream, NodeList> quorums = new LinkedHashMap<>();
-        List<SimStream> all = cluster.streams();
-        for (int i = 0; i < all.size(); i += Math.ceilDiv(all.size(), MAX_STREAMS_ASKED)) {
-            SimStream stream = all.get(i);
+        for (SimStream stream : cluster.streams()) {
             NodeList quorum = stream.record().quorum();
             NodeList next = stream.record().next();
             boolean shrinksOntoIt = next.size() < 3 && next.contains(node.id());
@@ -78,11 +77,18 @@ public final class Statuses {
         }
         takeAway.run();
         cluster.count(quorums.isEmpty() ? "failovers_of_nothing" : "failovers_when_" + status);
-        for (SimStream stream : notServing(List.copyOf(quorums.keySet()), FAILOVER)) {
-            // A wave may since have taken it to nodes that the status did not speak of.
-            if (stream.record().quorum().equals(quorums.get(stream))) {
-                throw new Violation(
-                        "P9", "%s waits for %s, though the status was \"%s\"".formatted(stream, node, status));
+        List<SimStream> all = List.copyOf(quorums.keySet());
+        int batches = Math.ceilDiv(all.size(), MAX_STREAMS_ASKED);
+        for (int batch = 0; batch < batches; batch++) {
+            List<SimStream> asked = IntStream.iterate(batch, i -> i < all.size(), i -> i + batches)
+                    .mapToObj(all::get)
+                    .toList();
+            for (SimStream stream : notServing(asked, FAILOVER)) {
+                // A wave may since have taken it to nodes that the status did not speak of.
+                if (stream.record().quorum().equals(quorums.get(stream))) {
+                    throw new Violation(
+                            "P9", "%s waits for %s, though the status was \"%s\"".formatted(stream, node, status));
+                }
             }
         }
     }

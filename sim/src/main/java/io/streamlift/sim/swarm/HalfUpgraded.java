@@ -1,5 +1,6 @@
 package io.streamlift.sim.swarm;
 
+import io.streamlift.node.batch.Registrar;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.Selection;
@@ -31,6 +32,7 @@ import java.util.stream.IntStream;
  * @param busy whether the gateways also append to every stream that is down, once the node has been lost
  */
 public record HalfUpgraded(int streams, int gateways, Loss loss, boolean registryDown, boolean busy) {
+    private static final int FACTOR = 3;
     private static final int ONE_IN = 20;
     private static final int OPENED_AT_ONCE = 500;
 
@@ -77,7 +79,7 @@ public record HalfUpgraded(int streams, int gateways, Loss loss, boolean registr
         List<Watched> upgraded = watch(cluster, owner, clients, "half/up/", streams / ONE_IN);
         SimClient poster = cluster.addPatientClient();
         read(poster, upgraded.getFirst().stream());
-        long wave = cluster.startWave(WaveSpec.of(Selection.ofPrefix("half/up/"), 3));
+        long wave = cluster.startWave(WaveSpec.of(Selection.ofPrefix("half/up/"), FACTOR));
         cluster.runUntil(() -> cluster.wave(wave).hasEnded());
         cluster.runFor(Duration.ofSeconds(1));
 
@@ -93,18 +95,30 @@ public record HalfUpgraded(int streams, int gateways, Loss loss, boolean registr
             others.forEach(each -> append(each.gateway(), each.stream()));
         }
         List<Owed> owed = new ArrayList<>();
+        List<Owed> owedAfterSearch = new ArrayList<>();
         for (Watched each : upgraded) {
-            if (registryDown && !isOnItsSlot(cluster, each.stream())) {
-                continue;
-            }
-            owed.add(append(poster, each.stream()));
-            owed.add(new Owed(each.stream(), "a tail", () -> each.tail().nextPosition() > 0));
+            List<Owed> calls = registryDown && !isOnItsSlot(cluster, each.stream()) ? owedAfterSearch : owed;
+            calls.add(append(poster, each.stream()));
+            calls.add(new Owed(each.stream(), "a tail", () -> each.tail().nextPosition() > 0));
             // Unlike its tail, the gateway's other calls know nothing of the upgrade.
-            owed.add(append(each.gateway(), each.stream()));
-            owed.add(read(each.gateway(), each.stream()));
+            calls.add(append(each.gateway(), each.stream()));
+            calls.add(read(each.gateway(), each.stream()));
         }
 
         cluster.runFor(loss.limit);
+        requireServed(owed, loss.limit);
+        if (!owedAfterSearch.isEmpty()) {
+            // Each node that does not hold the stream may wait once for the registry (docs/client.md).
+            Duration search = Duration.ofMillis(
+                    Registrar.PATIENCE_MILLIS * (cluster.nodes().size() - FACTOR));
+            cluster.runFor(search);
+            requireServed(owedAfterSearch, loss.limit.plus(search));
+            cluster.count("drills_with_streams_off_their_slot");
+        }
+        cluster.count("half_upgraded_drills");
+    }
+
+    private void requireServed(List<Owed> owed, Duration limit) {
         List<Owed> late =
                 owed.stream().filter(each -> !each.served().getAsBoolean()).toList();
         if (!late.isEmpty()) {
@@ -115,10 +129,9 @@ public record HalfUpgraded(int streams, int gateways, Loss loss, boolean registr
                                     late.getFirst().stream(),
                                     late.getFirst().what(),
                                     late.size() - 1,
-                                    loss.limit.toMillis(),
+                                    limit.toMillis(),
                                     this));
         }
-        cluster.count("half_upgraded_drills");
     }
 
     private static List<Watched> watch(
