@@ -43,6 +43,17 @@ It now lifts the cap itself, as the random runs' operator does. Its assertions a
 recovery gave up, and the node then keeps exactly that, as documented. For a stream that has been recovered before, and only then, the loss was made to begin where the two differ.
 That excused a real fault. [The system has since been fixed](bugs/salvage-of-an-abandoned-history.md), and the excuse is gone.
 
+## Four checks that were wrong in 100,000 new seeds
+
+Seeds 2,000,001 to 2,100,000 were the first large run with wrong clocks and an operator. Seven failed. [One was a fault of the system](bugs/future-stamp-keeps-deleted-events.md). In the other six it had done what the documents say.
+
+| seeds | the mistake | now |
+|---|---|---|
+| 2008844 | A leader whose clock was 40 minutes slow stamped an event 0.4 ms after the registry had dropped it from the record, and before it had heard so. The retry was stored twice. P6 needs the clocks to agree, but the check had stopped counting that clock. | A dropped leader's clock counts at the instants when it sends events. The limit in guarantees.md now names this case. Loading the ids of uncommitted events whatever their stamps would have passed this seed, but not one in which the retry comes a moment later. |
+| 2056179, 2065206, 2098552 | With two fast clocks at once, the check remembered only the faster. A stamp that is two minutes ahead holds space back for two minutes more, and one that is hours ahead does not. | Each fast clock has its own period. |
+| 2072266 | The cluster was declared at rest although the registry had marked a node down for a cut that had just ended, while the copies were being compared. | Rest requires healthy nodes after the comparison too. The deadline is the same. |
+| 2085954 | A stream was created on two nodes just after both had lost their disks. The registry rightly refused the second node's start, and the simulated operator never acted on the refusal. | It runs `node retire --force`, as the refusal says, and only if two disks of one quorum really are gone. |
+
 ## Checks that a review made strict again
 
 | check | what had been relaxed | now |
@@ -55,4 +66,4 @@ That excused a real fault. [The system has since been fixed](bugs/salvage-of-an-
 
 **An open finding.** Asking all 12,000 streams of `StatusTest` at once fails. With an append sent to each member every 250 ms, whatever the answer, 7,625 streams still did not serve 12 s after the failover, and
 that number had not moved for 8 s. In the first 8 s, 24,664 elections failed. With one attempt a second, all served within 3 s and no election failed. So the status was true, but callers that do not back off can stall a mass failover.
-To see it, raise `MAX_STREAMS_ASKED` above 12,000.
+Both survivors are told to take over in each round, and most of the 96,000 requests a second are refused as overload. The cause has not been traced further. To see it, raise `MAX_STREAMS_ASKED` above 12,000.
