@@ -15,6 +15,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /** A tail over server-sent events. Like a browser, it answers a broken connection by resuming with Last-Event-ID. */
 final class EventSource implements Runnable {
@@ -60,8 +63,7 @@ final class EventSource implements Runnable {
         if (!lastId.isEmpty()) {
             request.header("Last-Event-ID", lastId);
         }
-        HttpResponse<InputStream> response =
-                api.http().send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+        HttpResponse<InputStream> response = awaitHeaders(request.build());
         heardNanos = System.nanoTime();
         Thread watchdog = Thread.startVirtualThread(() -> closeIfSilent(response.body()));
         try (var lines = new BufferedReader(new InputStreamReader(response.body(), StandardCharsets.UTF_8))) {
@@ -82,6 +84,20 @@ final class EventSource implements Runnable {
             return "the connection closed";
         } finally {
             watchdog.interrupt();
+        }
+    }
+
+    /** A machine can vanish before it has sent the headers, too. */
+    private HttpResponse<InputStream> awaitHeaders(HttpRequest request) throws IOException, InterruptedException {
+        var response = api.http().sendAsync(request, HttpResponse.BodyHandlers.ofInputStream());
+        try {
+            return api.remote() ? response.get(SILENCE.toSeconds(), TimeUnit.SECONDS) : response.get();
+        } catch (ExecutionException | TimeoutException e) {
+            throw new IOException(e.getCause() == null ? e : e.getCause());
+        } finally {
+            if (!response.isDone()) {
+                response.cancel(true);
+            }
         }
     }
 

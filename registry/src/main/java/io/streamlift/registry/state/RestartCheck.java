@@ -141,7 +141,7 @@ final class RestartCheck {
             return null;
         }
         pending = true;
-        return "has not reported since this check began";
+        return health.audited() ? "has not reported since this check began" : "has not finished checking its replicas";
     }
 
     private @Nullable String missingLink(NodeEntry member, NodeList others) {

@@ -23,9 +23,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
- * One node's HTTP port. Its threads only move bytes and answer what is open to all, and workers do the rest. gRPC has
- * threads of its own. So the health check never waits behind a large body, or behind the first requests of a JVM that has
- * just started.
+ * One node's HTTP port. Its own threads accept connections and answer health checks. Other connections move to the API's
+ * threads, which serve gRPC and move HTTP's bytes, and workers do the rest. So the health check never waits behind a
+ * large body, or behind the first requests of a JVM that has just started.
  */
 public final class HttpApi implements AutoCloseable {
     /** Longer than the gap between a tail's keep-alives, so a tail is closed only if its reader has stopped. */
@@ -36,7 +36,7 @@ public final class HttpApi implements AutoCloseable {
     /** Their queues are bounded by the connections, each of which has one request or one tail's window in them. */
     private final EventExecutorGroup workers;
 
-    private final EventLoopGroup grpcThreads;
+    private final EventLoopGroup apiThreads;
     private final Routes routes;
     private final SiteCheck siteCheck;
     private final BiConsumer<ChannelPipeline, Budget.Share> grpc;
@@ -65,8 +65,8 @@ public final class HttpApi implements AutoCloseable {
                 new SiteCheck(!gate.isSecured() && address.getAddress().isLoopbackAddress(), address.getHostString());
         int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
         workers = new DefaultEventExecutorGroup(count, new DefaultThreadFactory("http-worker", true));
-        grpcThreads = new MultiThreadIoEventLoopGroup(
-                count, new DefaultThreadFactory("grpc", true), NioIoHandler.newFactory());
+        apiThreads = new MultiThreadIoEventLoopGroup(
+                count, new DefaultThreadFactory("http-api", true), NioIoHandler.newFactory());
         port = new HttpPort(address, tls, count, traffic.connections, this::accept);
     }
 
@@ -78,7 +78,7 @@ public final class HttpApi implements AutoCloseable {
     @Override
     public void close() {
         port.close();
-        grpcThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        apiThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         workers.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
@@ -89,8 +89,12 @@ public final class HttpApi implements AutoCloseable {
     }
 
     private void accept(ChannelPipeline pipeline, Budget.Share slot) {
+        pipeline.addLast(new ConnectionSorter(
+                apiThreads, IDLE_SECONDS, http1 -> serveHttp1(http1, slot), http2 -> grpc.accept(http2, slot)));
+    }
+
+    private void serveHttp1(ChannelPipeline pipeline, Budget.Share slot) {
         pipeline.addLast(
-                new Http2Detour(grpcThreads, taken -> grpc.accept(taken, slot)),
                 new IdleStateHandler(0, 0, IDLE_SECONDS),
                 HttpPort.newCodec(),
                 new HttpServerExpectContinueHandler(),
