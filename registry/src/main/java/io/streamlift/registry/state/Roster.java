@@ -63,6 +63,10 @@ final class Roster {
 
     /** Seats a new id. Once streams exist no home changes, since clients would then miss every stream of that slot. */
     void joined(int id, @Nullable NodeEntry predecessor) {
+        if (waves.isDraining(nodes.get(id).name())) {
+            // An operator drains a machine, whatever becomes of its disk meanwhile.
+            nodes.setDraining(id, true);
+        }
         List<NodeList> slots = nodes.slots();
         if (predecessor != null && !predecessor.isRetired()) {
             markRetired(predecessor.id());

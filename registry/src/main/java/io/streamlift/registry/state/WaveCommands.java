@@ -1,6 +1,7 @@
 package io.streamlift.registry.state;
 
 import static io.streamlift.registry.state.Rejection.require;
+import static java.util.Objects.requireNonNull;
 
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest.Drain;
@@ -61,7 +62,10 @@ final class WaveCommands {
         return once(request.token(), Kind.DRAIN, () -> {
             requireCap(request.capBytesPerSecond());
             NodeEntry node = Rejection.requireUnretiredNode(nodes, request.node());
-            requireNoActive(wave -> wave.drained() == node.id(), "is already draining that node");
+            requireNoActive(
+                    wave -> wave.kind() == Kind.DRAIN
+                            && nodes.get(wave.drained()).name().equals(node.name()),
+                    "is already draining that node");
             long others = nodes.countLasting() - (node.draining ? 0 : 1);
             require(
                     others >= tables.globals.defaultFactor,
@@ -99,7 +103,10 @@ final class WaveCommands {
                 requireActive(wave);
                 waves.setState(wave, state);
                 if (state == State.CANCELLED && wave.kind() == Kind.DRAIN) {
-                    roster.setDraining(wave.drained(), false);
+                    roster.setDraining(
+                            requireNonNull(nodes.named(nodes.get(wave.drained()).name()))
+                                    .id(),
+                            false);
                 }
             }
         });

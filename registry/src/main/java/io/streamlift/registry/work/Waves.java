@@ -80,6 +80,13 @@ public final class Waves {
         return all.get(id);
     }
 
+    /** Whether a drain of the node with this name has begun and not ended, under any of the ids that the name has had. */
+    public boolean isDraining(String name) {
+        return active().stream()
+                .anyMatch(wave -> wave.kind == Kind.DRAIN
+                        && name.equals(wave.spec().selection().node()));
+    }
+
     public @Nullable Wave withToken(UUID token) {
         return all.values().stream()
                 .filter(wave -> wave.token.equals(token))

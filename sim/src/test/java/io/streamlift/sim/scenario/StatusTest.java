@@ -6,14 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.Readiness;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.RestartSafety;
 import io.streamlift.sim.cluster.Backup;
+import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Wire;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -169,6 +172,25 @@ class StatusTest {
         a.disk().recover();
 
         cluster.runUntil(() -> cluster.registry().status().isHealthy());
+    }
+
+    @Test
+    void aNodeWhoseDiskIsReplacedDuringItsDrainIsEmptyWhenTheDrainIsDone() {
+        List<SimStream> streams = replicated(50);
+        cluster.addNode("d", Hardware.ordinary("zone", 1)).start();
+        cluster.runUntil(cluster.node("d")::isServing);
+        var started =
+                (RegistryReply.Wave) cluster.registry().administer(new AdminRequest.Drain(new UUID(1, 1), "a", 0));
+        long drain = started.status().id();
+        cluster.registry().administer(new AdminRequest.PauseWave(drain));
+        a.wipeDisk();
+        a.start();
+        cluster.runUntil(a::isServing);
+
+        cluster.registry().administer(new AdminRequest.ResumeWave(drain));
+        cluster.runUntil(() -> cluster.wave(drain).hasEnded());
+
+        assertThat(streams).noneMatch(stream -> stream.record().lists(a.id()));
     }
 
     private List<SimStream> replicated(int count) {
