@@ -9,6 +9,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Events that were both damaged and gone blocked their stream](damaged-and-gone.md)
 - [A change that had taken effect was answered "deleted"](deleted-after-effect.md)
 - [A conditional deletion took appends that were acknowledged after its check](deletion-takes-later-appends.md)
+- [A drain was done, and the drained node held streams](drained-node-refilled.md)
 - [With TLS, no peer could connect](early-frames-decrypted-twice.md)
 - [gRPC's "stream exists" was checked, and then the write was unconditional](exists-checked-before-the-write.md)
 - [Expired events were shown from above damaged history](expired-above-damage.md)

@@ -52,6 +52,23 @@ with the niceness, and to 33 with the client's change; those are single restarts
   It would have to be made for each build and JDK, and was dropped.
 - *Lowering the compiler's priority had been tried, and had failed.* That was [on one core](../collectors.md), where a busy loop leaves nothing over. A lone core is therefore left alone.
 
+## The health check, a second time
+
+Seeds 63 and 65 with `--extended` failed RECOVERY in the same way at 484dc1f, both 27 s after `kill_everything` had been healed. A script outside the run then asked each node's `/healthz` three times a second, during
+`faults run --seed 65 --extended --rate 2000 --minutes 2.5 --episodes kill_everything` on machines of 8 cores.
+
+| | restarts | answers slower than 1 s | slowest | short runs that failed RECOVERY |
+|---|---|---|---|---|
+| gRPC served on the thread that answers `/healthz` | 5 | 54 | 5.3 s | 1 of 2 |
+| gRPC on threads of its own (908d971) | 6 | 8 | 1.8 s | 0 of 2 |
+| **Only health checks stay on the accepting thread** | 7 | 6 | 2.0 s | 0 of 3 |
+
+The fourth fix above had moved HTTP's work off that thread, and gRPC, which came later, ran on it. I took the remaining slow answers for HTTP's own reading and writing, and that was wrong: the last row is no better than the one before it.
+It was kept because it also holds under a flood of HTTP requests, which these runs do not have.
+
+What remains comes 9 to 17 s after a node serves. The kernel showed the thread asleep in `shmem_fallocate`, with the loops and most other threads beside it. ZGC was growing the heap from 512 to about 750 MiB, a page at a time under one
+lock, and fresh memory cost up to 3 ms a megabyte on these machines. So [fresh pages](../collectors.md#fresh-pages-on-many-cores) stop a whole node for up to 2 s when its first load is heavy. That is not fixed.
+
 ## What is left
 
 - "Healthy" said nothing of a backlog, and seed 22 later failed again. [It does now](../statuses.md#backlog).

@@ -183,11 +183,15 @@ class StatusTest {
                 (RegistryReply.Wave) cluster.registry().administer(new AdminRequest.Drain(new UUID(1, 1), "a", 0));
         long drain = started.status().id();
         cluster.registry().administer(new AdminRequest.PauseWave(drain));
+        // The new disk is the only other place for the streams.
+        cluster.node("d").stop();
         a.wipeDisk();
         a.start();
         cluster.runUntil(a::isServing);
 
         cluster.registry().administer(new AdminRequest.ResumeWave(drain));
+        cluster.runFor(ofSeconds(20));
+        cluster.node("d").start();
         cluster.runUntil(() -> cluster.wave(drain).hasEnded());
 
         assertThat(streams).noneMatch(stream -> stream.record().lists(a.id()));
