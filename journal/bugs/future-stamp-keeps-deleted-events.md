@@ -15,4 +15,10 @@ every replica would have kept it on disk for 145 days. A deleted event stays unt
 
 Only the search for ids does this. A maximum age still waits for the next event, since a slow clock must not expire young events. `ClocksTest` has both sides.
 
+**The first version of this fix broke P6 in three ways**, each of which stored a retry of a deleted append twice. A review reproduced them in `ClocksTest`.
+
+- The clock was read only every 50 ms, so a step that stamped an event and was undone before the next reading went unnoticed. Stamps now count as readings. That also mends the same step in the other direction.
+- A node that restarted after the step back knew nothing of it. A start now counts as a step back.
+- A leader may stamp 30 s ahead of its own clock, which may be 30 s ahead of a follower's. So a stamp counts as old only if it is more than 60 s ahead.
+
 **What it taught.** A check that touches every stream before it looks can mend the fault that it is looking for.

@@ -105,7 +105,7 @@ final class Appends {
             // If an earlier ballot wrote this call, its bytes may still be in a log, and must not change there.
             EventBlock stamped =
                     call.isWritten() ? EventBlock.decode(events.bytes().clone()) : events;
-            stamped.stamp(shard.host.wallMillis(), known.latestTimeMillis());
+            stamped.stamp(shard.steadyClock.stampMillis(), known.latestTimeMillis());
             known.add(end, stamped, shard.nowMillis() + Limits.ID_MEMORY_MILLIS);
             call.markWritten();
             written.add(new Written(call, end, end + events.count(), events.sizeBytes()));

@@ -13,13 +13,13 @@ public final class SteadyClock {
     /** How far the system's clock was ahead of the monotonic one, at a time on the monotonic one. */
     private record Reading(long offsetMillis, long atMillis) {}
 
-    /** A smaller change may be no more than a pause between the readings of the two clocks. */
-    private static final long SMALLEST_STEP_MILLIS = 100;
-
     private final Host host;
 
     /** A sliding minimum: the readings that no later one has undercut, oldest and lowest first. */
     private final ArrayDeque<Reading> readings = new ArrayDeque<>();
+
+    /** The first reading counts as a step back, since nothing is known of the clock before this process started. */
+    private long lastWallMillis = Long.MAX_VALUE;
 
     private long steppedBackMillis = Long.MIN_VALUE;
 
@@ -27,13 +27,15 @@ public final class SteadyClock {
         this.host = host;
     }
 
-    /** Reads the system's clock. A step that is undone between two ticks goes unnoticed. */
+    /** Reads the system's clock. A step that is undone between two ticks goes unnoticed, unless it stamped something. */
     public void tick() {
         long now = monotonicMillis();
-        long offset = host.wallMillis() - now;
-        if (isStepBack(offset)) {
+        long wall = host.wallMillis();
+        if (wall < lastWallMillis) {
             steppedBackMillis = now;
         }
+        lastWallMillis = wall;
+        long offset = wall - now;
         while (!readings.isEmpty() && readings.getLast().offsetMillis() >= offset) {
             readings.removeLast();
         }
@@ -50,14 +52,19 @@ public final class SteadyClock {
                 : Math.min(wall, monotonicMillis() + readings.getFirst().offsetMillis());
     }
 
-    /** Whether something that this process stamped within {@link Limits#ID_MEMORY_MILLIS} may now lie in the future. */
-    public boolean hasSteppedBack() {
-        long now = monotonicMillis();
-        return steppedBackMillis >= now - Limits.ID_MEMORY_MILLIS || isStepBack(host.wallMillis() - now);
+    /** Reads the system's clock for an event's stamp. */
+    public long stampMillis() {
+        long wall = host.wallMillis();
+        if (wall < lastWallMillis) {
+            tick();
+        }
+        lastWallMillis = wall;
+        return wall;
     }
 
-    private boolean isStepBack(long offsetMillis) {
-        return !readings.isEmpty() && offsetMillis < readings.getLast().offsetMillis() - SMALLEST_STEP_MILLIS;
+    /** Whether something that this node stamped within {@link Limits#ID_MEMORY_MILLIS} may now lie in the future. */
+    public boolean hasSteppedBack() {
+        return steppedBackMillis >= monotonicMillis() - Limits.ID_MEMORY_MILLIS || host.wallMillis() < lastWallMillis;
     }
 
     private long monotonicMillis() {

@@ -51,7 +51,8 @@ public final class TimeSearch {
         this.replica = replica;
         this.log = replica.log();
         this.sinceMillis = sinceMillis;
-        this.futureMillis = shard.host.wallMillis() + Limits.MAX_CLOCK_SKEW_MILLIS;
+        // A good stamp may be ahead of its leader's clock by the allowed skew, and that clock ahead of this one.
+        this.futureMillis = shard.host.wallMillis() + (futureIsOld ? 2 : 1) * Limits.MAX_CLOCK_SKEW_MILLIS;
         this.futureIsOld = futureIsOld;
         this.done = done;
         end = log.committed().position();

@@ -25,6 +25,9 @@ final class Excuses {
     /** Ids whose disk may lack what it confirmed. Only these may be retired. */
     private final Set<Integer> harmed = new HashSet<>();
 
+    /** The replicas that an id had when its disk was first harmed. */
+    private final Set<Replica> heldWhenHarmed = new HashSet<>();
+
     private final Set<Integer> damaged = new HashSet<>();
     private final Set<Replica> unreadable = new HashSet<>();
     /** Replicas that a harmed disk holds less of than it did, and where they now end, until that disk boots. */
@@ -36,13 +39,17 @@ final class Excuses {
 
     /** The id's disk is wiped, or the operator has given it up. */
     void diskLost(int node) {
-        harmed.add(node);
+        if (harmed.add(node)) {
+            cluster.streams().stream()
+                    .filter(stream -> stream.record().lists(node))
+                    .forEach(stream -> heldWhenHarmed.add(new Replica(node, stream.name())));
+        }
     }
 
     /** Carries out a harm that the node may survive under its id, and notes what it took away. */
     void harm(SimNode machine, boolean isDamage, Runnable harm) {
         int node = machine.id();
-        harmed.add(node);
+        diskLost(node);
         if (isDamage) {
             damaged.add(node);
         }
@@ -153,20 +160,36 @@ final class Excuses {
     void clusterIsWhole() {
         harmed.removeIf(
                 node -> !damaged.contains(node) && !cluster.registry().view().isRetired(node));
+        heldWhenHarmed.removeIf(replica -> !isHarmed(replica.node));
     }
 
     boolean isHarmed(int node) {
         return harmed.contains(node);
     }
 
-    /** Whether this disk and another of one quorum are both gone, as when a stream is created just as both are lost. */
+    /**
+     * Whether retiring this id loses a stream's second disk, and does so only to streams that were placed on disks that
+     * were already gone. A stream that was there before should have been protected by the status that allowed the loss.
+     */
     boolean hasLostASecondDisk(int node) {
-        return isHarmed(node)
-                && cluster.streams().stream()
-                        .map(stream -> stream.record().quorum())
-                        .anyMatch(quorum -> quorum.contains(node)
-                                && quorum.majority(id -> id != node)
-                                && !quorum.majority(id -> !isHarmed(id)));
+        List<SimStream> doomed = cluster.streams().stream()
+                .filter(stream -> wouldLoseSecondDisk(stream, node))
+                .toList();
+        return isHarmed(node) && !doomed.isEmpty() && doomed.stream().noneMatch(this::wasOnALostDisk);
+    }
+
+    private boolean wouldLoseSecondDisk(SimStream stream, int node) {
+        NodeList quorum = stream.record().quorum();
+        return quorum.contains(node)
+                && !stream.isLost()
+                && quorum.majority(id -> id != node)
+                && !quorum.majority(
+                        id -> id != node && !cluster.registry().view().isRetired(id));
+    }
+
+    private boolean wasOnALostDisk(SimStream stream) {
+        return stream.record().quorum().stream()
+                .anyMatch(id -> heldWhenHarmed.contains(new Replica(id, stream.name())));
     }
 
     boolean mayFindDamage(SimNode machine) {

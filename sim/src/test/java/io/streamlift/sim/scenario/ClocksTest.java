@@ -15,6 +15,8 @@ import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a wrong clock, and its correction, may and may not do to retries (P6) and to a maximum age. */
 class ClocksTest {
@@ -98,6 +100,55 @@ class ClocksTest {
         cluster.await(stream.send(payment));
 
         assertThat(stream.inspectOn("a").committedEnd()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, -1})
+    void aStepThatIsUndoneBetweenTwoTicksDoesNotMakeARunningNodeForgetIds(int hours) {
+        stream.appendAndAwaitAck("first");
+        cluster.runFor(ofMinutes(3));
+        Append payment = stream.prepare(Request.ANY_POSITION, LARGE);
+        a.skewClock(ofHours(hours));
+        cluster.await(stream.send(payment));
+        a.skewClock(Duration.ZERO);
+        stream.retainAndAwait(new RetentionChange(Request.END, null, false));
+        cluster.runFor(ofSeconds(100));
+        cluster.await(stream.send(payment));
+
+        assertThat(stream.inspectOn("a").committedEnd()).isEqualTo(2);
+    }
+
+    @Test
+    void aRestartAfterAllClocksSteppedBackTogetherDoesNotForgetIds() {
+        Append payment = stream.prepare(Request.ANY_POSITION, LARGE);
+        cluster.await(stream.send(payment));
+        stream.retainAndAwait(new RetentionChange(Request.END, null, false));
+        a.kill();
+        cluster.nodes().forEach(node -> node.skewClock(ofHours(-1)));
+        a.start();
+        cluster.runFor(ofSeconds(100));
+        cluster.await(stream.send(payment));
+
+        assertThat(stream.inspectOn("a").committedEnd()).isEqualTo(1);
+    }
+
+    @Test
+    void aStampThatALeaderTookOverFromAnEarlierEventIsNotFromTheFuture() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        cluster.runFor(ofMinutes(3));
+        a.skewClock(ofSeconds(58));
+        stream.appendAndAwaitAck("first");
+        a.skewClock(ofSeconds(29));
+        Append payment = stream.prepare(Request.ANY_POSITION, LARGE);
+        cluster.await(stream.send(payment));
+        stream.retainAndAwait(new RetentionChange(Request.END, null, false));
+        assertThat(stream.inspectOn("a").leading()).isTrue();
+        cluster.runFor(ofSeconds(60));
+        a.kill();
+        cluster.await(stream.send(payment));
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(stream.inspectOn("b").committedEnd()).isEqualTo(2);
     }
 
     @Test
