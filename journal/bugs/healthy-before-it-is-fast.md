@@ -64,7 +64,7 @@ Seeds 63 and 65 with `--extended` failed RECOVERY in the same way at 484dc1f, bo
 | **Only health checks stay on the accepting thread** | 7 | 6 | 2.0 s | 0 of 3 |
 
 The fourth fix above had moved HTTP's work off that thread, and gRPC, which came later, ran on it. I took the remaining slow answers for HTTP's own reading and writing, and that was wrong: the last row is no better than the one before it.
-It was kept because it also holds under a flood of HTTP requests, which these runs do not have.
+It was kept because it also holds under a flood of HTTP requests, which these runs do not have. A secured run (seed 438) then failed in the same way, so TLS handshakes were moved off that thread too.
 
 What remains comes 9 to 17 s after a node serves. The kernel showed the thread asleep in `shmem_fallocate`, with the loops and most other threads beside it. ZGC was growing the heap from 512 to about 750 MiB, a page at a time under one
 lock, and fresh memory cost up to 3 ms a megabyte on these machines. So [fresh pages](../collectors.md#fresh-pages-on-many-cores) stop a whole node for up to 2 s when its first load is heavy. That is not fixed.

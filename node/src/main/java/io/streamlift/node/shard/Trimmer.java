@@ -104,7 +104,9 @@ public final class Trimmer {
                 replica -> trim(replica, now, replica.record().equals(confirmed.get(replica.stream())), next));
     }
 
-    private void trim(Replica replica, long now, boolean confirmed, Runnable done) {
+    private void trim(Replica replica, long begunMillis, boolean confirmed, Runnable done) {
+        // The clock may have stepped back since the batch began.
+        long now = Math.min(begunMillis, shard.steadyClock.millis());
         StreamLog log = replica.log();
         Retention retention = replica.record().retention();
         long end = log.committed().position();

@@ -21,6 +21,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.streamlift.protocol.budget.Budget;
 import java.net.InetSocketAddress;
 import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
@@ -30,6 +32,10 @@ public final class HttpPort implements AutoCloseable {
     private static final int MAX_HEADERS = 100;
 
     private final EventLoopGroup threads;
+
+    /** A restarted node gets hundreds of handshakes at once, which must not hold up its open connections. */
+    private final ExecutorService handshakes;
+
     private final Channel listener;
 
     /**
@@ -45,6 +51,8 @@ public final class HttpPort implements AutoCloseable {
             BiConsumer<ChannelPipeline, Budget.Share> serve) {
         threads = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
+        // Its threads start only when they are needed, and its queue is bounded by the connections.
+        handshakes = Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory("http-handshake", true));
         ChannelFuture bound = new ServerBootstrap()
                 .group(threads)
                 .channel(NioServerSocketChannel.class)
@@ -55,7 +63,8 @@ public final class HttpPort implements AutoCloseable {
                         Budget.Share slot = connections.open(() -> disconnect(channel));
                         var _ = channel.closeFuture().addListener(_ -> slot.close());
                         slot.hold(1);
-                        tls.ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
+                        tls.ifPresent(
+                                context -> channel.pipeline().addLast(context.newHandler(channel.alloc(), handshakes)));
                         serve.accept(channel.pipeline(), slot);
                     }
                 })
@@ -93,6 +102,7 @@ public final class HttpPort implements AutoCloseable {
     @Override
     public void close() {
         threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        handshakes.shutdownNow();
     }
 
     private static final class LimitedHeaders implements HttpHeadersFactory {
