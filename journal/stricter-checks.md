@@ -49,7 +49,7 @@ Seeds 2,000,001 to 2,100,000 were the first large run with wrong clocks and an o
 
 | seeds | the mistake | now |
 |---|---|---|
-| 2008844 | A leader whose clock was 40 minutes slow stamped an event 0.4 ms after the registry had dropped it from the record, and before it had heard so. The retry was stored twice. P6 needs the clocks to agree, but the check had stopped counting that clock. | A dropped leader's clock counts at the instants when it sends events. The limit in guarantees.md now names this case. Loading the ids of uncommitted events whatever their stamps would have passed this seed, but not one in which the retry comes a moment later. |
+| 2008844 | A leader whose clock was 40 minutes slow stamped an event 0.4 ms after the registry had dropped it from the record, and before it had heard so. The retry was stored twice. P6 needs the clocks to agree, but the check had stopped counting that clock. | A dropped leader's clock counts at the instants when it sends events. Seed 2292380, among 200,000 more, showed that the stream must then not count as having had a single process either. The limit in guarantees.md now names this case. Loading the ids of uncommitted events whatever their stamps would have passed this seed, but not one in which the retry comes a moment later. |
 | 2056179, 2065206, 2098552 | With two fast clocks at once, the check remembered only the faster. A stamp that is two minutes ahead holds space back for two minutes more, and one that is hours ahead does not. | Each fast clock has its own period. |
 | 2072266 | The cluster was declared at rest although the registry had marked a node down for a cut that had just ended, while the copies were being compared. | Rest requires healthy nodes after the comparison too. The deadline is the same. |
 | 2085954 | A stream was created on two nodes just after both had lost their disks. The registry rightly refused the second node's start, and the simulated operator never acted on the refusal. | It runs `node retire --force`, as the refusal says, and only if every stream that this loses was placed on those disks after they had gone. Any other refusal still fails the seed. |

@@ -103,7 +103,7 @@ final class Excuses {
             int leader = replicate.ballot().node();
             if (!nodes.contains(leader) && replicate.piece().runs().stream().anyMatch(Excuses::hasEvents)) {
                 noteClocks(stream, IntStream.concat(nodes.stream(), IntStream.of(leader)));
-                noteClocks(stream);
+                nodesChanged(stream);
             }
         }
     }
