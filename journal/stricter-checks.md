@@ -54,6 +54,8 @@ Seeds 2,000,001 to 2,100,000 were the first large run with wrong clocks and an o
 | 2072266 | The cluster was declared at rest although the registry had marked a node down for a cut that had just ended, while the copies were being compared. | Rest requires healthy nodes after the comparison too. The deadline is the same. |
 | 2085954 | A stream was created on two nodes just after both had lost their disks. The registry rightly refused the second node's start, and the simulated operator never acted on the refusal. | It runs `node retire --force`, as the refusal says, and only if every stream that this loses was placed on those disks after they had gone. Any other refusal still fails the seed. |
 
+A fifth came in seed 3094480. The operator wiped a disk 4 ms after it had asked to join. The registry gave that directory an id, and later retired it, and the check knew of no harm to that id. It now remembers which directories were wiped.
+
 ## Checks that a review made strict again
 
 | check | what had been relaxed | now |

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
@@ -28,6 +29,7 @@ final class Excuses {
     /** The replicas that an id had when its disk was first harmed. */
     private final Set<Replica> heldWhenHarmed = new HashSet<>();
 
+    private final Set<UUID> wipedDirectories = new HashSet<>();
     private final Set<Integer> damaged = new HashSet<>();
     private final Set<Replica> unreadable = new HashSet<>();
     /** Replicas that a harmed disk holds less of than it did, and where they now end, until that disk boots. */
@@ -43,6 +45,17 @@ final class Excuses {
             cluster.streams().stream()
                     .filter(stream -> stream.record().lists(node))
                     .forEach(stream -> heldWhenHarmed.add(new Replica(node, stream.name())));
+        }
+    }
+
+    void directoryWiped(UUID token) {
+        wipedDirectories.add(token);
+    }
+
+    /** A directory can be given its id after it has been wiped, since its request was still on its way. */
+    void admitted(UUID token, int node) {
+        if (wipedDirectories.contains(token)) {
+            diskLost(node);
         }
     }
 

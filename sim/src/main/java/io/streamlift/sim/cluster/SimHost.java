@@ -5,6 +5,7 @@ import static io.streamlift.protocol.Invariants.check;
 import io.streamlift.node.host.Host;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.sim.world.SimProcess;
@@ -76,6 +77,9 @@ final class SimHost implements Host {
     @Override
     public void ask(RegistryRequest request, Consumer<RegistryReply> reply) {
         Narrator.registry(world, machine, request, null);
+        if (request instanceof NodeRequest.Boot boot) {
+            machine.directory = boot.token();
+        }
         Question question = new Question(request, reply);
         loop.schedule(REGISTRY_PATIENCE_MILLIS, () -> question.answer(new RegistryReply.Unavailable("timed out")));
         SimRegistry registry = cluster.registry();

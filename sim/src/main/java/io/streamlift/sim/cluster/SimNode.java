@@ -9,6 +9,7 @@ import io.streamlift.storage.memory.MemoryDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,10 @@ public final class SimNode implements CopyHolder {
 
     /** As in a local cluster, unless a scenario has given the machine a volume to mount. */
     boolean replacesLostDisk = true;
+
+    /** The token of the data directory that last asked the registry to start. */
+    @Nullable
+    UUID directory;
 
     private final World world;
     private final String name;
@@ -170,6 +175,9 @@ public final class SimNode implements CopyHolder {
         crash();
         world.note(this, "gets an empty disk");
         cluster.excuses().diskLost(id);
+        if (directory != null) {
+            cluster.excuses().directoryWiped(directory);
+        }
         disk.replaceWith(new MemoryDisk());
     }
 

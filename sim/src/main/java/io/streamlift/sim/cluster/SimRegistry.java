@@ -221,6 +221,7 @@ public final class SimRegistry {
     private void observe(RegistryRequest request, RegistryReply reply) {
         if (request instanceof NodeRequest.Boot boot && reply instanceof RegistryReply.Booted booted) {
             cluster.node(boot.name()).wasGivenId(booted.node());
+            cluster.excuses().admitted(boot.token(), booted.node());
             cluster.statuses().heardFrom(cluster.node(boot.name()));
             if (witnesses.admitted(booted.node(), booted.boot(), boot.position())) {
                 cluster.excuses().booted(booted.node());
