@@ -26,7 +26,7 @@ final class Excuses {
     /** Ids whose disk may lack what it confirmed. Only these may be retired. */
     private final Set<Integer> harmed = new HashSet<>();
 
-    /** The replicas that an id had when its disk was first harmed. */
+    /** The replicas that an id had when its disk was harmed. */
     private final Set<Replica> heldWhenHarmed = new HashSet<>();
 
     private final Set<UUID> wipedDirectories = new HashSet<>();
@@ -41,11 +41,10 @@ final class Excuses {
 
     /** The id's disk is wiped, or the operator has given it up. */
     void diskLost(int node) {
-        if (harmed.add(node)) {
-            cluster.streams().stream()
-                    .filter(stream -> stream.record().lists(node))
-                    .forEach(stream -> heldWhenHarmed.add(new Replica(node, stream.name())));
-        }
+        harmed.add(node);
+        cluster.streams().stream()
+                .filter(stream -> stream.record().lists(node))
+                .forEach(stream -> heldWhenHarmed.add(new Replica(node, stream.name())));
     }
 
     void directoryWiped(UUID token) {
@@ -53,7 +52,7 @@ final class Excuses {
     }
 
     /** A directory can be given its id after it has been wiped, since its request was still on its way. */
-    void admitted(UUID token, int node) {
+    void joined(UUID token, int node) {
         if (wipedDirectories.contains(token)) {
             diskLost(node);
         }

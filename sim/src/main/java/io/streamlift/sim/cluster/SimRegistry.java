@@ -221,7 +221,9 @@ public final class SimRegistry {
     private void observe(RegistryRequest request, RegistryReply reply) {
         if (request instanceof NodeRequest.Boot boot && reply instanceof RegistryReply.Booted booted) {
             cluster.node(boot.name()).wasGivenId(booted.node());
-            cluster.excuses().admitted(boot.token(), booted.node());
+            if (boot.lastBoot() == 0) {
+                cluster.excuses().joined(boot.token(), booted.node());
+            }
             cluster.statuses().heardFrom(cluster.node(boot.name()));
             if (witnesses.admitted(booted.node(), booted.boot(), boot.position())) {
                 cluster.excuses().booted(booted.node());
