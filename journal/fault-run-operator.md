@@ -75,10 +75,12 @@ Some disks are still destroyed, up to 8% of the streams, since "a lost stream st
 
 A run of 30 minutes used to play about 120 episodes and harm about 20 disks. It now plays about 64, since the operator's episodes are longer and
 "healthy" comes later. So the deck now holds each loss of a disk four times, which gives about 20 in one pass. The price is that every other episode is
-played once in half an hour, where it used to be played five times. No long run has been made with that last deck.
+played once in half an hour, where it used to be played five times. With that deck, seed 301 left 4.3% of its streams not read back.
 
 ## My own mistakes
 
 - The timing of tails failed a secured run on the tail of a token that the run had revoked on purpose. Only the load's own clients are timed now.
 - The check of an operator's wave asked for 1,000 records one after another, which kept a node down for 30 s, past the grace period. Repair had then
   emptied it before the survey began. The records are now asked for at once.
+- Seed 451, with true power loss, failed because the run's own reader of server-sent events waited for ever for the headers of a machine that had lost power. It had an idle timeout only for the body.
+  It now applies the same timeout to the headers, and only against other machines. What it checks is unchanged. Someone who had not written the change reviewed it, and the seed then passed.
