@@ -1,17 +1,20 @@
 package io.streamlift.system;
 
 import static io.streamlift.system.TestCluster.eventually;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.Events;
 import io.streamlift.local.LocalProcess;
 import io.streamlift.protocol.stream.Event;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A stream at factor 1 is lost when its node's disk is set aside. An operator can bring back what that disk holds. */
@@ -94,6 +97,51 @@ class SalvageTest {
 
             assertThat(contents(cluster, List.of("s"))).hasSize(1).isEqualTo(present);
             assertThat(node.dataDir().resolve("registry-members")).isNotEmptyFile();
+        }
+    }
+
+    @Test
+    void aCopyWithAHoleIsRecoveredOnlyInTheWayThatTheOperatorChooses() throws Exception {
+        try (TestCluster cluster = new TestCluster("salvage-damage", 1)) {
+            LocalProcess node = cluster.local.process("node-1");
+            for (String stream : List.of("events", "positions")) {
+                for (String filler : List.of("first ", "second", "third ")) {
+                    cluster.blocking.append(stream, List.of(Events.json("big", '"' + filler.repeat(50_000) + '"')));
+                }
+            }
+            // A start seals everything.
+            node.stop();
+            node.start();
+            node.stop();
+            replaceInFiles(node.dataDir(), "secondsecond", "rottenrotten");
+            Files.writeString(node.dataDir().resolve("node/identity"), "rot");
+            node.start();
+            eventually("both are lost", () -> cluster.status().lost() == 2);
+            String options = " --accept-data-loss --from-dir " + node.dataDir().resolve("set-aside-1");
+
+            cluster.cli("stream recover events" + options).failedSaying("see --on-damage");
+            cluster.cli("stream recover events --on-damage keep_events" + options)
+                    .succeeded();
+            cluster.cli("stream recover positions --on-damage keep_positions" + options)
+                    .succeeded();
+
+            assertThat(cluster.readAll("events")).hasSize(1);
+            assertThat(cluster.readAll("positions")).isEmpty();
+            assertThat(cluster.blocking.append("events", 1, TestCluster.oneEvent()))
+                    .isInstanceOf(AppendResult.Appended.class);
+            assertThat(cluster.blocking.append("positions", 3, TestCluster.oneEvent()))
+                    .isInstanceOf(AppendResult.Appended.class);
+        }
+    }
+
+    private static void replaceInFiles(Path directory, String text, String replacement) throws IOException {
+        try (Stream<Path> files = Files.walk(directory)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                String bytes = Files.readString(file, ISO_8859_1);
+                if (bytes.contains(text)) {
+                    Files.writeString(file, bytes.replace(text, replacement), ISO_8859_1);
+                }
+            }
         }
     }
 

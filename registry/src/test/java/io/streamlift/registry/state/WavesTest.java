@@ -61,6 +61,18 @@ class WavesTest {
     }
 
     @Test
+    void onlySoManyUpgradesMayBeStartedWhileAnOlderOneRuns() {
+        scene.createAtHome("a", 1);
+        scene.startWave(to("a", 3));
+        for (int i = 1; i < 256; i++) {
+            scene.ask(new AdminRequest.CancelWave(scene.startWave(to("p" + i, 3))));
+        }
+
+        assertThat(scene.rejection(new AdminRequest.StartWave(scene.token(), to("more", 3))))
+                .contains("too many waves");
+    }
+
+    @Test
     void wavesCannotBeStartedAndCancelledFasterThanTheyAreForgotten() {
         String node = scene.view().nodes().getFirst().name();
         for (int i = 0; i < 1_400; i++) {

@@ -10,6 +10,7 @@ import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimClient;
@@ -67,6 +68,23 @@ class OverloadTest {
         // The disk is as slow as it was.
         stream.appendAndAwaitAck("after");
         cluster.healAndVerify();
+    }
+
+    @Test
+    void moreSalvagedPartsThanMayWaitForTheRegistry() {
+        cluster.registry().lagBy(ofMillis(700));
+        StreamName unknown = StreamName.of("unknown");
+        EventBlock part = EventBlock.of(
+                stream.prepare(Request.ANY_POSITION, "x".repeat(1_000_000)).events());
+        byte[] rank = stream.inspectOn("a").rank();
+
+        flood(12, id -> List.of(new Request.Restore(id, unknown, 1, rank, 0, part)));
+
+        assertThat(flooded)
+                .filteredOn(answer -> ((Response.Failure) answer).code() == ErrorCode.REFUSED)
+                .extracting(Response::id)
+                .as("those beyond the nine that make 8 MiB")
+                .containsExactly(10L, 11L, 12L);
     }
 
     @Test
