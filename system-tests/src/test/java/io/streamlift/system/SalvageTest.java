@@ -83,11 +83,11 @@ class SalvageTest {
         try (TestCluster cluster = new TestCluster("salvage-twice", 1)) {
             LocalProcess node = cluster.local.process("node-1");
             cluster.appendToEach(List.of("s", "s", "s"));
-            setAside(cluster, node);
+            setAside(cluster, node, 1);
             cluster.cli("stream recover s --empty-on node-1 --accept-data-loss").succeeded();
             cluster.appendToEach(List.of("s"));
             List<String> present = contents(cluster, List.of("s"));
-            setAside(cluster, node);
+            setAside(cluster, node, 1);
 
             String fromFirst = "stream recover s --accept-data-loss --from-dir "
                     + node.dataDir().resolve("set-aside-1");
@@ -97,6 +97,28 @@ class SalvageTest {
 
             assertThat(contents(cluster, List.of("s"))).hasSize(1).isEqualTo(present);
             assertThat(node.dataDir().resolve("registry-members")).isNotEmptyFile();
+        }
+    }
+
+    @Test
+    void streamsThatKeptNoEventCanBeRecoveredAgainFromTheirHeirsDisk() throws Exception {
+        try (TestCluster cluster = new TestCluster("salvage-empty", 1)) {
+            LocalProcess node = cluster.local.process("node-1");
+            cluster.appendToEach(List.of("emptied", "emptied", "deleted"));
+            cluster.client.retention("emptied").delete().join();
+            cluster.client.retention("deleted").deleteForGood().join();
+
+            for (String directory : List.of("set-aside-1", "set-aside-2")) {
+                setAside(cluster, node, 2);
+                cluster.cli("stream recover --all --accept-data-loss --from-dir "
+                                + node.dataDir().resolve(directory))
+                        .succeeded();
+            }
+
+            assertThat(cluster.blocking.append("emptied", 2, TestCluster.oneEvent()))
+                    .isInstanceOf(AppendResult.Appended.class);
+            assertThat(cluster.blocking.append("deleted", TestCluster.oneEvent()))
+                    .isInstanceOf(AppendResult.Deleted.class);
         }
     }
 
@@ -146,11 +168,11 @@ class SalvageTest {
     }
 
     /** Damages the identity of the only node, so that it sets its disk aside and joins as a new node. */
-    private static void setAside(TestCluster cluster, LocalProcess node) throws Exception {
+    private static void setAside(TestCluster cluster, LocalProcess node, int streams) throws Exception {
         node.kill();
         Files.writeString(node.dataDir().resolve("node/identity"), "rot");
         node.start();
-        eventually("the stream is lost", () -> cluster.status().lost() == 1);
+        eventually("its streams are lost", () -> cluster.status().lost() == streams);
     }
 
     private static List<String> contents(TestCluster cluster, List<String> streams) {

@@ -4,10 +4,12 @@ import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
 import io.streamlift.client.BlockingClient;
+import io.streamlift.client.StreamliftException;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.log.RecoveryPlan;
 import io.streamlift.node.log.RecoveryPlan.Copy;
 import io.streamlift.node.log.Salvage;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
@@ -21,6 +23,7 @@ import io.streamlift.server.inspect.ReplicaReport;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -233,10 +236,11 @@ final class RecoverCommand implements Callable<Integer> {
                 restore(session, stream, plan, heir);
             }
         }
+        List<String> notes = new ArrayList<>();
         if (accepted) {
             session.ask(plan.request(stream.stream(), node), RegistryReply.Records.class);
+            awaitLeader(session, stream).ifPresent(notes::add);
         }
-        List<String> notes = new ArrayList<>();
         if (holder instanceof InDirectory(OldDirectory directory)) {
             notes.add("from " + directory.path());
         }
@@ -250,6 +254,22 @@ final class RecoverCommand implements Callable<Integer> {
                             : "its best copy is damaged, so its last events may not be those that were acknowledged");
         }
         return new Recovery(stream.stream().toString(), accepted, node, plan.end(), String.join("; ", notes), replicas);
+    }
+
+    /**
+     * Has the new owner elect itself, which writes the recovery to its log. Until then a stream that kept no event leaves
+     * nothing on that disk for a second recovery to find. Returns the reason if the stream does not serve.
+     */
+    private static Optional<String> awaitLeader(Session session, StreamEntry stream) {
+        try {
+            BlockingClient.await(
+                    session.client().retention(stream.stream().toString()).get());
+        } catch (StreamliftException e) {
+            if (e.code() != ErrorCode.DELETED && e.code() != ErrorCode.NO_SUCH_STREAM) {
+                return Optional.of("it does not serve yet, so keep its old copies: " + e.getMessage());
+            }
+        }
+        return Optional.empty();
     }
 
     /** Gives the heir the events to keep. If there are none, it must still drop what an earlier attempt left there. */
