@@ -109,6 +109,7 @@ final class RecoverCommand implements Callable<Integer> {
     private record InDirectory(OldDirectory directory) implements Holder {}
 
     private final List<OldDirectory> directories = new ArrayList<>();
+    private volatile boolean allServe = true;
 
     @Override
     public Integer call() {
@@ -120,7 +121,8 @@ final class RecoverCommand implements Callable<Integer> {
             for (Path path : paths) {
                 directories.add(new OldDirectory(path, status.cluster(), output::warn));
             }
-            return (name == null ? recoverAll(session, status) : recoverOne(session, status, name)) ? 0 : 1;
+            boolean recovered = name == null ? recoverAll(session, status) : recoverOne(session, status, name);
+            return recovered && allServe ? 0 : 1;
         } finally {
             directories.forEach(OldDirectory::close);
         }
@@ -239,7 +241,10 @@ final class RecoverCommand implements Callable<Integer> {
         List<String> notes = new ArrayList<>();
         if (accepted) {
             session.ask(plan.request(stream.stream(), node), RegistryReply.Records.class);
-            awaitLeader(session, stream).ifPresent(notes::add);
+            awaitLeader(session, stream).ifPresent(reason -> {
+                notes.add(reason);
+                allServe = false;
+            });
         }
         if (holder instanceof InDirectory(OldDirectory directory)) {
             notes.add("from " + directory.path());
