@@ -285,13 +285,15 @@ paths:
     get:
       operationId: health
       tags: [operations]
-      summary: Whether this node serves.
+      summary: Whether this node serves, and whether it is fit to lead streams.
       security: []
+      parameters:
+        - { name: require, in: query, description: Answer 503 unless the node is fit., schema: { const: fit } }
       responses:
         "200":
           description: It does.
-          content: { application/json: { schema: { type: object, properties: { status: { const: serving } } } } }
-        "503": { $ref: "#/components/responses/Error", description: It is starting or stopping. }
+          content: { application/json: { schema: { type: object, properties: { status: { const: serving }, fitness: { enum: [fit, busy, slow] } } } } }
+        "503": { $ref: "#/components/responses/Error", description: "It is starting or stopping, or is not fit though that was required." }
 
   /metrics:
     get:

@@ -14,7 +14,8 @@ import java.util.List;
  * @param connectionsPerNode also the number of I/O threads: each serves its share of the streams over its own
  *     connections
  * @param maxBytesInFlight the bound on requests that have no answer yet, each counted as its events plus 256 bytes
- * @param subscriptionWindowBytes how much each subscription may be sent ahead of its listener
+ * @param subscriptionWindowBytes the most that each subscription may be sent ahead of its listener; a window
+ *     starts at 128 KiB or less, and grows only while the stream fills it and the listener keeps up
  * @param maxReadBytes a read stops short of its limit once it holds this much
  * @param maxRoutes how many streams that are not led by their slot's home to remember, at 12 bytes each
  * @param credentials for a secured cluster
@@ -43,10 +44,10 @@ public record ClientOptions(
         require(maxRoutes > 0, "the number of routes must be positive");
     }
 
-    /** A deadline of 30 s, one connection to a node, 256 MiB in flight, 128 KiB windows and 64 MiB reads. */
+    /** A deadline of 30 s, one connection to a node, 256 MiB in flight, windows of up to 2 MiB and 64 MiB reads. */
     public static ClientOptions of(List<String> seeds) {
         return new ClientOptions(
-                seeds, Duration.ofSeconds(30), 1, 256 << 20, 128 << 10, 64 << 20, 1 << 23, Credentials.NONE);
+                seeds, Duration.ofSeconds(30), 1, 256 << 20, 2 << 20, 64 << 20, 1 << 23, Credentials.NONE);
     }
 
     public static ClientOptions of(String... seeds) {

@@ -56,10 +56,13 @@ final class Lane {
             String reason = "the client has reached its bound of " + capacityBytes + " bytes in flight";
             complete(result, new Response.Failure(0, ErrorCode.REFUSED, reason), meaning);
         } else {
-            loop.execute(core -> operation.start(core, leftMillis, answer -> {
-                room.release(bytes);
-                complete(result, answer, meaning);
-            }));
+            loop.execute(core -> {
+                core.setPatient(mayWait);
+                operation.start(core, leftMillis, answer -> {
+                    room.release(bytes);
+                    complete(result, answer, meaning);
+                });
+            });
         }
         return result;
     }

@@ -231,7 +231,7 @@ public final class StreamliftClient implements AutoCloseable {
 
     /**
      * This client, with the same connections, but holding the calling thread back at
-     * {@link ClientOptions#maxBytesInFlight} instead of refusing at once. Suits a bulk load.
+     * {@link ClientOptions#maxBytesInFlight} instead of refusing at once, and waiting its turn at an overloaded node. Suits a bulk load.
      */
     public StreamliftClient waitingForRoom() {
         return new StreamliftClient(lanes, options, true);

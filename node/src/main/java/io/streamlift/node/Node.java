@@ -3,7 +3,9 @@ package io.streamlift.node;
 import io.streamlift.node.agent.Agent;
 import io.streamlift.node.agent.Shards;
 import io.streamlift.node.agent.Startup;
+import io.streamlift.node.batch.LoadMonitor;
 import io.streamlift.node.batch.Membership;
+import io.streamlift.node.batch.NodeLoad;
 import io.streamlift.node.host.ClientLink;
 import io.streamlift.node.host.Host;
 import io.streamlift.node.host.NodeSettings;
@@ -47,7 +49,7 @@ public final class Node {
     private final Listener listener;
     private final NodeStats stats;
     private volatile @Nullable Running running;
-    private volatile boolean warmingUp;
+
     private boolean stopping;
 
     /** {@code tokens} gives a value that has never been given before, anywhere. */
@@ -83,6 +85,7 @@ public final class Node {
     private void serve(RegistryReply.Booted booted, Identity identity, long journalPosition) {
         long memoryBytes = settings.memoryBytes() / hosts.size();
         IdBudget idBudget = new IdBudget(settings.memoryBytes());
+        List<LoadMonitor> monitors = hosts.stream().map(_ -> new LoadMonitor()).toList();
         List<Shard> all = new ArrayList<>();
         for (Host host : hosts) {
             int index = all.size();
@@ -94,12 +97,13 @@ public final class Node {
                     index,
                     journalPosition,
                     memoryBytes,
-                    idBudget);
+                    idBudget,
+                    new NodeLoad(monitors));
             booted.shunned().stream().forEach(peer -> context.peers.setShunned(peer, true));
             all.add(new Shard(context, memoryBytes / 5));
         }
         Shards shards = new Shards(all);
-        Agent agent = new Agent(shards, storage, stats, identity, booted, () -> warmingUp, listener::failed);
+        Agent agent = new Agent(shards, storage, stats, identity, booted, listener::failed);
         shards.tell(Shard::start);
         running = new Running(shards, agent);
         agent.start();
@@ -157,11 +161,6 @@ public final class Node {
                 now.agent().stop(done);
             }
         });
-    }
-
-    /** While its process is warming up, the node serves but does not report itself ready. */
-    public void setWarmingUp(boolean warmingUp) {
-        this.warmingUp = warmingUp;
     }
 
     public NodeStats stats() {

@@ -37,6 +37,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,12 +50,17 @@ import org.slf4j.LoggerFactory;
 public final class NodeServer {
     private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
     private static final long STOP_SECONDS = 30;
+
+    /** What an HTTP or gRPC tail holds counts against its port's memory, so its window does not grow. */
+    private static final int TAIL_WINDOW_BYTES = 128 << 10;
+
     private static final long PROOF_PATIENCE_MILLIS = 30_000;
     private static final long PROOF_CHECK_MILLIS = 500;
 
     private final NodeOptions options;
     private final DiskStorage storage;
     private final Loop acceptor = new Loop("acceptor");
+    private final MachineLoad machine = new MachineLoad();
     private final List<Loop> loops;
     private final RegistryLink registry;
     private final Gate gate;
@@ -80,7 +86,7 @@ public final class NodeServer {
                 2 + options.loops(),
                 volume -> faults.map(switched -> switched.wrap(volume)).orElse(volume),
                 failure -> Halt.now("storage failed; check the disk under " + options.dataDir(), failure));
-        MachineLoad machine = new MachineLoad();
+
         acceptor.repeat(MachineLoad.MEASURE_MILLIS, machine::measure);
         loops = IntStream.range(0, options.loops())
                 .mapToObj(index -> new Loop("shard-" + index, machine::excessShare))
@@ -128,22 +134,26 @@ public final class NodeServer {
     }
 
     /**
-     * Runs the task on a thread of its own, and keeps the node from reporting itself ready until it ends. It shares
-     * processors with the node, so it begins once the node has compared its replicas with its peers'. A dead peer may
-     * put that off for good, so it waits at most {@link #PROOF_PATIENCE_MILLIS} after the node serves.
+     * Runs the task on a thread of its own, once the node has compared its replicas with its peers'. A dead peer may put
+     * that off for good, so it waits at most {@link #PROOF_PATIENCE_MILLIS} after the node serves. The task must often
+     * run what it is given, which waits for as long as clients need the processors.
      */
-    public void warmUp(Runnable task) {
-        node.setWarmingUp(true);
+    public void warmUp(Consumer<Runnable> task) {
+        SpareTime spareTime = new SpareTime(this::requestsServed, machine::idleCores);
         Thread thread = Thread.ofPlatform().name("warm-up").daemon().unstarted(() -> {
             try {
-                task.run();
+                task.accept(spareTime::await);
             } catch (RuntimeException | AssertionError e) {
                 LOG.warn("The warm-up failed. That is a bug, but costs this node only speed", e);
-            } finally {
-                node.setWarmingUp(false);
             }
         });
         var _ = serving.thenRun(() -> awaitProof(PROOF_PATIENCE_MILLIS, thread::start));
+    }
+
+    /** Batches count the work of a follower too. */
+    private long requestsServed() {
+        Map<String, Long> stats = node.stats().snapshot();
+        return stats.getOrDefault("journal_batches_total", 0L) + stats.getOrDefault("reads_total", 0L);
     }
 
     private void awaitProof(long leftMillis, Runnable task) {
@@ -187,6 +197,7 @@ public final class NodeServer {
             ownClient = StreamliftClient.connect(ClientOptions.of(host.getHostAddress() + ":" + bound.getPort())
                     // Callers that hang up leave their appends here, where the ports' budgets no longer count them.
                     .withMaxBytesInFlight(Math.clamp(Runtime.getRuntime().maxMemory() / 4, 32 << 20, 256 << 20))
+                    .withSubscriptionWindowBytes(TAIL_WINDOW_BYTES)
                     .withCredentials(options.tls() == null ? Credentials.NONE : Credentials.of(options.tls())));
         }
         return ownClient;

@@ -4,6 +4,7 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One operation, over all its attempts. Until it is done it is in exactly one place: on a {@link Link}, pausing
@@ -20,6 +21,15 @@ abstract class Call {
     long queuedMillis;
     long sentMillis;
     long sentTick;
+
+    @Nullable
+    SendQueue sentFrom;
+
+    /** Whether it has waited out an outage or a refusal, and so draws on the retry budget. */
+    boolean hasWaited;
+
+    /** Whether its caller would rather wait than be told of overload. */
+    boolean patient = true;
 
     /** Attempts in a row that came to nothing. */
     int setbacks;
@@ -56,7 +66,12 @@ abstract class Call {
         return false;
     }
 
-    /** The room that an attempt takes in a {@link SendWindow}. */
+    /** Whether it may be refused, unsent, to keep a queue short. One that is in doubt could only be called "unknown". */
+    final boolean isSheddable() {
+        return !patient && !(inDoubt && hasEffect());
+    }
+
+    /** The room that an attempt takes in a node's window. */
     int weight() {
         return 1;
     }

@@ -26,6 +26,7 @@ public final class ClientCore {
 
     private final Transport transport;
     private final Dispatcher dispatcher;
+    private boolean patient;
 
     /**
      * Starts to look for the cluster at the first {@link #poll}.
@@ -45,7 +46,9 @@ public final class ClientCore {
      */
     public void append(StreamName stream, long expected, EventBlock events, long timeoutMillis, Consumer<Response> to) {
         long now = transport.nowMillis();
-        dispatcher.dispatch(new AppendCall(stream, expected, events, deadline(now, timeoutMillis), to), now);
+        Call call = new AppendCall(stream, expected, events, deadline(now, timeoutMillis), to);
+        call.patient = patient;
+        dispatcher.dispatch(call, now);
     }
 
     /**
@@ -61,7 +64,9 @@ public final class ClientCore {
             int maxBytes,
             long timeoutMillis,
             Consumer<Response> to) {
-        dispatcher.dispatch(new ReadCall(stream, from, limit, backward, maxBytes, deadline(timeoutMillis), to));
+        Call call = new ReadCall(stream, from, limit, backward, maxBytes, deadline(timeoutMillis), to);
+        call.patient = patient;
+        dispatcher.dispatch(call);
     }
 
     /** Answers {@code Retained} once the change is in force, {@code WrongPosition}, or {@code Failure}. */
@@ -73,7 +78,7 @@ public final class ClientCore {
     /**
      * Answers {@code Subscribed} once, then deliveries with no gap or overlap, and {@code Failure} if the tail ends.
      * Where events have gone before they could be delivered, another {@code Subscribed} says where it goes on.
-     * Deliveries stop while {@code windowBytes} of them have not been passed to {@link Tail#consumed}.
+     * Deliveries stop while a window of them, at most {@code windowBytes}, has not been passed to {@link Tail#consumed}.
      *
      * @param create see {@link Request.Subscribe}
      * @param timeoutMillis how long the tail may be without a node that serves it, each time
@@ -118,6 +123,11 @@ public final class ClientCore {
      */
     public void administer(AdminRequest request, long timeoutMillis, Consumer<Response> to) {
         dispatcher.dispatch(new AdminCall(request, deadline(timeoutMillis), to));
+    }
+
+    /** Whether the appends and reads that are started from now on wait their turn under overload, instead of being refused. */
+    public void setPatient(boolean patient) {
+        this.patient = patient;
     }
 
     /** The newest view that has come by, or null if none has yet. */

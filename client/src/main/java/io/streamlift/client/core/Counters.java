@@ -15,9 +15,9 @@ final class Counters {
         MISSED_DEADLINES,
         BROKEN_CONNECTIONS,
         SILENT_NODES,
-        /** Times that the client cut down what it sends to a node. */
-        OVERLOADED_NODES,
-        /** Calls that were refused because they had waited too long for their turn at such a node. */
+        /** Calls that were taken to another node because theirs was slow, and had no room for them. */
+        DIVERTED_CALLS,
+        /** Calls that were refused because they had waited too long for room in a node's window. */
         SHED_CALLS,
         /** Deliveries that did not start where the last one ended. Any is a bug in a node. */
         MISPLACED_DELIVERIES

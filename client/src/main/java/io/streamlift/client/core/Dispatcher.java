@@ -76,7 +76,7 @@ final class Dispatcher {
     }
 
     /** Takes the matching calls out first, so that their callbacks cannot change the collection under us. */
-    static <C extends Call> List<C> removeAll(Collection<C> calls, Predicate<Call> test) {
+    static <C extends Call> List<C> removeAll(Collection<C> calls, Predicate<? super C> test) {
         List<C> removed = new ArrayList<>();
         calls.removeIf(call -> test.test(call) && removed.add(call));
         return removed;
@@ -110,6 +110,7 @@ final class Dispatcher {
         }
         int node = held ? NodeList.NOBODY : choose(call);
         if (node == NodeList.NOBODY) {
+            call.hasWaited |= links.view() != null && !holdingOff;
             parked.add(call);
         } else {
             links.to(node).submit(call, nowMillis);
@@ -139,6 +140,14 @@ final class Dispatcher {
         counters.count(Counters.Of.UNANSWERED_ATTEMPTS);
         passOver(call, node);
         pause(call, links.nameOf(node) + " did not answer", true);
+    }
+
+    /** The call has not been sent to this node, which is slow. If no other can serve it, it comes back as a retry. */
+    void divert(StreamCall call, int node) {
+        counters.count(Counters.Of.DIVERTED_CALLS);
+        call.hasWaited = true;
+        Router.passOver(call, node);
+        retry(call, links.nameOf(node) + " is slow");
     }
 
     /** Tries again: at once the first times, since the next node is usually the right one. */
@@ -258,6 +267,7 @@ final class Dispatcher {
 
     private void resume(Pause pause) {
         if (pause.rationed() && pause.call() instanceof StreamCall call) {
+            call.hasWaited = true;
             rations.enqueue(call, router.groupOf(call));
         } else {
             dispatch(pause.call());
@@ -335,6 +345,9 @@ final class Dispatcher {
         int known = requireNonNull(links.view()).nodes().size();
         if (redirect.leader() > known || !redirect.record().quorum().all(node -> node <= known)) {
             refreshView(from);
+        }
+        if (redirect.leader() != from && redirect.record().quorum().contains(from)) {
+            links.heardOfByPeer(redirect.leader());
         }
         boolean onward = router.follow(call, from, redirect);
         noteAvailability(call);

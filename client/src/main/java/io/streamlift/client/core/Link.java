@@ -1,29 +1,41 @@
 package io.streamlift.client.core;
 
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.wire.Hello;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The connection to one node, the calls and tails on it, and the one judgement of whether that node is alive.
  *
  * <p>Transitions: closed to connecting, when there is something to send or a probe is due; connecting to open, on an
- * accepting greeting; either back to closed, on a break or on silence. Apart from those the node is <em>down</em>
- * from a break or a silence until the next greeting, and is given no calls meanwhile.
+ * accepting greeting; open to <em>suspect</em>, on a short silence, and back on any answer; any of them to closed, on a
+ * break or a long silence. The node is <em>down</em> from a break or a silence until it is next heard, and is given no
+ * calls meanwhile.
+ *
+ * <p>A suspect node may only be slow. So its calls look elsewhere, but the socket stays, with the tails that no other
+ * node could serve, and an append that it acknowledges late still counts.
  *
  * <p>Silence is counted in ticks, not read from the clock: a client that was itself paused sees one tick, and does
  * not blame every node at once.
  */
 final class Link {
-    private static final int TICKS_TO_GIVE_UP = Dispatcher.ticks(700);
+    private static final int TICKS_TO_SUSPECT = Dispatcher.ticks(700);
+    private static final int TICKS_TO_CLOSE = Dispatcher.ticks(10_000);
+
+    /** By now the node's peers would have missed it too, if the silence were the node's and not this connection's. */
+    private static final int TICKS_TO_BLAME_THE_CONNECTION = Dispatcher.ticks(2_000);
+
     private static final int TICKS_TO_CONNECT = Dispatcher.ticks(5_000);
     private static final int TICKS_TO_PING_FOR_CALLS = Dispatcher.ticks(100);
     private static final int TICKS_TO_PING_FOR_TAILS = Dispatcher.ticks(500);
@@ -33,14 +45,26 @@ final class Link {
 
     private static final int MAX_TICKS_BETWEEN_PROBES = Dispatcher.ticks(500);
 
-    final int node;
+    /** New calls are shed once their queue has not been shorter than this for a whole second, as in CoDel. */
+    private static final long SHORT_WAIT_MILLIS = 10;
 
+    private static final long STANDING_MILLIS = 1_000;
+    private static final long SHED_AFTER_MILLIS = 100;
+    private static final Response.Window FIRST_WINDOW = new Response.Window(Response.Window.LEAST, false);
+
+    final int node;
     private final Links links;
     private final Dispatcher dispatcher;
     private final Map<Long, Call> sent = new LinkedHashMap<>();
     private final Map<Long, Tail> tails = new LinkedHashMap<>();
-    private final Queue<Call> unsent = new ArrayDeque<>();
-    private final SendWindow window = new SendWindow();
+
+    /** The appends that were out when the node became suspect, by the ids of those attempts. */
+    private final Map<Long, Call> abandoned = new LinkedHashMap<>();
+
+    private final List<SendQueue> queues =
+            Stream.of(SendQueue.Kind.values()).map(SendQueue::new).toList();
+    private final Queue<Call> newCalls = queues.get(SendQueue.Kind.NEW.ordinal()).waiting;
+    private Response.Window window = FIRST_WINDOW;
     private List<Request> outbox = new ArrayList<>();
 
     private @Nullable Connection connection;
@@ -48,8 +72,8 @@ final class Link {
     private boolean down;
     private boolean flushDue;
 
-    /** Whether the last flush left calls behind for want of room. */
-    private boolean heldBack;
+    /** When the last flush left no new call that had waited for long. */
+    private long queueWasShortMillis;
 
     private long lastId;
 
@@ -58,7 +82,6 @@ final class Link {
     private boolean pinged;
     private boolean usedSincePing;
     private int probeGapTicks;
-    private int ticksSinceSweep;
 
     Link(int node, boolean down, Links links, Dispatcher dispatcher) {
         this.node = node;
@@ -78,7 +101,7 @@ final class Link {
     /** The call becomes an attempt only when it is flushed. Until then it is certain not to have been stored. */
     void submit(Call call, long nowMillis) {
         call.queuedMillis = nowMillis;
-        unsent.add(call);
+        queues.get(SendQueue.Kind.of(call).ordinal()).waiting.add(call);
         requestFlush();
     }
 
@@ -94,6 +117,13 @@ final class Link {
         probeGapTicks = 0;
     }
 
+    /** A peer of the node says that it leads a stream. TCP may take seconds more to notice that a partition has healed. */
+    void heardOfByPeer() {
+        if (open && down && silentTicks >= TICKS_TO_BLAME_THE_CONNECTION) {
+            giveUp("its peers hear it, and this connection does not");
+        }
+    }
+
     void keep(long id, Tail tail) {
         tails.put(id, tail);
     }
@@ -105,7 +135,7 @@ final class Link {
 
     void flush(long nowMillis) {
         flushDue = false;
-        if (connection == null && !unsent.isEmpty()) {
+        if (connection == null && hasUnsent()) {
             connect();
         }
         if (!open || connection == null) {
@@ -114,20 +144,24 @@ final class Link {
         List<Request> requests = outbox;
         List<Call> late = new ArrayList<>(0);
         outbox = new ArrayList<>();
-        while (!unsent.isEmpty() && window.hasRoom()) {
-            Call call = unsent.remove();
-            if (nowMillis >= call.deadlineMillis) {
-                // Sending it after a pause of this process could outlast the node's memory of ids.
-                late.add(call);
-            } else if (!call.isDone()) {
-                call.sentMillis = nowMillis;
-                sent.put(++lastId, call);
-                window.sent(call);
-                requests.add(call.attempt(this, lastId));
-                usedSincePing = true;
+        for (SendQueue queue : queues) {
+            while (queue.maySend(window.requests())) {
+                Call call = queue.waiting.remove();
+                if (nowMillis >= call.deadlineMillis) {
+                    // Sending it after a pause of this process could outlast the node's memory of ids.
+                    late.add(call);
+                } else if (!call.isDone()) {
+                    call.sentMillis = nowMillis;
+                    sent.put(++lastId, call);
+                    queue.sent(call);
+                    requests.add(call.attempt(this, lastId));
+                    usedSincePing = true;
+                }
             }
         }
-        heldBack = !unsent.isEmpty();
+        if (newCalls.isEmpty() || nowMillis - newCalls.element().queuedMillis < SHORT_WAIT_MILLIS) {
+            queueWasShortMillis = nowMillis;
+        }
         if (!requests.isEmpty()) {
             connection.channel.send(requests);
         }
@@ -137,6 +171,7 @@ final class Link {
     void tick(long nowMillis) {
         silentTicks++;
         ticksSincePing++;
+        queues.forEach(SendQueue::tick);
         if (open) {
             watch();
             shed(nowMillis);
@@ -147,18 +182,16 @@ final class Link {
             }
         } else if (silentTicks >= TICKS_TO_CONNECT) {
             giveUp("no answer to the greeting");
-        } else if (silentTicks >= TICKS_TO_GIVE_UP && !down) {
+        } else if (silentTicks >= TICKS_TO_SUSPECT && !down) {
             // The calls look elsewhere, but the attempt goes on: a node that is merely slow must be reachable.
-            down = true;
-            dispatcher.counters().count(Counters.Of.SILENT_NODES);
-            evict(links.nameOf(node) + " has not answered the greeting");
+            suspect(" has not answered the greeting");
         }
         expire(nowMillis);
     }
 
     /** Closes the connection, thinks the node down, and sends everything elsewhere. */
     void giveUp(String reason) {
-        down = true;
+        setDown(true);
         cut(links.nameOf(node) + ": " + reason);
     }
 
@@ -172,23 +205,67 @@ final class Link {
         pinged = false;
         silentTicks = 0;
         outbox.clear();
-        evict(reason);
+        abandoned.clear();
+        window = FIRST_WINDOW;
+        queues.forEach(SendQueue::forgetAttempts);
+        evict(reason, tail -> true);
     }
 
-    private void evict(String reason) {
+    private void suspect(String silence) {
+        setDown(true);
+        dispatcher.counters().count(Counters.Of.SILENT_NODES);
+        sent.forEach((id, call) -> {
+            if (call instanceof AppendCall) {
+                abandoned.put(id, call);
+            }
+        });
+        evict(links.nameOf(node) + silence, Tail::mayBeServedElsewhere);
+    }
+
+    private void heard() {
+        if (down) {
+            dispatcher.nodeReturning();
+            setDown(false);
+        }
+        queueWasShortMillis = dispatcher.nowMillis();
+        requestFlush();
+        dispatcher.unpark();
+    }
+
+    private void setDown(boolean isDown) {
+        if (down != isDown) {
+            down = isDown;
+            links.nodeLostOrFound();
+        }
+    }
+
+    /** Hands back every call, and the open tails that pass the test. */
+    private void evict(String reason, Predicate<Tail> leaves) {
         List<Call> evicted = new ArrayList<>(sent.values());
         evicted.forEach(call -> call.inDoubt = true);
-        evicted.addAll(unsent);
-        for (Tail tail : tails.values()) {
+        sent.clear();
+        evicted.addAll(takeUnsent());
+        for (Tail tail : Dispatcher.removeAll(tails.values(), leaves)) {
             tail.interrupted(dispatcher.earliestSendMillis());
             evicted.add(tail);
         }
-        sent.clear();
-        window.clear();
-        unsent.clear();
-        tails.clear();
-        evicted.forEach(call -> call.detached(false));
+        evicted.forEach(call -> call.detached(open));
         evicted.forEach(call -> dispatcher.retry(call, reason));
+    }
+
+    private List<Call> takeUnsent() {
+        List<Call> calls = new ArrayList<>();
+        queues.forEach(queue -> calls.addAll(Dispatcher.removeAll(queue.waiting, call -> true)));
+        return calls;
+    }
+
+    private boolean hasUnsent() {
+        for (SendQueue queue : queues) {
+            if (!queue.waiting.isEmpty()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void connect() {
@@ -198,9 +275,11 @@ final class Link {
 
     private void watch() {
         if (pinged) {
-            if (Math.min(silentTicks, ticksSincePing) >= TICKS_TO_GIVE_UP) {
-                dispatcher.counters().count(Counters.Of.SILENT_NODES);
+            int unansweredTicks = Math.min(silentTicks, ticksSincePing);
+            if (unansweredTicks >= TICKS_TO_CLOSE) {
                 giveUp("no answer to a ping");
+            } else if (unansweredTicks >= TICKS_TO_SUSPECT && !down) {
+                suspect(" has not answered a ping");
             }
         } else if ((!sent.isEmpty() && Math.min(silentTicks, ticksSincePing) >= TICKS_TO_PING_FOR_CALLS)
                 || (!tails.isEmpty() && silentTicks >= TICKS_TO_PING_FOR_TAILS)
@@ -213,44 +292,47 @@ final class Link {
     }
 
     /**
-     * Refuses the calls that have waited for longer than they have left. If the queue could grow until the deadline,
-     * each call would be sent just too late, and the node's work on all of them would be wasted.
+     * Keeps the queue of new calls short. A node that says it is slow loses them to the other members. Otherwise a queue
+     * that stands is overload, unless an outage explains it, and those who can be told so at once are refused. Any call is
+     * refused once it has waited for longer than it has left, or else each would be sent just too late.
      */
     private void shed(long nowMillis) {
-        if (window.tick()) {
-            dispatcher.counters().count(Counters.Of.OVERLOADED_NODES);
-        }
-        while (open && !unsent.isEmpty() && hasWaitedHalfItsTime(unsent.element(), nowMillis)) {
-            dispatcher.counters().count(Counters.Of.SHED_CALLS);
-            unsent.remove().fail(ErrorCode.REFUSED, links.nameOf(node) + " is overloaded");
+        boolean heldBack = nowMillis - queueWasShortMillis > SHED_AFTER_MILLIS;
+        boolean overloaded = nowMillis - queueWasShortMillis > STANDING_MILLIS && !links.isRecovering(nowMillis);
+        while (open && heldBack && !newCalls.isEmpty()) {
+            Call call = newCalls.element();
+            long waitedMillis = nowMillis - call.queuedMillis;
+            if (waitedMillis > SHED_AFTER_MILLIS && window.slow() && call instanceof StreamCall about) {
+                newCalls.remove();
+                dispatcher.divert(about, node);
+            } else if ((waitedMillis > SHED_AFTER_MILLIS && overloaded && call.isSheddable())
+                    || waitedMillis > call.deadlineMillis - nowMillis) {
+                dispatcher.counters().count(Counters.Of.SHED_CALLS);
+                newCalls.remove().fail(ErrorCode.REFUSED, links.nameOf(node) + " is overloaded");
+            } else {
+                break;
+            }
         }
         flushIfWaiting();
     }
 
-    private boolean hasWaitedHalfItsTime(Call call, long nowMillis) {
-        return heldBack && nowMillis - call.queuedMillis > call.deadlineMillis - nowMillis;
-    }
-
     private void flushIfWaiting() {
-        if (open && !unsent.isEmpty()) {
+        if (open && hasUnsent()) {
             requestFlush();
         }
     }
 
     /** One pass over what is in flight stands in for a timer for each request. */
     private void expire(long nowMillis) {
-        if (sent.isEmpty() && unsent.isEmpty()) {
+        if (sent.isEmpty() && !hasUnsent() && abandoned.isEmpty()) {
             return;
         }
+        abandoned.values().removeIf(Call::isDone);
         List<Call> unanswered = Dispatcher.removeAll(
                 sent.values(),
                 call -> nowMillis >= Math.min(call.deadlineMillis, call.sentMillis + call.patienceMillis()));
-        List<Call> late = List.of();
-        // A queue of a million is not walked at every tick. Its head is looked at by shed().
-        if (++ticksSinceSweep > unsent.size() / SendWindow.MOST) {
-            ticksSinceSweep = 0;
-            late = Dispatcher.removeAll(unsent, call -> nowMillis >= call.deadlineMillis);
-        }
+        List<Call> late = new ArrayList<>(0);
+        queues.forEach(queue -> late.addAll(queue.sweep(call -> nowMillis >= call.deadlineMillis)));
         for (Call call : unanswered) {
             call.inDoubt = true;
             call.detached(true);
@@ -266,7 +348,11 @@ final class Link {
         }
     }
 
-    private void take(Response response, long nowMillis) {
+    private void take(Response response) {
+        if (response instanceof Response.Window granted) {
+            window = new Response.Window(Math.max(Response.Window.LEAST, granted.requests()), granted.slow());
+            return;
+        }
         if (response instanceof Response.Pong pong) {
             pinged = false;
             dispatcher.heardOfView(pong.viewVersion(), node);
@@ -282,11 +368,17 @@ final class Link {
         if (call == null) {
             call = tails.get(id);
         } else {
-            window.answered(call, response, nowMillis);
+            requireNonNull(call.sentFrom).answered(call);
         }
-        // With neither, it answers an attempt that was given up, and the one that replaced it will be answered too.
         if (call != null) {
             dispatcher.answered(call, response, this);
+            return;
+        }
+        // It answers an attempt that was given up. The one that replaced it will be answered too, but can say no
+        // better.
+        Call append = abandoned.remove(id);
+        if (append != null && response instanceof Response.Appended) {
+            append.finish(response);
         }
     }
 
@@ -300,31 +392,27 @@ final class Link {
                 return;
             }
             if (reply.denied()) {
-                Dispatcher.removeAll(unsent, call -> true)
-                        .forEach(call -> call.fail(ErrorCode.DENIED, reply.refusal()));
+                takeUnsent().forEach(call -> call.fail(ErrorCode.DENIED, reply.refusal()));
                 dispatcher.denied(reply.refusal());
             }
             if (!reply.accepted()) {
                 giveUp(reply.refusal());
                 return;
             }
-            if (down) {
-                dispatcher.nodeReturning();
-            }
             open = true;
-            down = false;
             silentTicks = 0;
             probeGapTicks = 0;
-            requestFlush();
-            dispatcher.unpark();
+            heard();
         }
 
         @Override
         public void received(List<Response> responses) {
             progressed();
-            long now = dispatcher.nowMillis();
+            if (isCurrent() && open && down) {
+                heard();
+            }
             for (int i = 0; i < responses.size() && isCurrent(); i++) {
-                take(responses.get(i), now);
+                take(responses.get(i));
             }
             flushIfWaiting();
         }

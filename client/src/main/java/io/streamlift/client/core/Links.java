@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster as this client sees it: the newest view, and a link to each node that it has had a use for. */
 final class Links {
+    /** For this long after a node is lost or found, a queue is taken for the backlog of that, and not for overload. */
+    private static final long RECOVERY_MILLIS = 30_000;
+
     private final Transport transport;
     private final Dispatcher dispatcher;
     private final List<Link> all = new ArrayList<>();
@@ -27,6 +30,7 @@ final class Links {
 
     private @Nullable Link[] byNode = new Link[0];
     private @Nullable ClusterView view;
+    private long recoveringUntilMillis = Long.MIN_VALUE;
 
     Links(Transport transport, Dispatcher dispatcher) {
         this.transport = transport;
@@ -112,6 +116,22 @@ final class Links {
     /** Has every node that is down looked for at the next tick, however long it has been away. */
     void probeSoon() {
         all.forEach(Link::probeSoon);
+    }
+
+    void nodeLostOrFound() {
+        recoveringUntilMillis = transport.nowMillis() + RECOVERY_MILLIS;
+    }
+
+    boolean isRecovering(long nowMillis) {
+        return nowMillis < recoveringUntilMillis;
+    }
+
+    /** See {@link Link#heardOfByPeer}. */
+    void heardOfByPeer(int node) {
+        Link link = existing(node);
+        if (link != null) {
+            link.heardOfByPeer();
+        }
     }
 
     boolean mayConnect(int node) {

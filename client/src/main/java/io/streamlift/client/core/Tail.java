@@ -19,9 +19,13 @@ public final class Tail extends StreamCall {
     /** A tail that is ended sooner than this after opening keeps its setbacks, so that flapping slows down. */
     private static final long STEADY_MILLIS = 1_000;
 
+    /** The window starts at this, and doubles while deliveries fill it and the caller keeps up, as TCP's does. */
+    private static final int FIRST_WINDOW_BYTES = 128 << 10;
+
     private final boolean create;
-    private final int windowBytes;
+    private final int mostWindowBytes;
     private final long timeoutMillis;
+    private int windowBytes;
     private long nextPosition;
     private boolean announced;
 
@@ -39,20 +43,24 @@ public final class Tail extends StreamCall {
             StreamName stream,
             long from,
             boolean create,
-            int windowBytes,
+            int mostWindowBytes,
             long deadlineMillis,
             long timeoutMillis,
             Consumer<Response> caller) {
         super(stream, deadlineMillis, caller);
         this.nextPosition = from;
         this.create = create;
-        this.windowBytes = windowBytes;
+        this.mostWindowBytes = mostWindowBytes;
+        this.windowBytes = Math.min(mostWindowBytes, FIRST_WINDOW_BYTES);
         this.timeoutMillis = timeoutMillis;
     }
 
     /** Says that the caller is done with that many bytes of delivered events, which makes room for more. */
     public void consumed(int bytes) {
         heldBytes -= bytes;
+        if (heldBytes == 0 && bytes >= windowBytes / 4) {
+            windowBytes = (int) Math.min(mostWindowBytes, 2L * windowBytes);
+        }
         grantCredit();
     }
 
@@ -82,6 +90,12 @@ public final class Tail extends StreamCall {
             detached(true);
             dispatcher.retryAfterPause(this, "a node did not continue the tail at " + nextPosition);
         }
+    }
+
+    /** Whether its stream has, or may by now have, a majority without the node that serves it. */
+    boolean mayBeServedElsewhere() {
+        int factor = route.quorum().size();
+        return factor == 0 || factor >= 3 || !route.next().isEmpty();
     }
 
     /** If the tail was open, the time to find it another node starts now. */

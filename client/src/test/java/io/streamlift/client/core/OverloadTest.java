@@ -67,7 +67,7 @@ class OverloadTest {
         cluster.seen.clear();
         offer(5, 1_000);
 
-        assertThat(cluster.seen).filteredOn(seen -> seen.node() == 1).hasSizeBetween(1, 25 * SendWindow.LEAST);
+        assertThat(cluster.seen).filteredOn(seen -> seen.node() == 1).hasSizeBetween(1, 25 * Response.Window.LEAST);
     }
 
     @Test

@@ -60,6 +60,7 @@ final class ScriptedCluster implements Transport {
         UUID cluster = ID;
         boolean dead;
         boolean paused;
+        Response.Window window = new Response.Window(Response.Window.MOST, false);
         Function<Request, List<Response>> script = request -> List.of();
 
         void answers(Function<Request, Response> answer) {
@@ -86,6 +87,11 @@ final class ScriptedCluster implements Transport {
 
         void push(Response response) {
             wires.get(wires.size() - 1).deliver(List.of(response));
+        }
+
+        void grants(int requests, boolean slow) {
+            window = new Response.Window(requests, slow);
+            wires.forEach(wire -> wire.deliver(List.of(window)));
         }
 
         void kill() {
@@ -161,6 +167,7 @@ final class ScriptedCluster implements Transport {
             } else if (!node.paused) {
                 node.wires.add(wire);
                 inbound.greeted(hello.answer(node.cluster, node.id));
+                inbound.received(List.of(node.window));
             }
         });
         return wire;

@@ -21,18 +21,11 @@ import io.streamlift.storage.NodeStorage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Keeps a running node in touch with the registry: it sends heartbeats and acts on the answers. */
 public final class Agent {
     private static final long HEARTBEAT_MILLIS = 500;
-
-    /** A heartbeat passes through every event loop, so it is this late if requests wait unseen in front of any of them. */
-    private static final long LATE_MILLIS = HEARTBEAT_MILLIS + 400;
-
-    /** Clients release their queues in bursts, and after a start they have yet to, so one quiet heartbeat says little. */
-    private static final int QUIET_HEARTBEATS = 4;
 
     /** Saving the identity flushes on the loop, so the registry's position is saved only now and then. */
     private static final long SAVE_MILLIS = 600_000;
@@ -48,10 +41,10 @@ public final class Agent {
     private final Sweeper sweeper;
     private final Reaper reaper;
     private final ActivityMeter activity;
-    private final BooleanSupplier warmingUp;
+
     private final UUID token;
     private NodeHealth health = NodeHealth.UNKNOWN;
-    private int quietHeartbeats;
+
     private long sequence;
     private long journalPosition;
     private long registryPosition;
@@ -64,9 +57,7 @@ public final class Agent {
             NodeStats stats,
             Identity identity,
             RegistryReply.Booted booted,
-            BooleanSupplier warmingUp,
             Consumer<String> retired) {
-        this.warmingUp = warmingUp;
         this.shards = shards;
         this.home = shards.home();
         this.storage = storage;
@@ -160,7 +151,7 @@ public final class Agent {
         NodeHealth[] healths = new NodeHealth[shards.count()];
         shards.ask(
                 (shard, done) -> {
-                    healths[shard.context().index] = shard.health();
+                    healths[shard.context().index] = shard.auditor().health();
                     positions[shard.context().index] = shard.context().journal.durablePosition();
                     traffic[shard.context().index] = shard.context().meter.traffic();
                     done.run();
@@ -171,7 +162,8 @@ public final class Agent {
                     Witness disk = new Witness(home.self(), home.membership.boot(), journalPosition);
                     long viewVersion = home.membership.view().version();
                     Activity lately = activity.take(home.nowMillis());
-                    noteHealth(Arrays.stream(healths).reduce(NodeHealth::plus).orElseThrow(), lately);
+                    health = Arrays.stream(healths).reduce(NodeHealth::plus).orElseThrow();
+                    home.stats.set(Stat.UNPROVEN_REPLICAS, health.unprovenReplicas());
                     home.host.ask(
                             new NodeRequest.Heartbeat(
                                     disk,
@@ -193,13 +185,6 @@ public final class Agent {
                                 answered.accept(reply);
                             });
                 });
-    }
-
-    private void noteHealth(NodeHealth ofShards, Activity lately) {
-        boolean quiet = !ofShards.backlogged() && lately.millis() < LATE_MILLIS && !warmingUp.getAsBoolean();
-        quietHeartbeats = quiet ? Math.min(QUIET_HEARTBEATS, quietHeartbeats + 1) : 0;
-        health = ofShards.withBacklog(quietHeartbeats < QUIET_HEARTBEATS);
-        home.stats.set(Stat.UNPROVEN_REPLICAS, health.unprovenReplicas());
     }
 
     private void take(RegistryReply.Pulse pulse) {

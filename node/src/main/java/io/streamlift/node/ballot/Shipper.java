@@ -98,10 +98,12 @@ final class Shipper {
                 beginBacklog();
             }
             fetching = true;
-            if (sent.position() < backlogEnd && !term.members().isIndispensable(member.node)) {
-                shard.pacer.admitCopy(() -> fetch(true), sent.position() == 0, term.isUrgent(member.node));
-            } else {
+            if (sent.position() >= backlogEnd || term.members().isIndispensable(member.node)) {
                 fetch(false);
+            } else if (term.isUrgent(member.node)) {
+                shard.pacer.admitCopy(() -> fetch(true), sent.position() == 0, true);
+            } else {
+                shard.pacer.admitWaveCopy(member.node, pieceBytes(), () -> fetch(true), sent.position() == 0);
             }
         }
         if (sentRound < round) {
@@ -115,9 +117,7 @@ final class Shipper {
         }
         Point from = sent;
         // Charged before the read, or a burst of reads would all be admitted on the same budget.
-        int estimate = paced && from.position() < replica.log().memoryStart()
-                ? (int) Math.min(History.PIECE_BYTES, replica.state().copyBytes())
-                : 0;
+        int estimate = paced && from.position() < replica.log().memoryStart() ? pieceBytes() : 0;
         shard.pacer.charge(estimate);
         if (paced) {
             shard.strain.observeMove();
@@ -134,6 +134,10 @@ final class Shipper {
                 term.pumpSoon();
             }
         });
+    }
+
+    private int pieceBytes() {
+        return (int) Math.min(History.PIECE_BYTES, replica.state().copyBytes());
     }
 
     void probe() {

@@ -35,6 +35,7 @@ public final class Journal {
     private long durableBatches;
     private long durablePosition;
     private long flushingBytes;
+    private long worstWaitNanos;
 
     /** {@code flushTimes} is told how many nanoseconds each batch waited for the disk. */
     public Journal(Host host, ShardStorage storage, Turn turn, Stats stats, long position, LongConsumer flushTimes) {
@@ -96,7 +97,9 @@ public final class Journal {
         durableBatches++;
         durablePosition = position;
         flushingBytes -= batch.sizeBytes;
-        flushTimes.accept(host.nanoTime() - batch.submittedNanos);
+        long waitNanos = host.nanoTime() - batch.submittedNanos;
+        worstWaitNanos = Math.max(worstWaitNanos, waitNanos);
+        flushTimes.accept(waitNanos);
         batch.waiters.forEach(Runnable::run);
     }
 
@@ -110,6 +113,17 @@ public final class Journal {
     }
 
     public boolean isStalled() {
-        return !flushing.isEmpty() && host.nanoTime() - flushing.getFirst().submittedNanos > STALL_NANOS;
+        return waitNanos() > STALL_NANOS;
+    }
+
+    /** The longest that a batch has waited for the disk since this was last asked, or is waiting now. */
+    public long takeWorstWaitNanos() {
+        long worst = Math.max(worstWaitNanos, waitNanos());
+        worstWaitNanos = 0;
+        return worst;
+    }
+
+    private long waitNanos() {
+        return flushing.isEmpty() ? 0 : host.nanoTime() - flushing.getFirst().submittedNanos;
     }
 }

@@ -4,6 +4,9 @@ import io.streamlift.node.host.Host;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +36,22 @@ public final class Pacer {
     /** With this many copies waiting for their next piece, more moves would only wait too. */
     private static final int MAX_WAITING_COPIES = 256;
 
+    /** What a wave may spend on a slow node, for each shard that sends to it. It is more than nothing, so that the wave ends. */
+    private static final double TRICKLE_BYTES_PER_SECOND = 256 << 10;
+
+    private record Piece(int sizeBytes, Runnable step) {}
+
+    /** The copies that wait for one slow node. */
+    private static final class Trickle {
+        final Budget bytes = new Budget(START_BYTES, 0.1);
+        final ArrayDeque<Piece> pieces = new ArrayDeque<>();
+    }
+
     private final Host host;
     private final Turn turn;
     private final Stats stats;
+    private final IntPredicate isSlow;
+    private final Map<Integer, Trickle> trickles = new LinkedHashMap<>();
     private final Pace pace = new Pace();
     private final Budget bytes = new Budget(BURST_BYTES, BURST_SECONDS);
     private final Budget starts = new Budget(BURST_STARTS, BURST_SECONDS);
@@ -52,7 +68,9 @@ public final class Pacer {
     private boolean scheduled;
     private boolean limited;
 
-    public Pacer(Host host, Turn turn, Stats stats) {
+    /** {@code isSlow} says whether a copy to that node would burden a slow one, be it that or this. */
+    public Pacer(Host host, Turn turn, Stats stats, IntPredicate isSlow) {
+        this.isSlow = isSlow;
         this.host = host;
         this.turn = turn;
         this.stats = stats;
@@ -66,6 +84,26 @@ public final class Pacer {
      */
     public void admitCopy(Runnable step, boolean isFirst, boolean isUrgent) {
         admit(isUrgent ? urgentCopies : isFirst ? firstPieces : laterPieces, step);
+    }
+
+    /** As {@link #admitCopy}, for a wave's copy to that node, of about that many bytes. */
+    public void admitWaveCopy(int node, int sizeBytes, Runnable step, boolean isFirst) {
+        if (spares(node)) {
+            trickleTo(node).pieces.add(new Piece(sizeBytes, step));
+        } else {
+            admitCopy(step, isFirst, false);
+        }
+    }
+
+    /** Whether a wave may begin another move onto that node now. If so, that is counted. */
+    public boolean mayMoveOnto(int node) {
+        if (!spares(node)) {
+            return true;
+        }
+        Trickle trickle = trickleTo(node);
+        boolean room = trickle.bytes.isOpen() && trickle.pieces.isEmpty();
+        trickle.bytes.spend(room ? 4 * START_BYTES : 0);
+        return room;
     }
 
     /** Runs a step that sets off elections or rounds for one stream, when there is budget. */
@@ -98,7 +136,28 @@ public final class Pacer {
             stats.count(Stat.PACER_CUTS);
         }
         limited = false;
+        trickles.entrySet().removeIf(each -> !release(each.getKey(), each.getValue(), elapsedMillis));
         stats.set(Stat.COPY_BUDGET_BYTES_PER_SECOND, (long) bytesPerSecond());
+    }
+
+    private boolean spares(int node) {
+        return paced && isSlow.test(node);
+    }
+
+    private Trickle trickleTo(int node) {
+        return trickles.computeIfAbsent(node, _ -> new Trickle());
+    }
+
+    /** Passes on the pieces that are due, or all if the node is no longer spared. Returns whether it still is. */
+    private boolean release(int node, Trickle trickle, long elapsedMillis) {
+        boolean spared = spares(node);
+        trickle.bytes.refill(TRICKLE_BYTES_PER_SECOND, elapsedMillis * 1_000_000);
+        while (!trickle.pieces.isEmpty() && (!spared || trickle.bytes.isOpen())) {
+            Piece piece = trickle.pieces.remove();
+            trickle.bytes.spend(piece.sizeBytes());
+            admitCopy(piece.step(), false, false);
+        }
+        return spared;
     }
 
     private void admit(ArrayDeque<Runnable> queue, Runnable step) {

@@ -8,6 +8,7 @@ import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.RegistryReply.Probe;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -27,6 +28,10 @@ public final class Peers {
     private static final long PING_MILLIS = 150;
     private static final long DOWN_AFTER_MILLIS = 600;
     private static final long WATCH_MILLIS = 20_000;
+
+    /** A peer whose link has just come back is not trusted with streams, however fit it says that it is. */
+    private static final long STEADY_MILLIS = 2_000;
+
     private static final int FRAME_BYTES = 512 << 10;
     private static final long CONGESTED_BYTES = 8 << 20;
 
@@ -37,6 +42,7 @@ public final class Peers {
         boolean down;
         boolean everAnswered;
         boolean shunned;
+        Fitness fitness = Fitness.FIT;
         long watchedUntil;
         long pingedAt = -PING_MILLIS;
         long unansweredSince = -1;
@@ -56,6 +62,7 @@ public final class Peers {
     private final Turn turn;
     private final Stats stats;
     private final int shard;
+    private final NodeLoad load;
     private final Supplier<Sender> self;
     private final Map<Integer, Peer> byId = new LinkedHashMap<>();
     private final List<Peer> unflushed = new ArrayList<>();
@@ -68,7 +75,9 @@ public final class Peers {
     private long probedMillis;
     private boolean closed;
 
-    public Peers(Host host, Membership membership, Turn turn, Stats stats, int shard, Supplier<Sender> self) {
+    public Peers(
+            Host host, Membership membership, Turn turn, Stats stats, int shard, NodeLoad load, Supplier<Sender> self) {
+        this.load = load;
         this.host = host;
         this.membership = membership;
         this.turn = turn;
@@ -97,6 +106,7 @@ public final class Peers {
     public boolean admit(Sender sender) {
         Peer peer = peer(sender.node());
         peer.boot = Math.max(peer.boot, sender.boot());
+        peer.fitness = sender.fitness();
         return sender.boot() == peer.boot && !peer.shunned && !membership.view().isRetired(peer.id);
     }
 
@@ -107,6 +117,20 @@ public final class Peers {
         }
         Peer peer = watched(node);
         return !peer.down && !peer.shunned;
+    }
+
+    /** Whether the node, which may be this one, should be given streams to lead. */
+    public boolean isFit(int node) {
+        return fitnessOf(node) == Fitness.FIT && (node == membership.self() || isSteady(node, STEADY_MILLIS));
+    }
+
+    /** Whether the node, which may be this one, should be spared the work of waves. */
+    public boolean isSlow(int node) {
+        return fitnessOf(node) == Fitness.SLOW;
+    }
+
+    private Fitness fitnessOf(int node) {
+        return node == membership.self() ? load.fitness() : peer(node).fitness;
     }
 
     /** Whether the node has been seen to answer pings, shunned or not. */

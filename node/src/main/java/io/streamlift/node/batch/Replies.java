@@ -4,13 +4,15 @@ import io.streamlift.node.host.ClientLink;
 import io.streamlift.protocol.client.Response;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Gathers a turn's answers into one list for each client. */
+/** Gathers a turn's answers into one list for each client, and adds the node's window when that has changed. */
 public final class Replies {
     /** One client connection, as one shard sees it. */
     public final class Client {
         private final ClientLink link;
         private List<Response> responses = new ArrayList<>();
+        private Response.@Nullable Window granted;
 
         private Client(ClientLink link) {
             this.link = link;
@@ -30,11 +32,13 @@ public final class Replies {
     }
 
     private final Turn turn;
+    private final NodeLoad load;
     private final List<Client> unflushed = new ArrayList<>();
     private boolean closed;
 
-    public Replies(Turn turn) {
+    public Replies(Turn turn, NodeLoad load) {
         this.turn = turn;
+        this.load = load;
     }
 
     public Client to(ClientLink link) {
@@ -43,6 +47,10 @@ public final class Replies {
 
     public void flush() {
         for (Client client : unflushed) {
+            if (!load.window().equals(client.granted)) {
+                client.granted = load.window();
+                client.responses.add(load.window());
+            }
             if (!closed) {
                 client.link.send(client.responses);
             }

@@ -1,5 +1,6 @@
 package io.streamlift.node.call;
 
+import io.streamlift.node.batch.LoadMonitor;
 import io.streamlift.node.batch.Replies;
 import io.streamlift.node.batch.Turn;
 import io.streamlift.node.host.ClientLink;
@@ -40,14 +41,15 @@ public final class Intake {
     private int subscriptions;
     private int openCalls;
     private double latelyAdmitted;
-    private long tickedMillis;
+    private int mostActiveCalls;
+    private boolean refused;
 
     public Intake(Replies replies, Turn turn, Stats stats, long limitBytes) {
         this.replies = replies;
         this.turn = turn;
         this.stats = stats;
         this.limitBytes = limitBytes;
-        this.tickedMillis = turn.nowMillis();
+
         this.slowCalls = new SlowCalls(turn.nowNanos());
     }
 
@@ -79,19 +81,23 @@ public final class Intake {
         boolean room = heldBytes <= limitBytes + Limits.MAX_APPEND_BYTES + CALL_OVERHEAD_BYTES
                 && openCalls - idleCalls <= Math.max(MIN_OPEN_CALLS, latelyAdmitted * WAIT_MILLIS / MEMORY_MILLIS);
         latelyAdmitted += room ? 1 : 0;
+        mostActiveCalls = Math.max(mostActiveCalls, openCalls - idleCalls);
         return room;
     }
 
-    public void tick() {
-        long now = turn.nowMillis();
-        latelyAdmitted *= StrictMath.exp((tickedMillis - now) / MEMORY_MILLIS);
-        tickedMillis = now;
-        slowCalls.tick(turn.nowNanos(), openCalls);
+    /** Notes that a request was turned away for want of room, which a smaller window would have prevented. */
+    public void refused() {
+        refused = true;
     }
 
-    /** Whether more than a few requests have been kept waiting since this was last asked. */
-    public boolean wasSlow() {
-        return slowCalls.takeVerdict();
+    /** Returns what the calls since the last tick say of the load, together with the given delays. */
+    public LoadMonitor.Sample tick(long elapsedMillis, long loopMillis, long diskMillis) {
+        latelyAdmitted *= StrictMath.exp(-elapsedMillis / MEMORY_MILLIS);
+        boolean slow = slowCalls.tick(turn.nowNanos(), openCalls);
+        var sample = new LoadMonitor.Sample(elapsedMillis, loopMillis, diskMillis, mostActiveCalls, refused, slow);
+        mostActiveCalls = 0;
+        refused = false;
+        return sample;
     }
 
     public long heldBytes() {

@@ -13,7 +13,6 @@ final class SlowCalls {
     private long windowBeganNanos;
     private int openSinceBeforeWindow;
     private long arrived;
-    private long slow;
 
     SlowCalls(long nowNanos) {
         windowBeganNanos = nowNanos;
@@ -27,18 +26,14 @@ final class SlowCalls {
         openSinceBeforeWindow -= arrivedNanos <= windowBeganNanos ? 1 : 0;
     }
 
-    void tick(long nowNanos, int openCalls) {
-        if (nowNanos - windowBeganNanos >= WINDOW_NANOS) {
-            slow += Math.max(0, openSinceBeforeWindow);
-            openSinceBeforeWindow = openCalls;
-            windowBeganNanos = nowNanos;
+    /** Returns whether a window has just ended through which too many calls stayed open. */
+    boolean tick(long nowNanos, int openCalls) {
+        if (nowNanos - windowBeganNanos < WINDOW_NANOS) {
+            return false;
         }
-    }
-
-    /** Whether too many have been slow since this was last asked. */
-    boolean takeVerdict() {
-        boolean tooMany = slow > TOLERATED_SHARE * (double) arrived;
-        slow = 0;
+        boolean tooMany = openSinceBeforeWindow > TOLERATED_SHARE * (double) arrived;
+        openSinceBeforeWindow = openCalls;
+        windowBeganNanos = nowNanos;
         arrived = 0;
         return tooMany;
     }

@@ -2,11 +2,8 @@ package io.streamlift.node.leader;
 
 import io.streamlift.node.replica.ShardContext;
 
-/** Returns a stream to its preferred leader, where clients look first. */
+/** Returns a stream to its preferred leader, where clients look first, once that is fit. */
 final class HandBack {
-    /** A preferred leader gets its streams back once it has been alive for this long. */
-    private static final long STEADY_MILLIS = 2_000;
-
     private final ShardContext shard;
     private final Leader leader;
     private boolean awaitingPacer;
@@ -21,7 +18,7 @@ final class HandBack {
         if (!leader.mayHandBack()) {
             return false;
         }
-        if (!shard.peers.isSteady(preferred(), STEADY_MILLIS)) {
+        if (!shard.peers.isFit(preferred())) {
             return true;
         }
         if (!awaitingPacer) {
@@ -34,8 +31,13 @@ final class HandBack {
 
     private void handOver() {
         awaitingPacer = false;
-        if (!leader.isOver() && leader.mayHandBack()) {
+        if (leader.isOver() || !leader.mayHandBack()) {
+            return;
+        }
+        if (shard.peers.isFit(preferred())) {
             leader.handOver(preferred());
+        } else {
+            leader.attend();
         }
     }
 

@@ -335,10 +335,21 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
     }
 
     boolean mayHandBack() {
+        return mayHandOverTo(record().quorum().get(0));
+    }
+
+    /** Returns whether there was one that could take over at once. */
+    boolean handOverToFitMember() {
+        int heir = record().quorum().first(node -> mayHandOverTo(node) && shard.peers.isFit(node));
+        if (heir != NodeList.NOBODY) {
+            handOver(heir);
+        }
+        return heir != NodeList.NOBODY;
+    }
+
+    private boolean mayHandOverTo(int member) {
         boolean busy = move != null || replica.state().isRecordInDoubt();
-        return term != null
-                && !busy
-                && term.members().canSucceed(record().quorum().get(0));
+        return term != null && !busy && term.members().canSucceed(member);
     }
 
     /** Gives the stream up before the node stops. */
@@ -379,7 +390,7 @@ public final class Leader implements Role, Canvass.Listener, Election.Listener, 
                 && term.isIdle()
                 && !replica.record().isMoving()
                 && !replica.state().isClosed()
-                && (preferred == shard.self() || !shard.peers.isAlive(preferred));
+                && (preferred == shard.self() || !shard.peers.isFit(preferred));
     }
 
     void handOver(int heir) {

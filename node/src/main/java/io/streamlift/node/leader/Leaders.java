@@ -6,6 +6,7 @@ import io.streamlift.node.log.Ballot;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.NodeList;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,10 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides, on demand, who leads each of a shard's streams, and gives time to those leaders that need it. */
 public final class Leaders {
+    private static final int HANDOVERS_PER_TICK = 100;
+
     private final ShardContext shard;
     private final Agenda agenda = new Agenda();
     private final List<Leader> toReview = new ArrayList<>();
     final Patrol patrol;
+    private int handoversLeft;
 
     public Leaders(ShardContext shard) {
         this.shard = shard;
@@ -38,11 +42,27 @@ public final class Leaders {
         return leader;
     }
 
-    /** For a member of the quorum that does not lead: the last leader it heard of if alive, or else the first live member. */
+    /**
+     * For a member of the quorum that does not lead: the last leader it heard of if alive, or else the first live member.
+     * If that node is not fit, a fit member is named instead.
+     */
     public int likelyLeader(Replica replica) {
         NodeList quorum = replica.record().quorum();
         int last = replica.state().promised().node();
-        return quorum.contains(last) && shard.peers.isAlive(last) ? last : quorum.first(shard.peers::isAlive);
+        int likely = quorum.contains(last) && shard.peers.isAlive(last) ? last : quorum.first(shard.peers::isAlive);
+        // The other members of a new stream have yet to hear of it.
+        int standIn = last == NodeList.NOBODY || shard.peers.isFit(likely)
+                ? NodeList.NOBODY
+                : quorum.first(shard.peers::isFit);
+        return standIn == NodeList.NOBODY ? likely : standIn;
+    }
+
+    /** A slow node gives each stream that is asked for to a fit member, as fast as those can be expected to take them. */
+    public void handOverIfSlow(Leader leader) {
+        if (shard.load.isStruggling() && handoversLeft > 0 && leader.handOverToFitMember()) {
+            handoversLeft--;
+            shard.stats.count(Stat.HANDOVERS_WHEN_SLOW);
+        }
     }
 
     /** Sets out to lead, asking the quorum first, and serves the call if there is one. */
@@ -88,6 +108,10 @@ public final class Leaders {
 
     public void canvassed(Replica replica, int candidate) {
         Leader leader = current(replica);
+        if (leader != null) {
+            handOverIfSlow(leader);
+            leader = of(replica);
+        }
         int last = replica.state().promised().node();
         int live = NodeList.NOBODY;
         if (leader != null && leader.isSitting()) {
@@ -130,6 +154,7 @@ public final class Leaders {
     }
 
     public void tick() {
+        handoversLeft = HANDOVERS_PER_TICK;
         long now = shard.nowMillis();
         for (Leader leader = agenda.nextDue(now); leader != null; leader = agenda.nextDue(now)) {
             if (leader.isOver() || !leader.tick()) {

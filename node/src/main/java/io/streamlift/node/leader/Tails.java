@@ -12,6 +12,11 @@ import java.util.List;
 final class Tails implements Subscription.Source {
     private static final int DELIVERY_BYTES = 128 << 10;
 
+    /** A tail has one read out at a time, and each takes a few turns of the loop. So one that is far behind needs large ones. */
+    private static final int CATCH_UP_BYTES = 512 << 10;
+
+    private static final int GUESSED_EVENT_BYTES = 2 << 10;
+
     private final ShardContext shard;
     private final Replica replica;
     private final Keeper keeper;
@@ -118,6 +123,20 @@ final class Tails implements Subscription.Source {
     }
 
     private void pump(Subscription subscription) {
+        if (subscription.next() >= replica.log().memoryStart()) {
+            send(subscription, DELIVERY_BYTES);
+        } else if (subscription.roomBytes() > 0) {
+            long lagBytes = (replica.log().committed().position() - subscription.next()) * GUESSED_EVENT_BYTES;
+            int costBytes = Math.clamp(Math.min(lagBytes, subscription.roomBytes()), 0, CATCH_UP_BYTES);
+            subscription.setReading(true);
+            shard.lowPriority.add(costBytes, () -> {
+                subscription.setReading(false);
+                send(subscription, Math.max(DELIVERY_BYTES, costBytes));
+            });
+        }
+    }
+
+    private void send(Subscription subscription, int mostBytes) {
         long committed = replica.log().committed().position();
         if (subscription.next() >= committed || subscription.roomBytes() == 0) {
             return;
@@ -129,7 +148,7 @@ final class Tails implements Subscription.Source {
         if (subscription.next() >= committed) {
             return;
         }
-        int maxBytes = (int) Math.min(DELIVERY_BYTES, subscription.roomBytes());
+        int maxBytes = (int) Math.min(mostBytes, subscription.roomBytes());
         subscription.setReading(true);
         shard.history.events(
                 replica, subscription.next(), committed, false, maxBytes, () -> canTake(subscription), events -> {

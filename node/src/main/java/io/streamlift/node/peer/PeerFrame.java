@@ -24,6 +24,7 @@ import io.streamlift.node.peer.StreamMessage.Verify;
 import io.streamlift.node.peer.StreamMessage.Vote;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
@@ -59,7 +60,8 @@ public record PeerFrame(List<PeerMessage> messages, Sender sender) {
                         default -> throw new MalformedException("unknown peer message " + tag);
                     });
         }
-        return new PeerFrame(messages, new Sender(in.varint(), in.varint(), in.varlong(), in.varint()));
+        return new PeerFrame(
+                messages, new Sender(in.varint(), in.varint(), in.varlong(), in.varint(), in.oneOf(Fitness.values())));
     }
 
     /** Adds a message to a frame in the making. */
@@ -103,6 +105,7 @@ public record PeerFrame(List<PeerMessage> messages, Sender sender) {
         out.varint(sender.boot());
         out.varint(sender.journalPosition());
         out.varint(sender.strainPermille());
+        out.u8(sender.fitness().ordinal());
         return out.toByteArray();
     }
 

@@ -44,6 +44,7 @@ public final class ReplicaCache {
     private final Prefetcher prefetcher = new Prefetcher(replicas);
     private final Map<StreamName, List<Consumer<Replica>>> loading = new HashMap<>();
     private final ArrayDeque<Replica> clock = new ArrayDeque<>();
+    private final ArrayDeque<Long> loadsBeganMillis = new ArrayDeque<>();
     private List<StreamName> toLoad = new ArrayList<>();
     private long sizeBytes;
     private long idBytes;
@@ -133,6 +134,11 @@ public final class ReplicaCache {
                 || sizeBytes - idBytes > Math.max(MIN_HARD_LIMIT_BYTES, HARD_LIMIT_FACTOR * limitBytes);
     }
 
+    /** How long the oldest load has waited for the disk. */
+    public long loadWaitMillis() {
+        return loadsBeganMillis.isEmpty() ? 0 : turn.nowMillis() - loadsBeganMillis.element();
+    }
+
     public List<Replica> all() {
         return List.copyOf(clock);
     }
@@ -150,7 +156,12 @@ public final class ReplicaCache {
         if (!toLoad.isEmpty()) {
             List<StreamName> streams = toLoad;
             toLoad = new ArrayList<>();
-            storage.load(streams, states -> loaded(streams, states));
+            Long beganMillis = turn.nowMillis();
+            loadsBeganMillis.add(beganMillis);
+            storage.load(streams, states -> {
+                loadsBeganMillis.remove(beganMillis);
+                loaded(streams, states);
+            });
         }
     }
 

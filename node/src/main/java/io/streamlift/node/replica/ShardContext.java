@@ -1,7 +1,9 @@
 package io.streamlift.node.replica;
 
 import io.streamlift.node.batch.Journal;
+import io.streamlift.node.batch.LowPriorityQueue;
 import io.streamlift.node.batch.Membership;
+import io.streamlift.node.batch.NodeLoad;
 import io.streamlift.node.batch.Pacer;
 import io.streamlift.node.batch.Peers;
 import io.streamlift.node.batch.Registrar;
@@ -31,6 +33,8 @@ public final class ShardContext {
     public final SteadyClock steadyClock;
     public final Turn turn;
     public final Strain strain = new Strain();
+    public final NodeLoad load;
+    public final LowPriorityQueue lowPriority;
     public final Pacer pacer;
     public final Journal journal;
     public final Peers peers;
@@ -54,8 +58,10 @@ public final class ShardContext {
             int index,
             long journalPosition,
             long memoryBytes,
-            IdBudget idBudget) {
+            IdBudget idBudget,
+            NodeLoad load) {
         this.index = index;
+        this.load = load;
         this.host = host;
         this.storage = storage;
         this.stats = stats;
@@ -63,7 +69,7 @@ public final class ShardContext {
         this.idBudget = idBudget;
         steadyClock = new SteadyClock(host);
         turn = new Turn(host);
-        pacer = new Pacer(host, turn, stats);
+        lowPriority = new LowPriorityQueue(host, turn);
         journal = new Journal(host, storage, turn, stats, journalPosition, strain::observeFlush);
         peers = new Peers(
                 host,
@@ -71,10 +77,17 @@ public final class ShardContext {
                 turn,
                 stats,
                 index,
-                () -> new Sender(membership.self(), membership.boot(), journal.durablePosition(), strain.permille()));
+                load,
+                () -> new Sender(
+                        membership.self(),
+                        membership.boot(),
+                        journal.durablePosition(),
+                        strain.permille(),
+                        load.fitness()));
+        pacer = new Pacer(host, turn, stats, node -> peers.isSlow(node) || peers.isSlow(self()));
         registrar = new Registrar(
                 host, turn, () -> new Witness(membership.self(), membership.boot(), journal.durablePosition()));
-        replies = new Replies(turn);
+        replies = new Replies(turn, load);
         setbacks = new Setbacks(turn);
         cache = new ReplicaCache(storage, turn, stats, memoryBytes / 2, idBudget);
         sealer = new Sealer(storage, journal, cache, turn, stats, memoryBytes / 5);

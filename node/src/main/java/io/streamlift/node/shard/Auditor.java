@@ -74,7 +74,7 @@ public final class Auditor {
                 last.witnesses,
                 last.lagging.union(shard.peers.returnedSince(last.peerReturns)),
                 shard.peers.unreachable(),
-                false,
+                shard.load.fitness(),
                 shard.peers.probeNumber(),
                 shard.peers.reached());
     }

@@ -104,7 +104,8 @@ public final class Mover {
     private void start(Task task) {
         WorkItem item = task.item();
         boolean plans = !item.record().isMoving() && !item.target().isEmpty();
-        if ((plans && !mayPlan(item)) || open.putIfAbsent(item.stream(), new Open(task, shard.nowMillis())) != null) {
+        if ((plans && !mayPlan(item, task.urgent()))
+                || open.putIfAbsent(item.stream(), new Open(task, shard.nowMillis())) != null) {
             task.done().run();
         } else if (item.target().isEmpty()) {
             drive(task, item.record());
@@ -118,13 +119,13 @@ public final class Mover {
         }
     }
 
-    private boolean mayPlan(WorkItem item) {
+    private boolean mayPlan(WorkItem item, boolean urgent) {
         if (shard.setbacks.isResting(item.stream())
                 || !item.target().all(node -> shard.membership.view().node(node) != null)) {
             return false;
         }
         if (item.target().all(shard.peers::isAlive)) {
-            return true;
+            return urgent || item.target().all(node -> node == shard.self() || shard.pacer.mayMoveOnto(node));
         }
         // The registry may well hear from a node that this one cannot reach, and would offer it for ever.
         NodeList silent = item.target().filter(node -> !shard.peers.isAlive(node));

@@ -3,6 +3,7 @@ package io.streamlift.node.shard;
 import io.streamlift.node.call.Call;
 import io.streamlift.node.call.Caller;
 import io.streamlift.node.call.Intake;
+import io.streamlift.node.call.Subscription;
 import io.streamlift.node.leader.Leader;
 import io.streamlift.node.leader.Leaders;
 import io.streamlift.node.replica.Replica;
@@ -11,15 +12,23 @@ import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.StreamName;
 
 /** Takes a client's request to the stream's leader if that is here, or can be, and otherwise says where to go. */
 final class Router {
+
+    /** Opening a subscription may take a load, an election and a round, which cost as much as delivering this many bytes. */
+    private static final int SUBSCRIPTION_COST_BYTES = 32 << 10;
+
+    /** A subscription that has waited longer would run out of time during its election. */
+    private static final long MAX_WAIT_MILLIS = 750;
 
     private final ShardContext shard;
     private final Leaders leaders;
     private final Intake intake;
     private final WaitingTails waitingTails;
     private final Inquiries inquiries;
+    private int waitingSubscriptions;
 
     Router(ShardContext shard, Leaders leaders, Intake intake) {
         this.shard = shard;
@@ -34,21 +43,52 @@ final class Router {
         if (Validation.rejects(call)) {
             return;
         }
-        Replica replica = shard.cache.get(request.stream());
-        if (isOverloaded(request) || (replica == null && shard.cache.isSwamped())) {
-            shard.stats.count(Stat.REQUESTS_OVERLOADED);
-            call.fail(ErrorCode.REFUSED, "the node is overloaded");
-        } else if (replica == null) {
-            shard.cache.with(request.stream(), loaded -> consider(call, loaded));
+        if (!(call instanceof Subscription subscription)) {
+            if ((request instanceof Request.Append && shard.isBehind()) || !hasRoom()) {
+                intake.refused();
+                refuse(call);
+            } else {
+                load(call);
+            }
+        } else if (intake.hasTooManySubscriptions() || shard.lowPriority.waitMillis() > MAX_WAIT_MILLIS || !hasRoom()) {
+            refuse(call);
         } else {
-            consider(call, replica);
+            waitingSubscriptions++;
+            shard.lowPriority.add(SUBSCRIPTION_COST_BYTES, () -> open(subscription));
         }
     }
 
-    private boolean isOverloaded(Request.Routed request) {
-        return (request instanceof Request.Append && shard.isBehind())
-                || (request instanceof Request.Subscribe && intake.hasTooManySubscriptions())
-                || !intake.admit(inquiries.openSearches());
+    private boolean hasRoom() {
+        return intake.admit(inquiries.openSearches() + waitingSubscriptions);
+    }
+
+    private void open(Subscription subscription) {
+        waitingSubscriptions--;
+        if (subscription.isEnded()) {
+            subscription.discard();
+        } else if (subscription.ageMillis(shard.nowMillis()) > MAX_WAIT_MILLIS) {
+            refuse(subscription);
+        } else {
+            load(subscription);
+        }
+    }
+
+    private void load(Call call) {
+        StreamName stream = call.request().stream();
+        Replica replica = shard.cache.get(stream);
+        if (replica != null) {
+            consider(call, replica);
+        } else if (shard.cache.isSwamped()) {
+            intake.refused();
+            refuse(call);
+        } else {
+            shard.cache.with(stream, loaded -> consider(call, loaded));
+        }
+    }
+
+    private void refuse(Call call) {
+        shard.stats.count(Stat.REQUESTS_OVERLOADED);
+        call.fail(ErrorCode.REFUSED, "the node is overloaded");
     }
 
     private void consider(Call call, Replica replica) {
@@ -83,6 +123,7 @@ final class Router {
         Leader leader = leaders.current(replica);
         if (leader != null) {
             leader.serve(call);
+            leaders.handOverIfSlow(leader);
         } else {
             int likely = leaders.likelyLeader(replica);
             if (likely == shard.self() || call.request().insist()) {

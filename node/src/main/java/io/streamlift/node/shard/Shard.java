@@ -19,7 +19,6 @@ import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
-import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.registry.RegistryReply;
 import java.util.List;
 import java.util.function.Consumer;
@@ -41,6 +40,7 @@ public final class Shard {
     private final Restorer restorer;
     private final Trimmer trimmer;
     private int forwarded;
+    private long tickedMillis;
     private boolean stopped;
 
     public Shard(ShardContext context, long requestBytes) {
@@ -64,6 +64,7 @@ public final class Shard {
     }
 
     public void start() {
+        tickedMillis = context.nowMillis();
         context.steadyClock.tick();
         context.host.schedule(TICK_MILLIS, this::tick);
     }
@@ -82,11 +83,6 @@ public final class Shard {
 
     public Trimmer trimmer() {
         return trimmer;
-    }
-
-    /** To be asked once for each heartbeat. Its backlog is only that of the time since the last. */
-    public NodeHealth health() {
-        return auditor.health().withBacklog(intake.wasSlow());
     }
 
     public Caller caller(ClientLink link) {
@@ -224,11 +220,11 @@ public final class Shard {
             return;
         }
         context.host.schedule(TICK_MILLIS, this::tick);
+        judgeLoad();
         context.peers.tick(TICK_MILLIS);
         context.strain.tick(TICK_MILLIS);
         context.pacer.tick(TICK_MILLIS, context.strain.permille());
         context.stats.set(Stat.REQUEST_BYTES, intake.heldBytes());
-        intake.tick();
         router.tick();
         leaders.tick();
         mover.tick();
@@ -237,6 +233,17 @@ public final class Shard {
         context.sealer.tick();
         context.steadyClock.tick();
         context.cache.tick();
+    }
+
+    private void judgeLoad() {
+        long elapsedMillis = context.nowMillis() - tickedMillis;
+        tickedMillis += elapsedMillis;
+        long diskMillis = Math.max(context.journal.takeWorstWaitNanos() / 1_000_000, context.cache.loadWaitMillis());
+        context.load.tick(context.index, intake.tick(elapsedMillis, elapsedMillis - TICK_MILLIS, diskMillis));
+        if (context.index == 0) {
+            context.stats.set(Stat.CLIENT_WINDOW, context.load.window().requests());
+            context.stats.set(Stat.FITNESS, context.load.fitness().ordinal());
+        }
     }
 
     private Response inspect(long id, Replica replica) {

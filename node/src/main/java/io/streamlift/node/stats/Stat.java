@@ -28,6 +28,7 @@ public enum Stat {
     LOGS_ADOPTED,
     LOGS_CUT,
     HANDOVERS,
+    HANDOVERS_WHEN_SLOW,
     LEADERS_DEPOSED,
     LEADERS_ISOLATED,
     FOLLOWER_MISMATCHES,
@@ -67,6 +68,8 @@ public enum Stat {
     SUBSCRIPTIONS(true),
     MOVES_OPEN(true),
     COPY_BUDGET_BYTES_PER_SECOND(true),
+    CLIENT_WINDOW(true),
+    FITNESS(true),
     PEERS_TO_COMPARE(true),
     UNPROVEN_REPLICAS(true);
 

@@ -10,6 +10,7 @@ import io.streamlift.node.peer.Sender;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
@@ -86,7 +87,7 @@ class DecodersTest {
     @Test
     void peerFrames() {
         for (PeerMessage message : messages()) {
-            byte[] bytes = encode(new PeerFrame(List.of(message), new Sender(1, 2, 3, 4)));
+            byte[] bytes = encode(new PeerFrame(List.of(message), new Sender(1, 2, 3, 4, Fitness.BUSY)));
             assertThat(PeerFrame.decode(bytes).messages())
                     .usingRecursiveComparison()
                     .isEqualTo(List.of(message));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.streamlift.node.peer.PeerFrame;
 import io.streamlift.node.peer.Sender;
+import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
@@ -17,7 +18,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class NodeFuzzTest {
     static List<byte[]> frames() {
         return DecodersTest.messages().stream()
-                .map(message -> DecodersTest.encode(new PeerFrame(List.of(message), new Sender(1, 2, 3, 4))))
+                .map(message ->
+                        DecodersTest.encode(new PeerFrame(List.of(message), new Sender(1, 2, 3, 4, Fitness.BUSY))))
                 .toList();
     }
 

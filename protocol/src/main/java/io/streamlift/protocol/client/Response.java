@@ -71,6 +71,23 @@ public sealed interface Response {
             String setback)
             implements Response {}
 
+    /**
+     * Flow control, which answers no request: how many requests the connection may have unanswered from now on.
+     *
+     * @param slow whether the node would rather have other members serve its replicated streams
+     */
+    record Window(int requests, boolean slow) implements Response {
+        /** The least that a node grants, and what a new connection may assume. Smaller windows would destroy batching. */
+        public static final int LEAST = 32;
+
+        public static final int MOST = 8_192;
+
+        @Override
+        public long id() {
+            return 0;
+        }
+    }
+
     record Pong(long id, long viewVersion) implements Response {}
 
     record View(long id, ClusterView view) implements Response {}

@@ -23,6 +23,7 @@ final class ResponseCodec {
     private static final int VIEW = 10;
     private static final int ADMINISTERED = 11;
     private static final int RETAINED = 12;
+    private static final int WINDOW = 13;
 
     private static final ErrorCode[] CODES = ErrorCode.values();
 
@@ -72,6 +73,10 @@ final class ResponseCodec {
             retained.record().write(out);
             out.varint(retained.firstPosition());
             out.varint(retained.nextPosition());
+        } else if (response instanceof Response.Window window) {
+            writeHead(WINDOW, response, out);
+            out.varint(window.requests());
+            out.bool(window.slow());
         } else if (response instanceof Response.Pong pong) {
             writeHead(PONG, response, out);
             out.varint(pong.viewVersion());
@@ -106,6 +111,7 @@ final class ResponseCodec {
                         NodeList.read(in),
                         in.string());
             case RETAINED -> new Response.Retained(id, StreamRecord.read(in), in.varlong(), in.varlong());
+            case WINDOW -> new Response.Window(in.varint(), in.bool());
             case PONG -> new Response.Pong(id, in.varlong());
             case VIEW -> new Response.View(id, ClusterView.read(in));
             case ADMINISTERED -> new Response.Administered(id, RegistryCodec.readReply(in));

@@ -15,7 +15,7 @@ import io.streamlift.protocol.wire.WireWriter;
  * @param witnesses the peers that those replicas need in order to vote
  * @param lagging the peers that may lack entries of a stream that this node leads
  * @param unreachable the peers that it has lost touch with, or is shunning
- * @param backlogged whether it is warming up, or has been slow to answer in the last few seconds
+ * @param fitness whether it should lead streams
  * @param probe the latest {@link RegistryReply.Probe} that it has heard of, or 0
  * @param reached the peers of that probe that have answered a ping sent after the node heard of it
  */
@@ -26,7 +26,7 @@ public record NodeHealth(
         NodeList witnesses,
         NodeList lagging,
         NodeList unreachable,
-        boolean backlogged,
+        Fitness fitness,
         long probe,
         NodeList reached) {
     /** The state of a node that has started and has not reported yet. */
@@ -36,7 +36,7 @@ public record NodeHealth(
 
     private static NodeHealth withoutTrouble(boolean audited) {
         NodeList none = NodeList.EMPTY;
-        return new NodeHealth(audited, none, 0, none, none, none, false, 0, none);
+        return new NodeHealth(audited, none, 0, none, none, none, Fitness.FIT, 0, none);
     }
 
     /** Whether every replica of the node can vote without the help of any particular peer. */
@@ -53,14 +53,9 @@ public record NodeHealth(
                 witnesses.union(other.witnesses),
                 lagging.union(other.lagging),
                 unreachable.union(other.unreachable),
-                backlogged || other.backlogged,
+                fitness.worse(other.fitness),
                 Math.min(probe, other.probe),
                 reached.filter(other.reached::contains));
-    }
-
-    public NodeHealth withBacklog(boolean backlog) {
-        return new NodeHealth(
-                audited, uncompared, unprovenReplicas, witnesses, lagging, unreachable, backlog, probe, reached);
     }
 
     public static NodeHealth read(WireReader in) {
@@ -71,7 +66,7 @@ public record NodeHealth(
                 NodeList.read(in),
                 NodeList.read(in),
                 NodeList.read(in),
-                in.bool(),
+                in.oneOf(Fitness.values()),
                 in.varlong(),
                 NodeList.read(in));
     }
@@ -83,7 +78,7 @@ public record NodeHealth(
         witnesses.write(out);
         lagging.write(out);
         unreachable.write(out);
-        out.bool(backlogged);
+        out.u8(fitness.ordinal());
         out.varint(probe);
         reached.write(out);
     }

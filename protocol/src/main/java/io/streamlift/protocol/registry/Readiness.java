@@ -8,7 +8,7 @@ public enum Readiness {
     UNREACHABLE,
     /** Some of its replicas lack entries that their leaders have. Kafka would call them out of sync. */
     CATCHING_UP,
-    /** It is warming up, or has been slow to answer in the last few seconds. */
+    /** It is not {@linkplain Fitness fit} to lead. */
     BACKLOGGED,
     READY
 }

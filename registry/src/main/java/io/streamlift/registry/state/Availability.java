@@ -2,6 +2,7 @@ package io.streamlift.registry.state;
 
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Quorums;
+import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.registry.table.NodeEntry;
@@ -37,7 +38,7 @@ final class Availability {
         if (lagging.get(node)) {
             return Readiness.CATCHING_UP;
         }
-        return health.backlogged() ? Readiness.BACKLOGGED : Readiness.READY;
+        return health.fitness() == Fitness.FIT ? Readiness.READY : Readiness.BACKLOGGED;
     }
 
     /** Whether any stream of this shape may be unable to serve, though it is not lost. */

@@ -153,7 +153,7 @@ final class Boots {
         node.bootedCompared = node.farewell && node.compared;
         node.farewell = false;
         node.compared = node.bootedCompared;
-        node.health = NodeHealth.UNKNOWN;
+        nodes.setHealth(node.id(), NodeHealth.UNKNOWN);
         node.sequence = 0;
         roster.heardFrom(node.id());
         nodes.setInfo(
@@ -192,7 +192,7 @@ final class Boots {
             node.shunned = beat.shunned();
             node.farewell = beat.farewell();
             node.compared = beat.compared();
-            node.health = beat.health();
+            nodes.setHealth(id, beat.health());
             node.traffic = beat.traffic();
             nodes.setDiskUse(id, beat.usedBytes(), beat.freeBytes());
             if (beat.farewell()) {

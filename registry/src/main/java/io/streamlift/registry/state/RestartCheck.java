@@ -130,7 +130,7 @@ final class RestartCheck {
             case UNPROVEN -> "has restarted, and has replicas that are not proven yet";
             case UNREACHABLE -> "cannot be reached by some of its peers";
             case CATCHING_UP -> "has replicas that are still catching up";
-            case BACKLOGGED -> "is warming up or working off a backlog";
+            case BACKLOGGED -> "is slow, or working off a backlog";
             case READY -> missingLink(member, others);
         };
     }

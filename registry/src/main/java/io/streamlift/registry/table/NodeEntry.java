@@ -2,6 +2,7 @@ package io.streamlift.registry.table;
 
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.registry.RegistryReply.Probe;
 import io.streamlift.protocol.registry.Traffic;
@@ -83,9 +84,9 @@ public final class NodeEntry {
         return freeBytes < usedBytes / 19;
     }
 
-    /** Over 80% full, which is as far as a rebalance would fill it. */
-    boolean isTight() {
-        return freeBytes < usedBytes / 4;
+    /** Whether it is slow, or over 80% full, which is as far as a rebalance would fill it. */
+    boolean isLastResort() {
+        return freeBytes < usedBytes / 4 || health.fitness() == Fitness.SLOW;
     }
 
     static NodeEntry read(WireReader in) {

@@ -3,6 +3,7 @@ package io.streamlift.registry.table;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.registry.placement.Placement;
 import io.streamlift.registry.placement.Site;
 import io.streamlift.registry.placement.SlotTables;
@@ -115,13 +116,22 @@ public final class NodeTable {
         placement = null;
     }
 
+    public void setHealth(int id, NodeHealth health) {
+        NodeEntry node = edit(id);
+        boolean wasLastResort = node.isLastResort();
+        node.health = health;
+        if (wasLastResort != node.isLastResort()) {
+            placement = null;
+        }
+    }
+
     public void setDiskUse(int id, long usedBytes, long freeBytes) {
         NodeEntry node = edit(id);
         boolean wasFull = node.isNearlyFull();
-        boolean wasTight = node.isTight();
+        boolean wasLastResort = node.isLastResort();
         node.usedBytes = usedBytes;
         node.freeBytes = freeBytes;
-        if (wasFull != node.isNearlyFull() || wasTight != node.isTight()) {
+        if (wasFull != node.isNearlyFull() || wasLastResort != node.isLastResort()) {
             placement = null;
         }
     }
@@ -169,7 +179,7 @@ public final class NodeTable {
     public Placement placement(Predicate<NodeEntry> accepts) {
         return new Placement(entries.stream()
                 .filter(node -> !node.isRetired())
-                .map(node -> new Site(node.id(), node.seat, node.info.zone(), accepts.test(node), node.isTight()))
+                .map(node -> new Site(node.id(), node.seat, node.info.zone(), accepts.test(node), node.isLastResort()))
                 .toList());
     }
 

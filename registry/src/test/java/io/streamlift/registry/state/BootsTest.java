@@ -8,6 +8,7 @@ import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.Activity;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.Describe;
+import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.registry.NodeRequest.Boot;
 import io.streamlift.protocol.registry.NodeRequest.Change;
@@ -144,7 +145,7 @@ class BootsTest {
         scene.create(1, "s");
         scene.move(STREAM, 1, 2, 3);
         NodeList none = NodeList.EMPTY;
-        scene.node(2).health = new NodeHealth(true, none, 1, NodeList.of(1, 3), none, none, false, 0, none);
+        scene.node(2).health = new NodeHealth(true, none, 1, NodeList.of(1, 3), none, none, Fitness.FIT, 0, none);
         scene.kill(1);
 
         assertThat(scene.rejection(bootOfAnEmptyDisk("n1", false))).contains("no majority up and proven");

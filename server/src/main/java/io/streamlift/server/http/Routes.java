@@ -8,6 +8,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.Admin;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.server.access.Caller;
 import io.streamlift.server.access.Gate;
@@ -15,6 +16,7 @@ import io.streamlift.server.metrics.Exposition;
 import io.streamlift.server.metrics.NodeMetrics;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -33,7 +35,7 @@ final class Routes {
             get("/", open(_ -> Pages.console("index.html"))),
             get("/console/{file}", open(Pages::console)),
             get("/openapi.yaml", open(_ -> Pages.openApi())),
-            get("/healthz", open(_ -> health())),
+            get("/healthz", (request, _) -> completedFuture(health(request))).withParameters("require"),
             get("/metrics", (request, _) -> asCaller(request, _ -> completedFuture(nodeMetrics()))),
             get("/metrics/cluster", cluster((routes, _) -> routes.metrics())),
             post("/v1/streams/{name}/events", streams(StreamRoutes::append)).withBody(),
@@ -136,9 +138,23 @@ final class Routes {
         return Reply.ok(Exposition.CONTENT_TYPE, metrics.get().text());
     }
 
-    private Reply health() {
+    /** A node that is not fit still answers 200 unless asked otherwise, or a supervisor would restart it for being slow. */
+    private Reply health(ApiRequest request) {
+        String required = request.parameter("require");
+        if (required != null && !required.equals("fit")) {
+            throw ApiException.malformed("require can only be fit");
+        }
         requireServing();
-        return Reply.json(out -> out.writeStringProperty("status", "serving"));
+        Fitness fitness = Fitness.values()[
+                metrics.get().values().getOrDefault("fitness", 0L).intValue()];
+        String word = fitness.name().toLowerCase(Locale.ROOT);
+        if (required != null && fitness != Fitness.FIT) {
+            throw ApiException.refused("this node serves, but is " + word);
+        }
+        return Reply.json(out -> {
+            out.writeStringProperty("status", "serving");
+            out.writeStringProperty("fitness", word);
+        });
     }
 
     private void requireServing() {

@@ -16,7 +16,7 @@ public final class MachineLoad {
     private static final double WANTED_OF_LONE_CORE = 0.4;
 
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    private final boolean loneCore = Runtime.getRuntime().availableProcessors() == 1;
+    private final int cores = Runtime.getRuntime().availableProcessors();
     private long measuredNanos = System.nanoTime();
     private long usedNanos = system.getProcessCpuTime();
     private volatile double excessShare = -WANTED_SHARE;
@@ -27,12 +27,17 @@ public final class MachineLoad {
         // The files cost an idle node a tenth of what it uses, and no loop that idle would heed them.
         double load = own < Linger.IDLE_SHARE ? 0 : system.getCpuLoad();
         double excess = (load > 0 ? load : 0) - WANTED_SHARE;
-        excessShare = loneCore ? Math.max(excess, own - WANTED_OF_LONE_CORE) : excess;
+        excessShare = cores == 1 ? Math.max(excess, own - WANTED_OF_LONE_CORE) : excess;
     }
 
     /** How much busier the processors are than they should be, as a share of them. Negative if there is time to spare. */
     public double excessShare() {
         return excessShare;
+    }
+
+    /** How many whole cores beside the busiest have nothing to do, roughly. */
+    public double idleCores() {
+        return Math.min(cores - 1, cores * (1 - WANTED_SHARE - excessShare));
     }
 
     /** In cores, since the last call. */

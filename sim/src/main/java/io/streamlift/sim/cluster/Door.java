@@ -113,7 +113,9 @@ public final class Door {
         ClientSession session = life.node.connect(new ClientLink() {
             @Override
             public void send(List<Response> responses) {
-                responses.forEach(answered);
+                responses.stream()
+                        .filter(response -> !(response instanceof Response.Window))
+                        .forEach(answered);
             }
 
             @Override

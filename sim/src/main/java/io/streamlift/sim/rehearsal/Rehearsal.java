@@ -25,13 +25,17 @@ public final class Rehearsal {
             .mapToObj(number -> cluster.stream("rehearsal/" + number))
             .toList();
 
+    private final Runnable giveWay;
     private int step;
 
-    private Rehearsal() {}
+    private Rehearsal(Runnable giveWay) {
+        this.giveWay = giveWay;
+    }
 
-    /** Takes a few seconds of one core. Returns how often each of the nodes' branches was reached. */
-    public static Map<String, Long> play() {
-        Rehearsal rehearsal = new Rehearsal();
+    /** Takes a few seconds of one core, and runs {@code giveWay} between steps. Returns how often each branch was reached. */
+    public static Map<String, Long> play(Runnable giveWay) {
+        giveWay.run();
+        Rehearsal rehearsal = new Rehearsal(giveWay);
         rehearsal.begin();
         rehearsal.wave(WaveSpec.of(Selection.EVERYTHING, 3));
         rehearsal.wave(WaveSpec.of(Selection.EVERYTHING, 3).withOnto(List.of("c", "d", "e")));
@@ -43,6 +47,7 @@ public final class Rehearsal {
 
     private void begin() {
         for (int number = 0; number < STREAMS; number++) {
+            giveWay.run();
             SimStream stream = streams.get(number);
             stream.appendAndAwaitAck("x".repeat(number % 20 == 0 ? 200_000 : number % 3 * 700));
             if (number % 2 == 0) {
@@ -70,6 +75,7 @@ public final class Rehearsal {
     /** One stream is hot, and some are never written again. */
     private void load(Duration duration) {
         for (long left = duration.toMillis(); left > 0; left -= 4, step++) {
+            giveWay.run();
             SimStream stream = streams.get(step * 7 % (STREAMS / 2));
             var _ = streams.getFirst().append("hot");
             var _ = stream.send(stream.prepare(step % 16 == 0 ? 1 : Request.ANY_POSITION, "x".repeat(step % 300)));

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class RehearsalTest {
     @Test
     void itReachesWhatAWaveAndAFailoverNeed() {
-        Map<String, Long> reached = Rehearsal.play();
+        Map<String, Long> reached = Rehearsal.play(() -> {});
 
         assertThat(List.of(
                         "moves_promoted_total",

@@ -1,0 +1,97 @@
+package io.streamlift.client.core;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Predicate;
+
+/**
+ * One class of the calls for one node, in order, and the part of the node's window that they may fill. Each class has room
+ * of its own, so a backlog of one never holds up another.
+ */
+final class SendQueue {
+    enum Kind {
+        /** Calls that have not had to wait before. */
+        NEW(1, 1_000),
+        /** {@link Searches} bounds these, and once sent they only wait for the registry. */
+        SEARCH(1, 50),
+        /** Calls that have waited out an outage or a refusal. This share of the window is their retry budget. */
+        RETRY(4, 1_000),
+        TAIL(4, 1_000);
+
+        private final int windowDivisor;
+
+        /** An attempt takes up room for no longer than this, so that stuck streams do not hold up the node's others. */
+        private final int ticksOfRoom;
+
+        Kind(int windowDivisor, long millisOfRoom) {
+            this.windowDivisor = windowDivisor;
+            this.ticksOfRoom = Dispatcher.ticks(millisOfRoom);
+        }
+
+        static Kind of(Call call) {
+            if (call instanceof StreamCall about && about.searchingUnder != null) {
+                return SEARCH;
+            }
+            return call instanceof Tail ? TAIL : call.hasWaited ? RETRY : NEW;
+        }
+    }
+
+    /** How many calls a tick may look through. */
+    private static final int CALLS_PER_SWEEP = 8_192;
+
+    final Queue<Call> waiting = new ArrayDeque<>();
+    private final Kind kind;
+    private final int[] takenByTick;
+    private int taken;
+    private long tick;
+    private int ticksSinceSweep;
+
+    SendQueue(Kind kind) {
+        this.kind = kind;
+        this.takenByTick = new int[kind.ticksOfRoom];
+    }
+
+    boolean maySend(int window) {
+        return !waiting.isEmpty() && taken < window / kind.windowDivisor;
+    }
+
+    void sent(Call call) {
+        call.sentFrom = this;
+        call.sentTick = tick;
+        take(call, call.weight());
+    }
+
+    void answered(Call call) {
+        if (tick - call.sentTick < takenByTick.length) {
+            take(call, -call.weight());
+        }
+    }
+
+    void tick() {
+        int oldest = (int) (++tick % takenByTick.length);
+        taken -= takenByTick[oldest];
+        takenByTick[oldest] = 0;
+    }
+
+    /** Takes out the waiting calls that match. A queue of a million is not walked at every tick. */
+    List<Call> sweep(Predicate<Call> test) {
+        if (waiting.isEmpty() || ++ticksSinceSweep <= waiting.size() / CALLS_PER_SWEEP) {
+            return List.of();
+        }
+        ticksSinceSweep = 0;
+        return Dispatcher.removeAll(waiting, test);
+    }
+
+    /** The connection has gone, and its attempts with it. */
+    void forgetAttempts() {
+        Arrays.fill(takenByTick, 0);
+        taken = 0;
+    }
+
+    private void take(Call call, int room) {
+        takenByTick[(int) (call.sentTick % takenByTick.length)] += room;
+        taken += room;
+    }
+}
