@@ -149,7 +149,7 @@ final class Launcher {
     }
 
     /** Nodes take the cores from the last one down, and share them only if there are too few. */
-    private int coreOf(Layout.Entry node) {
+    int coreOf(Layout.Entry node) {
         List<Integer> cores = Os.allowedCores().reversed();
         return cores.get((layout.entries().indexOf(node) - options.registryMembers()) % cores.size());
     }

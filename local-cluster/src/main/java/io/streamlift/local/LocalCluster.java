@@ -147,6 +147,21 @@ public final class LocalCluster implements AutoCloseable {
         return processes.stream().mapToDouble(LocalProcess::cpuSeconds).sum();
     }
 
+    /** Starts processes that spin on the core of a {@link ClusterOptions#small small} node. Closing the result kills them. */
+    public Reaper startBusyLoops(LocalProcess node, int count) {
+        String core = Integer.toString(new Launcher(layout, keyring).coreOf(node.entry()));
+        Reaper loops = new Reaper();
+        try {
+            for (int i = 0; i < count; i++) {
+                loops.watch(new ProcessBuilder("taskset", "-c", core, "sh", "-c", "while :; do :; done").start());
+            }
+            return loops;
+        } catch (IOException e) {
+            loops.close();
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** Starts that many empty nodes, and returns them once they serve. */
     public List<LocalProcess> addNodes(int count) {
         List<LocalProcess> added = extend(count, false);

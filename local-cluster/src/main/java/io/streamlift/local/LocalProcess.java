@@ -171,6 +171,10 @@ public final class LocalProcess {
         return name();
     }
 
+    Layout.Entry entry() {
+        return entry;
+    }
+
     synchronized void launch(Launcher.Start start) {
         requireStopped();
         earlierCpuSeconds += currentCpuSeconds;

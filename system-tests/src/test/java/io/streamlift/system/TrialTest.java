@@ -39,6 +39,35 @@ class TrialTest {
                 .allMatch(phase -> figures.get("followed_p99_" + phase + "_ms").asDouble() > 0);
     }
 
+    @Test
+    void anOverloadIsComparedWithTheCeiling() {
+        JsonNode figures = bench("overload --streams 60 --ceiling 200 --seconds 2 --large");
+        assertThat(figures.get("best_goodput").asInt()).isEqualTo(200);
+        assertThat(figures.propertyNames())
+                .contains("overload_goodput_share", "served_p99_ms", "refusal_p99_ms", "normal_seconds");
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aNodeIsRestartedIntoACrowd() {
+        JsonNode figures =
+                bench("crowd --streams 60 --tails 100 --connections 16 --rate 100 --seconds 3 --down 1 --spared-start");
+        assertThat(figures.propertyNames()).contains("failed_appends", "failed_tails", "normal_seconds");
+    }
+
+    @Test
+    void everySubscriptionIsCutAndResumed() {
+        JsonNode figures = bench("resubscribe --streams 60 --tails 100 --rate 100 --seconds 1");
+        assertThat(figures.get("caught_up_seconds").asDouble()).isPositive();
+        assertThat(figures.get("worst_second_p99_ms").asDouble()).isPositive();
+    }
+
+    @Test
+    void tailsCatchUpFromTheStartOfAStream() {
+        JsonNode figures = bench("catch-up --tails 2 --rate 100 --behind 2 --seconds 1");
+        assertThat(figures.get("caught_up_seconds").asDouble()).isPositive();
+    }
+
     private static JsonNode bench(String arguments) {
         StringWriter figures = new StringWriter();
         StringWriter progress = new StringWriter();

@@ -27,6 +27,10 @@ import picocli.CommandLine.Option;
             BenchTrials.OfIdle.class,
             BenchTrials.OfOneCore.class,
             BenchTrials.OfFollowers.class,
+            StressTrials.OfOverload.class,
+            StressTrials.OfCrowd.class,
+            StressTrials.OfResubscribe.class,
+            StressTrials.OfCatchUp.class,
             BenchRegistryCommand.class
         })
 public final class BenchCommand extends MeasuringCommand {

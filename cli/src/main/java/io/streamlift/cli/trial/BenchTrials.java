@@ -18,8 +18,8 @@ import picocli.CommandLine.Parameters;
 
 /** The subcommands of {@code bench}. Each starts a cluster, checks every answer, and prints its figures last. */
 final class BenchTrials {
-    private static final String DEFAULT = " Default: ${DEFAULT-VALUE}.";
-    private static final String SMALL = "Hold each node to one core, and size it for 4 GiB.";
+    static final String DEFAULT = " Default: ${DEFAULT-VALUE}.";
+    static final String SMALL = "Hold each node to one core, and size it for 4 GiB.";
 
     private BenchTrials() {}
 

@@ -44,6 +44,11 @@ public final class Latencies {
         return this;
     }
 
+    /** A copy that leaves the failures out. */
+    public Latencies served() {
+        return new Latencies(micros.copy(), 0);
+    }
+
     /** Failures included. */
     public long count() {
         return micros.getTotalCount() + failed;

@@ -8,6 +8,7 @@ import java.util.TreeMap;
  *
  * @param answered the exception: final answers by the time at which they arrived, so that a backlog shows
  * @param faulted operations on streams that had a faulted node in their quorum at the time
+ * @param refusals how long the appends that failed took to do so, whatever the reason
  * @param hot by the stream's name
  */
 public record Tally(
@@ -18,6 +19,7 @@ public record Tally(
         Operations outsideWave,
         Operations faulted,
         Operations unfaulted,
+        Latencies refusals,
         Map<String, Operations> hot) {
 
     static Tally none() {
@@ -29,6 +31,7 @@ public record Tally(
                 Operations.none(),
                 Operations.none(),
                 Operations.none(),
+                new Latencies(),
                 new TreeMap<>());
     }
 
@@ -44,6 +47,7 @@ public record Tally(
         outsideWave.add(other.outsideWave);
         faulted.add(other.faulted);
         unfaulted.add(other.unfaulted);
+        refusals.add(other.refusals);
         other.hot.forEach((name, more) -> hot.merge(name, more, Operations::add));
         return this;
     }

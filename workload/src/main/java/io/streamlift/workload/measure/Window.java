@@ -53,6 +53,9 @@ public final class Window {
         }
         tally.offered().count(sample);
         tally.all().record(sample, latency);
+        if (sample == Sample.APPEND && latency == Latencies.FAILED) {
+            tally.refusals().record(Math.max(0, finishedAt - scheduledAt));
+        }
         if (sample != Sample.LAG) {
             (insideWave.test(stream) ? tally.insideWave() : tally.outsideWave()).record(sample, latency);
             int index = Arrays.binarySearch(hotStreams, stream);

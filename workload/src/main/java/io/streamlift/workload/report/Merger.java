@@ -28,7 +28,8 @@ public final class Merger {
                 .mapToObj(share -> "the report of share " + share + " is missing")
                 .toList();
         Verdict verdict = add(all.verdict(), new Verdict(List.of(), absent, List.of(), 0, 0, 0, 0));
-        return new Recording(all.setup(), all.phases(), all.waves(), all.timeline(), all.happenings(), verdict);
+        return new Recording(
+                all.setup(), all.phases(), all.waves(), all.timeline(), all.happenings(), all.tails(), verdict);
     }
 
     private static Recording add(Recording a, Recording b) {
@@ -38,6 +39,7 @@ public final class Merger {
                 zip(a.waves(), b.waves(), Merger::add),
                 zip(a.timeline(), b.timeline(), Operations::add),
                 a.happenings(),
+                a.tails().plus(b.tails()),
                 add(a.verdict(), b.verdict()));
     }
 

@@ -20,6 +20,7 @@ public record Recording(
         List<Wave> waves,
         List<Operations> timeline,
         List<Happening> happenings,
+        Tails tails,
         Verdict verdict) {
 
     private static final int WINDOW_SECONDS = 10;
@@ -88,6 +89,18 @@ public record Recording(
             List<String> targets,
             String note,
             Failover failover) {}
+
+    /**
+     * How the subscriptions fared.
+     *
+     * @param failures how often one ended with an error
+     * @param caughtUpAt when the last delivery came that was over a second late, or 0 if none was
+     */
+    public record Tails(long failures, double caughtUpAt) {
+        Tails plus(Tails other) {
+            return new Tails(failures + other.failures, Math.max(caughtUpAt, other.caughtUpAt));
+        }
+    }
 
     public Span phase(String name) {
         return phases.stream()

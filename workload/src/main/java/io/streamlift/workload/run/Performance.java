@@ -36,11 +36,11 @@ final class Performance {
     private final List<Window> phaseWindows = new ArrayList<>();
     private long endedAt;
 
-    Performance(Stage stage, Connections connections, Desk desk, boolean holdPhases) {
+    Performance(Stage stage, Connections connections, Desk desk, Plan plan) {
         this.stage = stage;
         this.connections = connections;
-        this.holdPhases = holdPhases;
-        this.subscribers = new Subscribers(stage, connections);
+        this.holdPhases = plan.holdPhases();
+        this.subscribers = new Subscribers(stage, connections, plan.clients().tailsFromStart());
         this.traffic = new Traffic(stage, connections, subscribers);
         this.schedule = new Schedule(stage.workload().seed(), stage.population(), traffic);
         this.operator = new Operator(stage, desk, schedule::streams);
@@ -113,7 +113,14 @@ final class Performance {
         List<Recording.Wave> waves = operator.waves().stream()
                 .map(wave -> wave.toRecording(span(wave.name(), true, wave.window(), monitor)))
                 .toList();
-        return new Recording(setup, phases, waves, stage.recorder().timeline(), operator.happenings(), verdict);
+        return new Recording(
+                setup,
+                phases,
+                waves,
+                stage.recorder().timeline(),
+                operator.happenings(),
+                subscribers.summary(),
+                verdict);
     }
 
     private void offer(Phase phase, long from, long until) {

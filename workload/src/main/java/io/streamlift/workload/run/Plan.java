@@ -2,6 +2,7 @@ package io.streamlift.workload.run;
 
 import io.streamlift.workload.format.Scaling;
 import io.streamlift.workload.format.Workload;
+import io.streamlift.workload.traffic.Clients;
 
 /**
  * What to run, and how.
@@ -18,12 +19,27 @@ public record Plan(
         boolean paced,
         long capBytesPerSecond,
         boolean holdPhases,
-        double sampledShare) {
+        double sampledShare,
+        Clients clients) {
 
     static final double FORMAT_SAMPLE = 0.01;
+
+    public Plan(
+            Workload workload,
+            Scaling scaling,
+            boolean paced,
+            long capBytesPerSecond,
+            boolean holdPhases,
+            double sampledShare) {
+        this(workload, scaling, paced, capBytesPerSecond, holdPhases, sampledShare, Clients.USUAL);
+    }
 
     /** A file, run as the format says. */
     public static Plan of(Workload file, Scaling scaling, boolean paced, long capBytesPerSecond) {
         return new Plan(scaling.apply(file), scaling, paced, capBytesPerSecond, false, FORMAT_SAMPLE);
+    }
+
+    public Plan with(Clients others) {
+        return new Plan(workload, scaling, paced, capBytesPerSecond, holdPhases, sampledShare, others);
     }
 }

@@ -60,7 +60,7 @@ public final class Runner implements AutoCloseable {
         this.population = new Population(workload, plan.scaling().depth());
         this.payloads = new Payloads(workload);
         this.checker = new Checker(population, payloads, share, violations);
-        this.connections = new Connections(seeds, credentials, workload);
+        this.connections = new Connections(seeds, credentials, workload, plan.clients());
         this.probe = Probe.with(credentials);
         this.dashboard = Dashboard.start(display);
     }
@@ -139,7 +139,7 @@ public final class Runner implements AutoCloseable {
         Desk desk = new Desk(connections.operator(), cluster, display, plan.paced(), plan.capBytesPerSecond());
         try (Recorder recorder = Recorder.start()) {
             Stage stage = new Stage(workload, population, share, clock, recorder, checker, violations, remarks);
-            Performance performance = new Performance(stage, connections, desk, plan.holdPhases());
+            Performance performance = new Performance(stage, connections, desk, plan);
             Instant start =
                     agreedStart != null ? agreedStart : Instant.now().plus(LEAD).truncatedTo(ChronoUnit.MILLIS);
             clock.startIn(Duration.between(Instant.now(), start));

@@ -14,20 +14,17 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The runner's clients. Each has one connection to every node, and its own idea of where streams are. */
+/** The runner's clients. Each has its own connections to every node, and its own idea of where streams are. */
 public final class Connections implements AutoCloseable {
-    private static final int LEAST_CLIENTS = 4;
+    static final int LEAST_CLIENTS = 4;
     private static final int MOST_SUBSCRIBER_CLIENTS = 20;
-
-    /** Half a second of a hot stream. With the default, its tails fall behind once a round trip takes 30 ms. */
-    private static final int TAIL_WINDOW_BYTES = 1 << 20;
 
     private final List<StreamliftClient> writers;
     private final List<StreamliftClient> subscribers;
     private final StreamliftClient operator;
 
     /** Returns once every client has found the cluster. */
-    public Connections(List<String> seeds, Credentials credentials, Workload workload) {
+    public Connections(List<String> seeds, Credentials credentials, Workload workload, Clients clients) {
         int writerCount = workload.phases().stream().mapToInt(Phase::mostRacers).reduce(LEAST_CLIENTS, Math::max);
         // An open loop must be able to run far ahead of a store that has stalled: here, by two million small appends.
         // Beyond that they fail at once. Waiting for room would make every later one too late to count.
@@ -36,8 +33,9 @@ public final class Connections implements AutoCloseable {
                 .withCredentials(credentials)
                 .withDeadline(Stage.PATIENCE)
                 .withMaxBytesInFlight(bytesInFlight);
-        writers = connect(writerCount, options);
-        subscribers = connect(subscriberClients(workload), options.withSubscriptionWindowBytes(TAIL_WINDOW_BYTES));
+        writers = connect(writerCount, options.withConnectionsPerNode(clients.connectionsPerNode()));
+        subscribers =
+                connect(subscriberClients(workload), options.withConnectionsPerNode(clients.connectionsPerNode()));
         operator = StreamliftClient.connect(options);
         try {
             all().map(StreamliftClient::view).toList().forEach(BlockingClient::await);

@@ -14,6 +14,7 @@ import io.streamlift.workload.check.Checker;
 import io.streamlift.workload.check.Streams;
 import io.streamlift.workload.format.Decimals;
 import io.streamlift.workload.measure.Sample;
+import io.streamlift.workload.report.Recording;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -23,20 +24,31 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** The open subscriptions. The thread that plays the schedule opens, closes and finally inspects them. */
 public final class Subscribers {
-    private static final Duration OUTAGE = Duration.ofSeconds(5);
+    /** How long a client that is cut stays away. */
+    public static final Duration OUTAGE = Duration.ofSeconds(5);
+
+    /** A subscription that is given an event older than this has not caught up. */
+    private static final long LATE_NANOS = RunClock.SECOND;
+
     private static final Executor AFTER_A_PAUSE = CompletableFuture.delayedExecutor(250, TimeUnit.MILLISECONDS);
 
     private final Stage stage;
     private final List<StreamliftClient> clients;
     private final Map<Integer, Deque<Tail>> groups = new HashMap<>();
+    private final boolean fromStart;
+    private final LongAdder failures = new LongAdder();
+    private final LongAccumulator lastLateDelivery = new LongAccumulator(Math::max, 0);
     private int turn;
     private int nextToCut;
 
-    public Subscribers(Stage stage, Connections connections) {
+    public Subscribers(Stage stage, Connections connections, boolean fromStart) {
+        this.fromStart = fromStart;
         this.stage = stage;
         this.clients = connections.subscribers();
     }
@@ -46,6 +58,10 @@ public final class Subscribers {
         for (int i = clientsToCut(share, clients.size()); i > 0; i--) {
             clients.get(nextToCut++ % clients.size()).disconnect(OUTAGE);
         }
+    }
+
+    public Recording.Tails summary() {
+        return new Recording.Tails(failures.sum(), RunClock.seconds(lastLateDelivery.get()));
     }
 
     static int clientsToCut(double share, int clients) {
@@ -83,7 +99,11 @@ public final class Subscribers {
         private final int stream;
         private final StreamliftClient client;
         private final int endWhenOpened;
-        private volatile long next = StreamliftClient.END;
+
+        /** An event from before the subscription was opened is due to it only from then. */
+        private final long timedFrom = fromStart ? stage.clock().now() : 0;
+
+        private volatile long next = fromStart ? 0 : StreamliftClient.END;
         private volatile @Nullable String lastError;
         private volatile boolean lost;
         private @Nullable Subscription subscription;
@@ -133,7 +153,10 @@ public final class Subscribers {
             for (StoredEvent event : batch.events()) {
                 long scheduledAt = stage.checker().shown(stream, due, event);
                 if (scheduledAt != Checker.UNTIMED) {
-                    stage.answered(Sample.DELIVERY, stream, scheduledAt, now);
+                    stage.answered(Sample.DELIVERY, stream, Math.max(scheduledAt, timedFrom), now);
+                    if (now - scheduledAt > LATE_NANOS) {
+                        lastLateDelivery.accumulate(now);
+                    }
                 }
                 due = event.position() + 1;
             }
@@ -143,6 +166,7 @@ public final class Subscribers {
         /** Nothing brings a lost stream back, and at the end it must turn out to be excused. */
         @Override
         public void onError(StreamliftException error) {
+            failures.increment();
             lastError = error.getMessage();
             lost = error.code() == ErrorCode.LOST;
             if (!lost) {

@@ -7,25 +7,36 @@ import io.streamlift.workload.format.Workload;
 import io.streamlift.workload.run.Plan;
 import java.util.List;
 
-/** The load of saturate.json at other sizes: 200-byte appends to streams of which each of three nodes holds a copy. */
+/** The loads that trials share. */
 final class Loads {
     static final int NODES = 3;
     private static final int EVENT_BYTES = 200;
+
+    /** The mean size of an event in hearthline.json, and the skew of its appends. */
+    static final int HEARTHLINE_EVENT_BYTES = 426;
+
+    private static final double HEARTHLINE_ZIPF = 0.8;
     private static final double SAMPLED_SHARE = 0.01;
 
     private Loads() {}
 
+    /** The load of saturate.json at other sizes: 200-byte appends to streams of which each of three nodes holds a copy. */
     static Plan plan(String name, int streams, List<Phase> phases) {
+        return plan(name, NODES, streams, EVENT_BYTES, phases);
+    }
+
+    /** Every node holds a copy of every stream. */
+    static Plan plan(String name, int nodes, int streams, int eventBytes, List<Phase> phases) {
         Workload workload = new Workload(
                 name,
                 1,
-                NODES,
-                NODES,
+                nodes,
+                nodes,
                 streams,
                 name + "/{i}",
                 Distribution.constant(1),
                 List.of(),
-                Distribution.constant(EVENT_BYTES),
+                Distribution.constant(eventBytes),
                 phases,
                 List.of(),
                 List.of());
@@ -39,5 +50,25 @@ final class Loads {
 
     static Phase appends(String name, double seconds, double rate, List<Phase.Hot> hot) {
         return new Phase(name, seconds, rate, 1, 0, 1, 0, 0, 1, 0, Distribution.constant(1), 0, 0, 0, hot);
+    }
+
+    /** Appends as skewed as Hearthline's, and tails spread evenly over the streams. */
+    static Phase tailed(String name, double seconds, double rate, int tails, double reconnectShare) {
+        return new Phase(
+                name,
+                seconds,
+                rate,
+                1,
+                0,
+                HEARTHLINE_ZIPF,
+                0,
+                0,
+                1,
+                0,
+                Distribution.constant(1),
+                0,
+                tails,
+                reconnectShare,
+                List.of());
     }
 }

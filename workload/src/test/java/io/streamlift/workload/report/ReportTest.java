@@ -166,6 +166,7 @@ class ReportTest {
                 List.of(),
                 recorder.timeline(),
                 List.of(),
+                new Recording.Tails(0, 0),
                 new Verdict(new Violations().findings(), List.of(), List.of(), 0, 0, 0, 0));
     }
 }

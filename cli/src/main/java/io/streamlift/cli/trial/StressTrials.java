@@ -1,0 +1,144 @@
+package io.streamlift.cli.trial;
+
+import static io.streamlift.cli.trial.BenchTrials.DEFAULT;
+import static io.streamlift.cli.trial.BenchTrials.SMALL;
+
+import io.streamlift.cli.trial.BenchTrials.TrialCommand;
+import io.streamlift.workload.trial.CatchUp;
+import io.streamlift.workload.trial.Crowd;
+import io.streamlift.workload.trial.Overload;
+import io.streamlift.workload.trial.Resubscribe;
+import io.streamlift.workload.trial.Trial;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The subcommands of {@code bench} that flood a cluster or take a node from it, and time its recovery. */
+final class StressTrials {
+    private StressTrials() {}
+
+    @Command(name = "overload", header = "Offer three nodes twice what they can carry, and time their recovery.")
+    static final class OfOverload extends TrialCommand {
+        @Option(names = "--streams", paramLabel = "N", description = "At factor 3." + DEFAULT)
+        int streams = 30_000;
+
+        @Option(
+                names = "--ceiling",
+                paramLabel = "N",
+                description = "The best goodput, or 0 to find it in steps." + DEFAULT)
+        int ceiling;
+
+        @Option(names = "--rate", paramLabel = "N", description = "Appends a second in the first step." + DEFAULT)
+        int rate = 40_000;
+
+        @Option(
+                names = "--seconds",
+                paramLabel = "S",
+                description = "Of the overload. The other phases are in proportion." + DEFAULT)
+        int seconds = 60;
+
+        @Option(names = "--large", description = "Share the whole machine among the nodes, instead of one core each.")
+        boolean large;
+
+        @Override
+        Trial trial() {
+            return new Overload(
+                    positive("--streams", streams),
+                    ceiling,
+                    positive("--rate", rate),
+                    positive("--seconds", seconds),
+                    !large);
+        }
+    }
+
+    @Command(name = "crowd", header = "Restart a node on a quarter of a core, under many connections and tails.")
+    static final class OfCrowd extends TrialCommand {
+        @Option(names = "--streams", paramLabel = "N", description = "At factor 1." + DEFAULT)
+        int streams = 14_000;
+
+        @Option(names = "--tails", paramLabel = "N", description = "Over all streams." + DEFAULT)
+        int tails = 43_000;
+
+        @Option(names = "--connections", paramLabel = "N", description = "Rounded up to a multiple of eight." + DEFAULT)
+        int connections = 256;
+
+        @Option(names = "--rate", paramLabel = "N", description = "Appends a second." + DEFAULT)
+        int rate = 5_000;
+
+        @Option(names = "--seconds", paramLabel = "S", description = "Of load after the kill." + DEFAULT)
+        int seconds = 90;
+
+        @Option(names = "--down", paramLabel = "S", description = "Seconds from the kill to the start." + DEFAULT)
+        int down = 8;
+
+        @Option(names = "--spared-start", description = "Leave the node its whole core until it serves.")
+        boolean sparedStart;
+
+        @Override
+        Trial trial() {
+            return new Crowd(
+                    positive("--streams", streams),
+                    positive("--tails", tails),
+                    positive("--connections", connections),
+                    positive("--rate", rate),
+                    positive("--seconds", seconds),
+                    positive("--down", down),
+                    sparedStart);
+        }
+    }
+
+    @Command(name = "resubscribe", header = "Cut every subscription, and resume them all at once.")
+    static final class OfResubscribe extends TrialCommand {
+        @Option(names = "--streams", paramLabel = "N", description = "At factor 3, on three nodes." + DEFAULT)
+        int streams = 42_000;
+
+        @Option(names = "--tails", paramLabel = "N", description = "Over all streams." + DEFAULT)
+        int tails = 129_000;
+
+        @Option(names = "--rate", paramLabel = "N", description = "Appends a second." + DEFAULT)
+        int rate = 5_400;
+
+        @Option(names = "--seconds", paramLabel = "S", description = "Over which append latency is taken." + DEFAULT)
+        int seconds = 20;
+
+        @Option(names = "--small", description = SMALL)
+        boolean small;
+
+        @Override
+        Trial trial() {
+            return new Resubscribe(
+                    positive("--streams", streams),
+                    positive("--tails", tails),
+                    positive("--rate", rate),
+                    positive("--seconds", seconds),
+                    small);
+        }
+    }
+
+    @Command(name = "catch-up", header = "Time tails that start far behind a hot stream.")
+    static final class OfCatchUp extends TrialCommand {
+        @Option(names = "--tails", paramLabel = "N", description = "All on the one stream." + DEFAULT)
+        int tails = 16;
+
+        @Option(names = "--rate", paramLabel = "N", description = "Appends a second." + DEFAULT)
+        int rate = 8_000;
+
+        @Option(names = "--behind", paramLabel = "S", description = "Seconds of load before the tails open." + DEFAULT)
+        int behind = 30;
+
+        @Option(names = "--seconds", paramLabel = "S", description = "Of load after they open." + DEFAULT)
+        int seconds = 30;
+
+        @Option(names = "--small", description = SMALL)
+        boolean small;
+
+        @Override
+        Trial trial() {
+            return new CatchUp(
+                    positive("--tails", tails),
+                    positive("--rate", rate),
+                    positive("--behind", behind),
+                    positive("--seconds", seconds),
+                    small);
+        }
+    }
+}
