@@ -368,7 +368,8 @@ final class Link {
         if (call == null) {
             call = tails.get(id);
         } else {
-            requireNonNull(call.sentFrom).answered(call);
+            boolean refused = response instanceof Response.Failure failure && failure.code() == ErrorCode.REFUSED;
+            requireNonNull(call.sentFrom).answered(call, refused);
         }
         if (call != null) {
             dispatcher.answered(call, response, this);

@@ -45,6 +45,7 @@ final class SendQueue {
     private final Kind kind;
     private final int[] takenByTick;
     private int taken;
+    private int refusedThisTick;
     private long tick;
     private int ticksSinceSweep;
 
@@ -54,7 +55,7 @@ final class SendQueue {
     }
 
     boolean maySend(int window) {
-        return !waiting.isEmpty() && taken < window / kind.windowDivisor;
+        return !waiting.isEmpty() && taken + refusedThisTick < window / kind.windowDivisor;
     }
 
     void sent(Call call) {
@@ -63,16 +64,19 @@ final class SendQueue {
         take(call, call.weight());
     }
 
-    void answered(Call call) {
+    /** A refusal keeps its room until the next tick. It is so quick that nothing else would slow the asking. */
+    void answered(Call call, boolean refused) {
         if (tick - call.sentTick < takenByTick.length) {
             take(call, -call.weight());
         }
+        refusedThisTick += refused ? call.weight() : 0;
     }
 
     void tick() {
         int oldest = (int) (++tick % takenByTick.length);
         taken -= takenByTick[oldest];
         takenByTick[oldest] = 0;
+        refusedThisTick = 0;
     }
 
     /** Takes out the waiting calls that match. A queue of a million is not walked at every tick. */

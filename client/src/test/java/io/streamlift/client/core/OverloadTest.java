@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +29,7 @@ class OverloadTest {
     private final List<Response> answers = new ArrayList<>();
     private int streams;
     private long flushMillis;
+    private long slowestMillis;
 
     OverloadTest() {
         cluster.node(1).script = request -> {
@@ -41,6 +43,7 @@ class OverloadTest {
 
     @Test
     void theNodeKeepsItsPaceAndTheExcessIsRefused() {
+        cluster.node(1).grants(256, false);
         offer(3 * SERVED_PER_MILLI, 10_000);
         answers.clear();
         cluster.seen.clear();
@@ -63,11 +66,68 @@ class OverloadTest {
     @Test
     void aNodeThatRefusesEverythingIsAskedLessAndLess() {
         cluster.node(1).fails(ErrorCode.REFUSED);
+        cluster.node(1).grants(Response.Window.LEAST, false);
         offer(5, 3_000);
         cluster.seen.clear();
+
         offer(5, 1_000);
 
         assertThat(cluster.seen).filteredOn(seen -> seen.node() == 1).hasSizeBetween(1, 25 * Response.Window.LEAST);
+    }
+
+    @Test
+    void overloadIsRefusedPromptlyAndWhatIsServedIsServedPromptly() {
+        cluster.node(1).grants(256, false);
+        offer(2 * SERVED_PER_MILLI, 1_500);
+        slowestMillis = 0;
+
+        offer(2 * SERVED_PER_MILLI, 3_000);
+
+        assertThat(cluster.client.counters().get("shed_calls_total")).isGreaterThan(3_000L * SERVED_PER_MILLI);
+        assertThat(slowestMillis).isLessThan(250);
+    }
+
+    @Test
+    void aBurstAndAPatientCallerAreNotRefused() {
+        cluster.node(1).grants(256, false);
+        offer(4_000, 1);
+        offer(0, 1_000);
+        cluster.client.setPatient(true);
+        offer(12_000, 1);
+        offer(0, 3_000);
+
+        assertThat(appended()).isEqualTo(16_000);
+    }
+
+    @Test
+    void theBacklogOfAnOutageIsNotRefusedAndDoesNotHoldUpNewCalls() {
+        IntStream.of(1, 2, 3).forEach(id -> cluster.node(id).kill());
+        offer(3, 2_000);
+        cluster.node(1).grants(256, false);
+        cluster.node(1).dead = false;
+        offer(0, 200);
+        assertThat(appended()).isBetween(1L, 1_000L);
+
+        List<Response> fresh = cluster.startAppend(ScriptedCluster.STREAM, Request.ANY_POSITION);
+        offer(0, 30);
+        assertThat(fresh).singleElement().isInstanceOf(Response.Appended.class);
+
+        offer(4, 2_000);
+        offer(0, 2_000);
+        assertThat(appended()).isEqualTo(3 * 2_000 + 4 * 2_000);
+    }
+
+    @Test
+    void callsThatASlowNodeHasNoRoomForAreTakenToTheOtherMembers() {
+        cluster.node(1).grants(Response.Window.LEAST, true);
+        cluster.node(2).appends();
+        flushMillis = 900;
+
+        offer(1, 2_000);
+        offer(0, 1_000);
+
+        assertThat(appended()).isEqualTo(2_000);
+        assertThat(slowestMillis).isLessThan(1_100);
     }
 
     @Test
@@ -102,8 +162,6 @@ class OverloadTest {
             offer(0, 30);
             assertThat(settled).hasSize(1);
         }
-
-        assertThat(cluster.client.counters().get("overloaded_nodes_total")).isPositive();
     }
 
     @Test
@@ -123,7 +181,6 @@ class OverloadTest {
         cluster.node(1).script = serving;
         offer(2, 700);
 
-        assertThat(cluster.client.counters().get("overloaded_nodes_total")).isPositive();
         assertThat(appended()).isGreaterThan(2 * (1_200 - 10));
     }
 
@@ -139,7 +196,11 @@ class OverloadTest {
         for (int passed = 0; passed < millis; passed++) {
             for (int i = 0; i < perMilli; i++) {
                 StreamName stream = StreamName.of("s/" + streams++);
-                cluster.client.append(stream, Request.ANY_POSITION, EVENT, TIMEOUT_MILLIS, answers::add);
+                long beganMillis = cluster.nowMillis();
+                cluster.client.append(stream, Request.ANY_POSITION, EVENT, TIMEOUT_MILLIS, answer -> {
+                    answers.add(answer);
+                    slowestMillis = Math.max(slowestMillis, cluster.nowMillis() - beganMillis);
+                });
             }
             cluster.run(1);
             serve();

@@ -113,6 +113,27 @@ class TailTest {
     }
 
     @Test
+    void theWindowGrowsOnlyWhileDeliveriesFillItAndTheCallerKeepsUp() {
+        Tail tail = cluster.client.subscribe(
+                ScriptedCluster.STREAM, 0, true, 400_000, ScriptedCluster.TIMEOUT_MILLIS, this::hear);
+        cluster.run(20);
+        assertThat(attempt().creditBytes()).isEqualTo(128 << 10);
+        deliver(1, 0, 700);
+        deliver(1, 700, 1);
+        tail.consumed(70_000);
+        tail.consumed(100);
+        for (int position = 701; position < 4_000; position += 1_300) {
+            deliver(1, position, 1_300);
+            tail.consumed(130_000);
+        }
+        cluster.run(20);
+
+        assertThat(cluster.requests(Request.Credit.class))
+                .extracting(Request.Credit::bytes)
+                .containsExactly(70_000, 130_100 + (128 << 10), 130_000 + 400_000 - (256 << 10));
+    }
+
+    @Test
     void aFailoverDoesNotRenewTheWindowOfASlowSubscriber() {
         Tail tail = subscribe(0);
         deliver(1, 0, 12);

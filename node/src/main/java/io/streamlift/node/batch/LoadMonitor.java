@@ -66,13 +66,14 @@ public final class LoadMonitor {
 
     public void tick(Sample sample) {
         long millis = Math.min(sample.elapsedMillis(), STALL_MILLIS);
-        boolean cut = steerWindow(sample);
+        boolean heldDown = steerWindow(sample);
         boolean late = Math.max(sample.loopMillis(), sample.diskMillis()) > LATE_MILLIS;
         long lateBefore = lateMillis;
         lateMillis = Math.clamp(lateBefore + (late ? millis : -millis / 2), 0, MOST_LATE_MILLIS);
-        limitedMillis = window < Response.Window.MOST && (cut || limitedMillis > 0) ? limitedMillis + millis : 0;
-        boolean troubled =
-                sample.slowCalls() || (late && lateMillis >= STALL_MILLIS) || (cut && limitedMillis >= LIMITED_MILLIS);
+        limitedMillis = window < Response.Window.MOST && (heldDown || limitedMillis > 0) ? limitedMillis + millis : 0;
+        boolean troubled = sample.slowCalls()
+                || (late && lateMillis >= STALL_MILLIS)
+                || (heldDown && limitedMillis >= LIMITED_MILLIS);
         calmMillis = troubled ? 0 : calmMillis + millis;
         sinceSlowMillis += millis;
         if (isStruggling()) {
@@ -108,7 +109,7 @@ public final class LoadMonitor {
         fitness = Fitness.SLOW;
     }
 
-    /** Returns whether the window was cut. */
+    /** Returns whether the window was cut, or kept from growing. */
     private boolean steerWindow(Sample sample) {
         double factor = sample.mostOpenCalls() < CROWD
                 ? GROWTH
@@ -116,8 +117,7 @@ public final class LoadMonitor {
         if (sample.refused()) {
             factor = Math.min(factor, CUT_FOR_REFUSALS);
         }
-        double before = window;
-        window = Math.clamp(before * factor, Response.Window.LEAST, Response.Window.MOST);
-        return factor < 1;
+        window = Math.clamp(window * factor, Response.Window.LEAST, Response.Window.MOST);
+        return factor <= 1;
     }
 }

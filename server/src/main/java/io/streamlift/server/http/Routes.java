@@ -141,14 +141,14 @@ final class Routes {
     /** A node that is not fit still answers 200 unless asked otherwise, or a supervisor would restart it for being slow. */
     private Reply health(ApiRequest request) {
         String required = request.parameter("require");
-        if (required != null && !required.equals("fit")) {
+        if (!required.isEmpty() && !required.equals("fit")) {
             throw ApiException.malformed("require can only be fit");
         }
         requireServing();
         Fitness fitness = Fitness.values()[
                 metrics.get().values().getOrDefault("fitness", 0L).intValue()];
         String word = fitness.name().toLowerCase(Locale.ROOT);
-        if (required != null && fitness != Fitness.FIT) {
+        if (!required.isEmpty() && fitness != Fitness.FIT) {
             throw ApiException.refused("this node serves, but is " + word);
         }
         return Reply.json(out -> {

@@ -1,0 +1,107 @@
+package io.streamlift.client.core;
+
+import static io.streamlift.client.core.ScriptedCluster.STREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A node that falls silent may be dead, or only slow. Node 1 is that node. */
+class SuspectLinkTest {
+    private static final StreamRecord ALONE = new StreamRecord(1, NodeList.of(1), NodeList.EMPTY);
+    private static final StreamRecord REPLICATED = new StreamRecord(3, NodeList.of(1, 2, 3), NodeList.EMPTY);
+
+    private final ScriptedCluster cluster = new ScriptedCluster(3);
+    private final ScriptedCluster.Node silent = cluster.node(1);
+
+    @Test
+    void onlyTheTailsThatAnotherNodeCanServeLeaveIt() {
+        silent.answers(request -> new Response.Subscribed(
+                request.id(), 0, ((Request.Subscribe) request).stream().equals(STREAM) ? ALONE : REPLICATED));
+        cluster.node(2).answers(request -> new Response.Subscribed(request.id(), 0, REPLICATED));
+        List<Response> heard = subscribe(STREAM);
+        long attempt = cluster.requests(Request.Subscribe.class).get(0).id();
+        subscribe(StreamName.of("replicated"));
+        int connections = cluster.connectionsOpened;
+        cluster.seen.clear();
+
+        silent.paused = true;
+        cluster.run(8_000);
+        silent.paused = false;
+        silent.push(new Response.Delivery(attempt, 0, ScriptedCluster.events(1)));
+        cluster.run(5);
+
+        assertThat(cluster.takePath()).containsExactly("2!");
+        assertThat(cluster.connectionsOpened).as("only to node 2").isEqualTo(connections + 1);
+        assertThat(heard).last().isInstanceOf(Response.Delivery.class);
+    }
+
+    @Test
+    void anAppendThatItAcknowledgesLateIsNotSentAgain() {
+        cluster.node(2).redirects(1, 1, 1);
+        cluster.node(3).redirects(1, 1, 1);
+        List<Response> answers = cluster.startAppend(STREAM, Request.ANY_POSITION);
+        cluster.run(50);
+        long attempt = cluster.requests(Request.Append.class).get(0).id();
+        silent.paused = true;
+        cluster.run(3_000);
+        cluster.seen.clear();
+
+        silent.paused = false;
+        silent.push(new Response.Appended(attempt, 0, 1));
+        cluster.run(500);
+
+        assertThat(answers).singleElement().isInstanceOf(Response.Appended.class);
+        assertThat(cluster.takePath()).isEmpty();
+    }
+
+    @Test
+    void aConnectionThatStaysSilentIsReplacedAfterTenSeconds() {
+        silent.answers(request -> new Response.Subscribed(request.id(), 0, ALONE));
+        cluster.node(2).redirects(1, 1, 1);
+        cluster.node(3).redirects(1, 1, 1);
+        subscribe(STREAM);
+        cluster.seen.clear();
+
+        loseTheConnectionSilently();
+        cluster.run(8_000);
+        assertThat(cluster.takePath()).isEmpty();
+
+        cluster.run(2_000);
+        assertThat(cluster.takePath()).last().asString().startsWith("1");
+    }
+
+    @Test
+    void itIsReplacedSoonerIfTheNodesPeersHearIt() {
+        silent.appends();
+        cluster.node(2).redirects(3, 1, 1, 2, 3);
+        cluster.node(3).redirects(3, 1, 1, 2, 3);
+        cluster.append();
+        List<Response> answers = cluster.startAppend(STREAM, Request.ANY_POSITION);
+
+        loseTheConnectionSilently();
+        cluster.run(1_500);
+
+        assertThat(answers).singleElement().isInstanceOf(Response.Appended.class);
+    }
+
+    /** The ping is lost, and nothing more will come on that connection. */
+    private void loseTheConnectionSilently() {
+        silent.paused = true;
+        cluster.run(1_300);
+        silent.paused = false;
+    }
+
+    private List<Response> subscribe(StreamName stream) {
+        List<Response> heard = new ArrayList<>();
+        cluster.client.subscribe(stream, 0, true, 1_000, ScriptedCluster.TIMEOUT_MILLIS, heard::add);
+        cluster.run(20);
+        return heard;
+    }
+}

@@ -1,0 +1,110 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.registry.Fitness;
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Trouble on one node stays with the streams that have no other copy. Node a is that node, and the preferred leader. */
+class SlowNodeTest {
+    private final SimulatedCluster cluster = SimulatedCluster.of(14, "a", "b", "c");
+    private final SimNode a = cluster.node("a");
+    private final SimStream stream = cluster.createStreamOn("a");
+
+    SlowNodeTest() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        cluster.runFor(ofSeconds(3));
+    }
+
+    @Test
+    void aLeaderWithASlowDiskHandsOverAndIsHandedBackOnlyOnceItIsFit() {
+        var traffic = new Traffic(cluster, stream, ofMillis(20));
+
+        a.disk().slowTo(ofMillis(400));
+        cluster.runFor(ofSeconds(20));
+        assertThat(count(a, "handovers_when_slow_total")).isOne();
+        assertThat(count(cluster.node("b"), "handovers_total") + count(cluster.node("c"), "handovers_total"))
+                .isZero();
+
+        a.disk().recover();
+        cluster.runFor(ofSeconds(8));
+        assertThat(stream.inspectOn("a").leading()).isTrue();
+        traffic.finishWithNothingLost();
+        assertThat(traffic.slowest()).isLessThan(ofSeconds(2));
+    }
+
+    @Test
+    void nothingIsHandedOverWhenEveryMemberIsSlow() {
+        var traffic = new Traffic(cluster, stream, ofMillis(20));
+
+        cluster.nodes().forEach(node -> node.disk().slowTo(ofMillis(300)));
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(count(a, "fitness")).isEqualTo(Fitness.SLOW.ordinal());
+        assertThat(count(a, "handovers_total")).isZero();
+        traffic.finishWithNothingLost();
+    }
+
+    @Test
+    void aNodeThatHasJustReturnedLeavesTheElectionToAFitMember() {
+        a.kill();
+        a.start();
+        cluster.runUntil(a::isServing);
+        cluster.runFor(ofMillis(1_000));
+
+        stream.appendAndAwaitAck("after the restart");
+
+        assertThat(count(a, "elections_won_total")).isZero();
+    }
+
+    @Test
+    void aWaveOntoASlowNodeIsATrickleAndStillEnds() {
+        IntStream.range(0, 600)
+                .mapToObj(number -> cluster.stream("idle/" + number).append("hello"))
+                .toList()
+                .forEach(cluster::await);
+        var traffic = new Traffic(cluster, stream, ofMillis(20));
+        a.disk().slowTo(ofMillis(200));
+        cluster.runUntil(() -> count(a, "fitness") == Fitness.SLOW.ordinal());
+
+        long wave = cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 3));
+        cluster.runFor(ofSeconds(3));
+        assertThat(cluster.wave(wave).upgraded()).isLessThan(300);
+
+        cluster.runUntil(() -> cluster.wave(wave).hasEnded());
+        traffic.finishWithNothingLost();
+    }
+
+    @Test
+    void anAppendGoesAheadOfSubscriptionsThatCameBeforeIt() {
+        List<Response> answers = new ArrayList<>();
+        List<Request> requests = new ArrayList<>();
+        IntStream.rangeClosed(1, 5_000)
+                .forEach(id -> requests.add(new Request.Subscribe(id, stream.name(), 0, false, 0, 1 << 20, false)));
+        a.door().connect(answers::add).accept(requests);
+
+        Response appended =
+                cluster.await(a.door().append(stream, stream.prepare(Request.ANY_POSITION, "urgent"), false));
+
+        assertThat(appended).isInstanceOf(Response.Appended.class);
+        assertThat(answers).hasSizeLessThan(2_500);
+        cluster.runFor(ofSeconds(1));
+        assertThat(answers).filteredOn(Response.Subscribed.class::isInstance).hasSize(5_000);
+    }
+
+    private static long count(SimNode node, String name) {
+        return node.stats().getOrDefault(name, 0L);
+    }
+}
