@@ -68,6 +68,14 @@ class TrialTest {
         assertThat(figures.get("caught_up_seconds").asDouble()).isPositive();
     }
 
+    @Test
+    void aFailoverIsTimedForEachWayToLoseALeader() {
+        JsonNode figures = bench("failover --streams 60 --tails 200 --rate 400 --seconds 4");
+        assertThat(Stream.of("pause", "partition", "kill"))
+                .allMatch(fault ->
+                        figures.has(fault + "_first_append_p99_ms") && figures.has(fault + "_first_delivery_p99_ms"));
+    }
+
     private static JsonNode bench(String arguments) {
         StringWriter figures = new StringWriter();
         StringWriter progress = new StringWriter();

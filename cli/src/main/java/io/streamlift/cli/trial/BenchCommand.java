@@ -31,6 +31,7 @@ import picocli.CommandLine.Option;
             StressTrials.OfCrowd.class,
             StressTrials.OfResubscribe.class,
             StressTrials.OfCatchUp.class,
+            StressTrials.OfLeaderLoss.class,
             BenchRegistryCommand.class
         })
 public final class BenchCommand extends MeasuringCommand {

@@ -6,6 +6,7 @@ import static io.streamlift.cli.trial.BenchTrials.SMALL;
 import io.streamlift.cli.trial.BenchTrials.TrialCommand;
 import io.streamlift.workload.trial.CatchUp;
 import io.streamlift.workload.trial.Crowd;
+import io.streamlift.workload.trial.LeaderLoss;
 import io.streamlift.workload.trial.Overload;
 import io.streamlift.workload.trial.Resubscribe;
 import io.streamlift.workload.trial.Trial;
@@ -137,6 +138,39 @@ final class StressTrials {
                     positive("--tails", tails),
                     positive("--rate", rate),
                     positive("--behind", behind),
+                    positive("--seconds", seconds),
+                    small);
+        }
+    }
+
+    @Command(
+            name = "failover",
+            header = "Time the first append and delivery after a leader is paused, cut off and killed.")
+    static final class OfLeaderLoss extends TrialCommand {
+        @Option(names = "--streams", paramLabel = "N", description = "At factor 3, on three nodes." + DEFAULT)
+        int streams = 810_000;
+
+        @Option(names = "--tails", paramLabel = "N", description = "Over all streams." + DEFAULT)
+        int tails = 129_000;
+
+        @Option(names = "--rate", paramLabel = "N", description = "Appends a second." + DEFAULT)
+        int rate = 100_000;
+
+        @Option(
+                names = "--seconds",
+                paramLabel = "S",
+                description = "From one fault to the next. Each lasts a sixth of it." + DEFAULT)
+        int seconds = 30;
+
+        @Option(names = "--small", description = SMALL)
+        boolean small;
+
+        @Override
+        Trial trial() {
+            return new LeaderLoss(
+                    positive("--streams", streams),
+                    positive("--tails", tails),
+                    positive("--rate", rate),
                     positive("--seconds", seconds),
                     small);
         }

@@ -27,6 +27,7 @@ public final class Recorder implements AutoCloseable {
 
     private final List<Window> windows = new CopyOnWriteArrayList<>();
     private final List<Exposure> exposures = new CopyOnWriteArrayList<>();
+    private final Factors factors = new Factors();
     private final List<Inbox> inboxes = new CopyOnWriteArrayList<>();
     private final Queue<long[]> batches = new ArrayBlockingQueue<>(MAX_QUEUED_BATCHES);
     private final Deque<long[]> awaitingExposure = new ArrayDeque<>();
@@ -80,6 +81,10 @@ public final class Recorder implements AutoCloseable {
 
     public void watch(Exposure exposure) {
         exposures.add(exposure);
+    }
+
+    public Factors factors() {
+        return factors;
     }
 
     public void answered(Sample sample, int stream, long scheduledAt, long now) {
@@ -164,15 +169,24 @@ public final class Recorder implements AutoCloseable {
                 continue;
             }
             int stream = (int) (batch[i] >>> Integer.SIZE);
-            boolean faulted = false;
+            long scheduledAt = batch[i + 1];
+            long finishedAt = batch[i + 2];
+            long latency = batch[i + 3];
+            int faultedNodes = 0;
+            boolean tolerates = false;
             for (Exposure fault : faults) {
-                faulted |= fault.touches(stream, batch[i + 1], batch[i + 2]);
+                faultedNodes += fault.victimsOf(stream, scheduledAt, finishedAt);
+                tolerates |= fault.isToBeTolerated(stream, scheduledAt, finishedAt);
                 if (sample == Sample.APPEND) {
-                    fault.appended(stream, batch[i + 1], batch[i + 2], batch[i + 3] != Latencies.FAILED);
+                    fault.appended(stream, scheduledAt, finishedAt, latency != Latencies.FAILED);
+                } else if (sample == Sample.DELIVERY) {
+                    fault.delivered(stream, scheduledAt, finishedAt, latency != Latencies.FAILED);
                 }
             }
+            boolean factor3 = factors.isFaultTolerant(stream, scheduledAt);
             for (Window window : open) {
-                window.recordExposure(sample, batch[i + 1], batch[i + 3], faulted);
+                window.recordExposure(
+                        sample, scheduledAt, latency, faultedNodes > 0, factor3, tolerates && faultedNodes <= 1);
             }
         }
     }

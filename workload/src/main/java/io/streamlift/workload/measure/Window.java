@@ -65,9 +65,16 @@ public final class Window {
         }
     }
 
-    void recordExposure(Sample sample, long scheduledAt, long latency, boolean faulted) {
+    void recordExposure(
+            Sample sample, long scheduledAt, long latency, boolean faulted, boolean factor3, boolean factor3Faulted) {
         if (covers(scheduledAt)) {
             (faulted ? tally.faulted() : tally.unfaulted()).record(sample, latency);
+            if (factor3) {
+                tally.factor3().record(sample, latency);
+            }
+            if (factor3Faulted) {
+                tally.factor3Faulted().record(sample, latency);
+            }
         }
     }
 

@@ -205,6 +205,7 @@ public final class Operator {
                 false,
                 names,
                 note,
+                Failover.none(),
                 Failover.none()));
     }
 

@@ -11,6 +11,7 @@ import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.workload.format.Fault;
 import io.streamlift.workload.measure.Exposure;
+import io.streamlift.workload.measure.Factors;
 import io.streamlift.workload.report.Recording;
 import io.streamlift.workload.report.Words;
 import io.streamlift.workload.traffic.RunClock;
@@ -33,6 +34,8 @@ final class Saboteur {
     private final Set<Integer> destroyed = ConcurrentHashMap.newKeySet();
     private final Set<String> deadNodes = ConcurrentHashMap.newKeySet();
     private volatile boolean relenting;
+
+    private record Listing(BitSet streams, BitSet hitTwice, BitSet faultTolerant, BitSet led) {}
 
     Saboteur(Stage stage, Desk desk, Targets targets, Consumer<Recording.Happening> log) {
         this.stage = stage;
@@ -90,7 +93,8 @@ final class Saboteur {
                     true,
                     choice.names(),
                     choice.note() + (killed ? "unflushed writes were not dropped" : ""),
-                    exposure.failover()));
+                    exposure.failover(),
+                    exposure.deliveryFailover()));
         }
     }
 
@@ -154,13 +158,14 @@ final class Saboteur {
     private void trace(Exposure exposure, List<NodeInfo> nodes) {
         try {
             do {
-                BitSet streams = new BitSet();
-                BitSet led = new BitSet();
-                nodes.forEach(node -> list(node.id(), streams, led));
+                Listing listing = new Listing(new BitSet(), new BitSet(), new BitSet(), new BitSet());
+                nodes.forEach(node -> list(node.id(), listing));
                 if (!exposure.isKnown()) {
-                    exposure.setLed(led);
+                    exposure.setLed(listing.led);
                 }
-                exposure.include(streams);
+                exposure.setHitTwice(listing.hitTwice);
+                exposure.addFaultTolerant(listing.faultTolerant, stage.clock().now());
+                exposure.include(listing.streams);
             } while (!stage.clock().await(exposure::hasEnded, stage.clock().now() + RELISTING_NANOS));
         } catch (RuntimeException e) {
             if (!exposure.isKnown()) {
@@ -170,7 +175,7 @@ final class Saboteur {
         }
     }
 
-    private void list(int node, BitSet streams, BitSet led) {
+    private void list(int node, Listing listing) {
         StreamName after = null;
         do {
             AdminRequest request = new AdminRequest.ListStreamsOn(node, after, LISTING_PAGE);
@@ -178,11 +183,13 @@ final class Saboteur {
             for (StreamEntry entry : page.streams()) {
                 int stream = stage.population().indexOf(entry.stream());
                 if (stream >= 0) {
-                    streams.set(stream);
-                    led.set(
-                            stream,
-                            entry.record().factor() >= 3
-                                    && entry.record().quorum().get(0) == node);
+                    boolean tolerant = entry.record().factor() >= Factors.FAULT_TOLERANT;
+                    listing.hitTwice.set(stream, listing.streams.get(stream));
+                    listing.streams.set(stream);
+                    listing.faultTolerant.set(stream, tolerant);
+                    if (tolerant && entry.record().quorum().get(0) == node) {
+                        listing.led.set(stream);
+                    }
                 }
             }
             after = page.resumeAfter();

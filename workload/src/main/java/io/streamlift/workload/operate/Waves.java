@@ -11,6 +11,7 @@ import io.streamlift.workload.check.Check;
 import io.streamlift.workload.format.Action;
 import io.streamlift.workload.format.Decimals;
 import io.streamlift.workload.format.Population;
+import io.streamlift.workload.measure.Factors;
 import io.streamlift.workload.measure.Window;
 import io.streamlift.workload.report.Words;
 import io.streamlift.workload.traffic.RunClock;
@@ -79,6 +80,12 @@ final class Waves {
             desk.display()
                     .say("Taking " + Words.count(run.streams()) + " streams to factor " + wave.factor()
                             + (cut == from ? "." : ", " + Words.count(cut - from) + " of them onto the new nodes."));
+            Factors factors = stage.recorder().factors();
+            // A wave that lowers the factor may do so at once. One that raises it is sure to have done so only at its
+            // end.
+            if (wave.factor() < Factors.FAULT_TOLERANT) {
+                factors.set(at, from, end.get(), wave.factor());
+            }
             int before = earlier.join();
             List<Long> ids;
             try {
@@ -87,6 +94,7 @@ final class Waves {
                 done.complete(before + parts.size());
             }
             watch(run, ids);
+            factors.set(window.end(), from, end.get(), wave.factor());
             if (stage.share().leads() && runs.size() == number) {
                 parts.forEach(part -> spotCheck(part, wave.factor(), added, number));
             }

@@ -1,6 +1,7 @@
 package io.streamlift.workload.report;
 
 import io.streamlift.workload.measure.Counts;
+import io.streamlift.workload.measure.Failover;
 import io.streamlift.workload.measure.Latencies;
 import io.streamlift.workload.measure.Operations;
 import io.streamlift.workload.measure.Sample;
@@ -76,6 +77,9 @@ public final class JsonReport {
                 .put("events", verdict.eventsRead())
                 .put("subscriptions", verdict.subscriptions())
                 .put("lost_streams", verdict.lostStreams());
+        operations(root.putObject("unfaulted"), recording.overall(Tally::unfaulted));
+        operations(root.putObject("factor_3"), recording.overall(Tally::factor3));
+        operations(root.putObject("factor_3_faulted"), recording.overall(Tally::factor3Faulted));
         ObjectNode phases = root.putObject("phases");
         for (Span phase : recording.phases()) {
             String key = phase.name();
@@ -101,10 +105,14 @@ public final class JsonReport {
                 .putPOJO("targets", happening.targets())
                 .put("note", happening.note());
         if (happening.fault()) {
-            ObjectNode failover = out.putObject("first_append_ms");
-            latencies(failover.putObject("first_second"), happening.failover().firstSecond());
-            latencies(failover.putObject("whole_fault"), happening.failover().wholeFault());
+            failover(out.putObject("first_append_ms"), happening.failover());
+            failover(out.putObject("first_delivery_ms"), happening.deliveryFailover());
         }
+    }
+
+    private static void failover(ObjectNode out, Failover failover) {
+        latencies(out.putObject("first_second"), failover.firstSecond());
+        latencies(out.putObject("whole_fault"), failover.wholeFault());
     }
 
     private void wave(ObjectNode out, Recording.Wave wave) {
@@ -141,6 +149,8 @@ public final class JsonReport {
             tally.hot().forEach((name, each) -> operations(hot.putObject(name), each));
             operations(out.putObject("faulted"), tally.faulted());
             operations(out.putObject("unfaulted"), tally.unfaulted());
+            operations(out.putObject("factor_3"), tally.factor3());
+            operations(out.putObject("factor_3_faulted"), tally.factor3Faulted());
         }
         latencies(out.putObject("runner_lag_ms"), tally.all().lag());
         out.putPOJO("processes", span.processes());

@@ -88,7 +88,8 @@ public record Recording(
             boolean fault,
             List<String> targets,
             String note,
-            Failover failover) {}
+            Failover failover,
+            Failover deliveryFailover) {}
 
     /**
      * How the subscriptions fared.
@@ -107,6 +108,13 @@ public record Recording(
                 .filter(phase -> phase.name.equals(name))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** One class of operations, over every phase but the warm-up. */
+    public Operations overall(Function<Tally, Operations> kind) {
+        Operations sum = Operations.none();
+        phases.stream().filter(Span::timed).forEach(phase -> sum.add(kind.apply(phase.tally)));
+        return sum;
     }
 
     /** The highest p99 of any ten whole seconds in a row, or that of the span itself if it has no ten. */

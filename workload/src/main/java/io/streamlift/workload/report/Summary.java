@@ -4,6 +4,7 @@ import io.streamlift.workload.check.Violations;
 import io.streamlift.workload.measure.Latencies;
 import io.streamlift.workload.measure.Operations;
 import io.streamlift.workload.measure.Sample;
+import io.streamlift.workload.measure.Tally;
 import io.streamlift.workload.report.Recording.Span;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +25,7 @@ public final class Summary {
                         List.of(align(spans(recording))),
                         waves(recording),
                         failovers(recording),
+                        slowest(recording),
                         verdict(recording.verdict()))
                 .filter(lines -> !lines.isEmpty())
                 .map(lines -> String.join("\n", lines))
@@ -66,12 +68,35 @@ public final class Summary {
                 .filter(fault -> fault.failover().firstSecond().count() > 0)
                 .map(fault -> {
                     Latencies waits = fault.failover().firstSecond();
+                    Latencies deliveries = fault.deliveryFailover().firstSecond();
                     return fault.what() + " of " + String.join(" and ", fault.targets()) + " at "
                             + Words.seconds(fault.at()) + ": the " + Words.count(waits.count())
                             + " streams led there and written in the next second took an append after p50 "
-                            + at(waits, 0.5) + ", p99 " + at(waits, 0.99) + ".";
+                            + at(waits, 0.5) + ", p99 " + at(waits, 0.99) + "."
+                            + (deliveries.count() == 0
+                                    ? ""
+                                    : " Their tails had the first event after p99 " + at(deliveries, 0.99) + ".");
                 })
                 .toList();
+    }
+
+    private static List<String> slowest(Recording recording) {
+        Map<String, Operations> groups = new LinkedHashMap<>();
+        if (recording.happenings().stream().anyMatch(Recording.Happening::fault)) {
+            groups.put("Streams with no faulted node", recording.overall(Tally::unfaulted));
+            groups.put(
+                    "Factor-3 streams with one faulted node, until a minute after its return",
+                    recording.overall(Tally::factor3Faulted));
+        }
+        groups.put("Streams known to be at factor 3", recording.overall(Tally::factor3));
+        groups.values().removeIf(group -> group.appends().count() == 0);
+        List<String> lines = new ArrayList<>();
+        groups.forEach((name, group) ->
+                lines.add(name + ": slowest append " + at(group.appends().served(), 1)
+                        + ", read " + at(group.pages().served(), 1) + ", delivery "
+                        + at(group.deliveries().served(), 1) + "; "
+                        + Words.count(group.failed()) + " failed."));
+        return lines;
     }
 
     static List<Span> timedSpans(Recording recording) {
@@ -119,6 +144,8 @@ public final class Summary {
         groups.put("outside the wave", span.tally().outsideWave());
         groups.put("with a faulted node", span.tally().faulted());
         groups.put("with no faulted node", span.tally().unfaulted());
+        groups.put("known to be at factor 3", span.tally().factor3());
+        groups.put("at factor 3, with one faulted node", span.tally().factor3Faulted());
         groups.putAll(span.tally().hot());
         List<List<String>> rows = new ArrayList<>();
         rows.add(List.of("streams", "appends", "failed", "p50", "p99", "p99.9", "max", "read p99", "delivery p99"));

@@ -100,6 +100,14 @@ public final class Runner implements AutoCloseable {
         };
     }
 
+    /** Plays a plan that has been preloaded, faults included, on a cluster that the caller started and will stop. */
+    public static Recording run(Plan plan, OwnCluster own, Display display) {
+        LocalCluster cluster = own.processes();
+        try (Runner runner = new Runner(plan, Share.WHOLE, cluster.addresses(), cluster.admin(), display)) {
+            return runner.play(new Recording.Preload(0, 0, 0), false, own, null);
+        }
+    }
+
     /** Only loads a share of a running cluster, for a later run that is told so. */
     public static void preload(Plan plan, Site.Running site, Display display) {
         try (Runner runner = new Runner(plan, site.share(), site.seeds(), site.credentials(), display)) {
@@ -138,6 +146,7 @@ public final class Runner implements AutoCloseable {
         LocalCluster cluster = own == null ? null : own.processes();
         Desk desk = new Desk(connections.operator(), cluster, display, plan.paced(), plan.capBytesPerSecond());
         try (Recorder recorder = Recorder.start()) {
+            recorder.factors().set(0, 0, population.size(), workload.factor());
             Stage stage = new Stage(workload, population, share, clock, recorder, checker, violations, remarks);
             Performance performance = new Performance(stage, connections, desk, plan);
             Instant start =

@@ -1,6 +1,7 @@
 package io.streamlift.workload.trial;
 
 import io.streamlift.workload.format.Distribution;
+import io.streamlift.workload.format.Fault;
 import io.streamlift.workload.format.Phase;
 import io.streamlift.workload.format.Scaling;
 import io.streamlift.workload.format.Workload;
@@ -22,11 +23,20 @@ final class Loads {
 
     /** The load of saturate.json at other sizes: 200-byte appends to streams of which each of three nodes holds a copy. */
     static Plan plan(String name, int streams, List<Phase> phases) {
-        return plan(name, NODES, streams, EVENT_BYTES, phases);
+        return plan(name, streams, phases, List.of());
+    }
+
+    static Plan plan(String name, int streams, List<Phase> phases, List<Fault> faults) {
+        return plan(name, NODES, streams, EVENT_BYTES, phases, faults);
     }
 
     /** Every node holds a copy of every stream. */
     static Plan plan(String name, int nodes, int streams, int eventBytes, List<Phase> phases) {
+        return plan(name, nodes, streams, eventBytes, phases, List.of());
+    }
+
+    private static Plan plan(
+            String name, int nodes, int streams, int eventBytes, List<Phase> phases, List<Fault> faults) {
         Workload workload = new Workload(
                 name,
                 1,
@@ -39,7 +49,7 @@ final class Loads {
                 Distribution.constant(eventBytes),
                 phases,
                 List.of(),
-                List.of());
+                faults);
         return plan(workload, 1);
     }
 

@@ -10,6 +10,7 @@ import io.streamlift.workload.format.Share;
 import io.streamlift.workload.report.JsonReport;
 import io.streamlift.workload.report.Recording;
 import io.streamlift.workload.report.Summary;
+import io.streamlift.workload.run.OwnCluster;
 import io.streamlift.workload.run.Plan;
 import io.streamlift.workload.run.Runner;
 import io.streamlift.workload.run.Site;
@@ -28,6 +29,7 @@ public final class Rig implements AutoCloseable {
     /** Time for the runner to connect and set its stage. */
     private static final Duration LEAD = Duration.ofSeconds(4);
 
+    private final OwnCluster own;
     private final LocalCluster cluster;
     private final Display display;
     private final StreamliftClient client;
@@ -35,8 +37,9 @@ public final class Rig implements AutoCloseable {
     private boolean passed = true;
     private long failed;
 
-    Rig(LocalCluster cluster, Display display) {
-        this.cluster = cluster;
+    Rig(OwnCluster own, Display display) {
+        this.own = own;
+        this.cluster = own.processes();
         this.display = display;
         this.client = StreamliftClient.connect(ClientOptions.of(cluster.addresses()));
     }
@@ -73,7 +76,15 @@ public final class Rig implements AutoCloseable {
         CompletableFuture<Recording> load = CompletableFuture.supplyAsync(
                 () -> run(plan, site), Thread.ofPlatform().name("runner").daemon()::start);
         script.accept(clock);
-        Recording recording = load.join();
+        return judge(load.join());
+    }
+
+    /** Plays a plan that has been preloaded, and lets the runner inflict its faults. */
+    Recording playWithFaults(Plan plan) {
+        return judge(Runner.run(plan, own, display));
+    }
+
+    private Recording judge(Recording recording) {
         Summary.verdict(recording.verdict()).forEach(display::say);
         passed &= recording.verdict().passed();
         failed += recording.phases().stream()

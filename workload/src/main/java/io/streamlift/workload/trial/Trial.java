@@ -18,7 +18,7 @@ public interface Trial {
     /** Returns the figures by name, in order. The first two are {@code passed} and the operations that {@code failed}. */
     default Map<String, Object> run(@Nullable Path dir, Display display) throws IOException {
         try (OwnCluster own = OwnCluster.start(cluster(), new Site.Own(dir, false, false, null), display);
-                Rig rig = new Rig(own.processes(), display)) {
+                Rig rig = new Rig(own, display)) {
             measure(rig);
             own.keepLogsIf(!rig.passed());
             return rig.figures();

@@ -111,6 +111,48 @@ class ReportTest {
     }
 
     @Test
+    void aFirstDeliveryLastsUntilTheFirstEventHasReachedEveryTail() {
+        Exposure fault = new Exposure(10 * SECOND);
+        record(0, 1, recorder -> {
+            recorder.watch(fault);
+            fault.tookHoldAt(10 * SECOND);
+            recorder.answered(Sample.DELIVERY, 1, 10_200 * MILLI, 15_000 * MILLI);
+            recorder.answered(Sample.DELIVERY, 1, 10_100 * MILLI, 10_900 * MILLI);
+            recorder.answered(Sample.DELIVERY, 1, 10_100 * MILLI, 10_300 * MILLI);
+            fault.setLed(BitSet.valueOf(new long[] {0b10}));
+            fault.include(BitSet.valueOf(new long[] {0b10}));
+        });
+        assertThat(fault.deliveryFailover().firstSecond().millisAt(1)).isCloseTo(800, withinPercentage(1));
+    }
+
+    @Test
+    void aStreamCountsAsAtFactorThreeOnlyOnceThatIsKnown() {
+        JsonNode report = figures(record(0, 1, recorder -> {
+            recorder.factors().set(0, 0, 10, 1);
+            recorder.factors().set(30 * SECOND, 0, 2, 3);
+            steady(recorder, 1, 40, MILLI);
+            steady(recorder, 2, 40, MILLI);
+        }));
+        assertThat(report.at("/factor_3/append_ms/count").asLong()).isEqualTo(10);
+    }
+
+    @Test
+    void aFactorThreeStreamIsWatchedAfterItsNodeReturnsButNotWhileTwoAreFaulted() {
+        JsonNode report = figures(record(0, 1, recorder -> {
+            Exposure fault = new Exposure(10 * SECOND);
+            recorder.watch(fault);
+            fault.endAt(20 * SECOND);
+            fault.setHitTwice(BitSet.valueOf(new long[] {0b0100}));
+            fault.addFaultTolerant(BitSet.valueOf(new long[] {0b0110}), 11 * SECOND);
+            fault.include(BitSet.valueOf(new long[] {0b1110}));
+            steady(recorder, 1, 40, MILLI);
+            steady(recorder, 2, 400, MILLI);
+            steady(recorder, 3, 4000, MILLI);
+        }));
+        assertThat(report.at("/factor_3_faulted/append_ms/count").asLong()).isEqualTo(30 + 200);
+    }
+
+    @Test
     void mergingAddsHistograms() throws IOException {
         Recording fast = reread(record(0, 2, recorder -> steady(recorder, 0, 900, MILLI)));
         Recording slow = reread(record(1, 2, recorder -> steady(recorder, 0, 100, 80 * MILLI)));
