@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
- * Network, disk and clock faults, for a cluster made {@link ClusterOptions#withFaults with faults}. Each node watches a file
+ * Network, disk and clock faults, for a cluster made {@link ClusterOptions#withFaults with faults}. Each process watches a file
  * that says what it must lose, so a fault takes hold within about 20 ms and lasts through restarts. Frames vanish
  * silently, as on a dead link, and clients still reach every node.
  */
@@ -20,7 +20,7 @@ public final class Faults {
     private static final String EVERY_NODE = "*";
 
     private final Path dir;
-    private final Supplier<List<LocalProcess>> nodes;
+    private final Supplier<List<LocalProcess>> processes;
     private final Set<Cut> cuts = new LinkedHashSet<>();
     private final Set<String> unheardByRegistry = new HashSet<>();
     private final Set<String> deafToRegistry = new HashSet<>();
@@ -29,12 +29,12 @@ public final class Faults {
 
     private record Cut(String from, String to) {}
 
-    Faults(Path dir, Supplier<List<LocalProcess>> nodes) {
+    Faults(Path dir, Supplier<List<LocalProcess>> processes) {
         this.dir = dir;
-        this.nodes = nodes;
+        this.processes = processes;
     }
 
-    /** Cuts the node off from every other node and from the registry. */
+    /** Cuts a node or a registry member off from every other node and member. */
     public synchronized void partition(LocalProcess node) {
         cutFromNodes(node);
         cutFromRegistry(node);
@@ -87,11 +87,11 @@ public final class Faults {
     }
 
     public synchronized void healAll() {
-        nodes.get().forEach(this::heal);
+        processes.get().forEach(this::heal);
     }
 
     synchronized void publish() {
-        for (LocalProcess node : nodes.get()) {
+        for (LocalProcess node : processes.get()) {
             String name = node.name();
             String unreachable = cuts.stream()
                     .filter(cut -> cut.from.equals(name) || cut.from.equals(EVERY_NODE))

@@ -73,9 +73,12 @@ final class Launcher {
         command.add(marker(home));
         command.addAll(javaFlags(entry, home));
         command.add(MAIN);
-        command.addAll(entry.registry() ? registryArguments(start == Start.FIRST) : nodeArguments(entry, home, start));
+        command.addAll(entry.registry() ? registryArguments(start == Start.FIRST) : nodeArguments(entry, start));
         command.addAll(List.of("--name", entry.name(), "--listen", entry.address(), "--http", entry.httpAddress()));
         command.addAll(List.of("--data-dir", home.resolve("data").toString(), "--registry", registryAddresses()));
+        if (options.faults()) {
+            command.addAll(List.of("--fault-file", home.resolve(Faults.FILE).toString()));
+        }
         if (keyring.exists()) {
             command.addAll(List.of("--tls", keyring.certificateOf(entry).toString()));
         }
@@ -89,7 +92,7 @@ final class Launcher {
         return process;
     }
 
-    private List<String> nodeArguments(Layout.Entry entry, Path home, Start start) {
+    private List<String> nodeArguments(Layout.Entry entry, Start start) {
         List<String> arguments = new ArrayList<>(List.of("node", "run", "--zone", entry.zone()));
         arguments.addAll(List.of("--loops", Integer.toString(loops())));
         // A local cluster has no volumes to mount: a directory that is empty or old was made so on purpose.
@@ -99,9 +102,6 @@ final class Launcher {
         // Nodes that are crowded together, or sized by a test, would spend more on warming up than on their work.
         if (options.loops() != 0 || cores() < (options.small() ? 1 : 2) * options.nodes()) {
             arguments.add("--no-warm-up");
-        }
-        if (options.faults()) {
-            arguments.addAll(List.of("--fault-file", home.resolve(Faults.FILE).toString()));
         }
         return arguments;
     }

@@ -35,7 +35,7 @@ public final class LocalCluster implements AutoCloseable {
         this.layout = layout;
         this.keyring = new Keyring(dir);
         this.probe = keyring.probe();
-        this.faults = new Faults(dir, this::nodes);
+        this.faults = new Faults(dir, this::processes);
         this.reaper = layout.options().detached() ? null : new Reaper();
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.cli.Main;
 import io.streamlift.local.ClusterOptions;
 import io.streamlift.local.LocalCluster;
+import io.streamlift.local.LocalProcess;
 import io.streamlift.workload.check.Check;
 import io.streamlift.workload.check.Violations;
 import io.streamlift.workload.display.Display;
@@ -14,6 +15,7 @@ import io.streamlift.workload.report.Verdict;
 import io.streamlift.workload.run.Plan;
 import io.streamlift.workload.run.Runner;
 import io.streamlift.workload.run.Site;
+import io.streamlift.workload.traffic.RunClock;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -138,6 +140,32 @@ class WorkloadTest {
                         "append_p99_after_ms",
                         "streams_upgraded_per_second",
                         "appends_per_server_cpu_second");
+    }
+
+    @Test
+    void theRegistrysLeaderCanBePartitioned() throws IOException {
+        String fault = "{\"at\": 1, \"do\": \"partition\", \"target\": \"registry_leader\", \"seconds\": 2}";
+        assertThat(runSmall(3, fault).passed()).isTrue();
+    }
+
+    @Test
+    void aPartitionedRegistryLeaderIsReplaced() {
+        try (LocalCluster cluster = LocalCluster.start(dir, ClusterOptions.of(1).withFaults())) {
+            RunClock clock = new RunClock();
+            long deadline = 60 * RunClock.SECOND;
+            assertThat(clock.await(() -> cluster.registryLeader().isPresent(), deadline))
+                    .isTrue();
+            LocalProcess old = cluster.registryLeader().orElseThrow();
+            cluster.faults().partition(old);
+            assertThat(clock.await(
+                            () -> cluster.registryLeader()
+                                    .filter(leader -> !leader.equals(old))
+                                    .isPresent(),
+                            deadline))
+                    .isTrue();
+            cluster.faults().heal(old);
+            old.awaitServing();
+        }
     }
 
     private Verdict runSmall(int factor, String fault) throws IOException {

@@ -6,9 +6,11 @@ import io.streamlift.registry.server.RegistryServer;
 import io.streamlift.registry.server.RegistrySettings;
 import io.streamlift.server.Compilers;
 import io.streamlift.server.RegistryHealth;
+import io.streamlift.server.fault.FaultSwitch;
 import io.streamlift.server.loop.Halt;
 import io.streamlift.server.net.Addresses;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -49,6 +51,13 @@ public final class RunRegistryCommand implements Callable<Integer> {
                     + " directory is an old copy.")
     boolean vouched;
 
+    @Option(
+            names = "--fault-file",
+            paramLabel = "FILE",
+            description = "For tests: cut this member off from the network when it says so.")
+    @Nullable
+    Path faultFile;
+
     @Mixin
     ServerSecurity security;
 
@@ -61,6 +70,9 @@ public final class RunRegistryCommand implements Callable<Integer> {
                 .withVouched(vouched)
                 .withTls(tls);
         RegistryServer member = RegistryServer.start(settings, reason -> Halt.now(reason, null));
+        if (faultFile != null) {
+            new FaultSwitch(faultFile).govern(member);
+        }
         if (http != null) {
             RegistryHealth.serve(Addresses.resolve(http), tls, member);
         }

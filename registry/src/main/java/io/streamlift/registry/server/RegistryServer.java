@@ -5,11 +5,14 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import io.streamlift.registry.wire.RegistryTls;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class RegistryServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RegistryServer.class);
     private static final int NETWORK_THREADS = 2;
+    private static final long CUT_OFF_POLL_NANOS = 10_000_000;
 
     private final MemberDirectory directory;
     private final Consumer<String> onFailure;
@@ -76,6 +80,24 @@ public final class RegistryServer implements AutoCloseable {
     /** Why the member does not vote yet, or empty once it does. */
     public String obstacle() {
         return admission.obstacle();
+    }
+
+    /**
+     * For tests: while the condition holds, the member reads and writes nothing on any connection. Its network threads
+     * are held, and Raft's own threads and timers run on. What was sent meanwhile arrives afterwards, as TCP would
+     * retransmit it after a partition.
+     */
+    public void cutOffWhile(BooleanSupplier cutOff) {
+        Runnable hold = () -> {
+            while (cutOff.getAsBoolean() && !ended.get()) {
+                LockSupport.parkNanos(CUT_OFF_POLL_NANOS);
+            }
+        };
+        for (EventLoopGroup group : List.of(loops, raftLoop)) {
+            for (EventExecutor loop : group) {
+                var _ = loop.scheduleWithFixedDelay(hold, 0, CUT_OFF_POLL_NANOS, TimeUnit.NANOSECONDS);
+            }
+        }
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.streamlift.server.fault;
 
 import io.streamlift.node.host.Host;
+import io.streamlift.registry.server.RegistryServer;
 import io.streamlift.storage.engine.Volume;
 import java.io.IOException;
 import java.io.StringReader;
@@ -9,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Properties;
 import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +25,8 @@ import org.slf4j.LoggerFactory;
  * disk-mib-per-second=5
  * clock-offset-millis=-3600000     added to the time of day
  * </pre>
+ *
+ * A registry member heeds only {@code drop-frames-to=*}, which cuts it off from the other members and from the nodes.
  */
 public final class FaultSwitch {
     /** How often {@link #refresh} is to be called. */
@@ -42,7 +47,7 @@ public final class FaultSwitch {
 
     public FaultSwitch(Path file) {
         this.file = file;
-        LOG.warn("This node injects the faults that {} describes. That is for tests only", file);
+        LOG.warn("This server injects the faults that {} describes. That is for tests only", file);
         refresh();
     }
 
@@ -52,6 +57,14 @@ public final class FaultSwitch {
 
     public Volume wrap(Volume volume) {
         return new SlowVolume(volume, () -> inForce.diskBytesPerSecond);
+    }
+
+    /** Applies the file to a registry member, and refreshes it on a thread of its own for as long as the process lives. */
+    public void govern(RegistryServer member) {
+        var _ = Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofPlatform().name("faults").daemon().factory())
+                .scheduleWithFixedDelay(this::refresh, 0, REFRESH_MILLIS, TimeUnit.MILLISECONDS);
+        member.cutOffWhile(() -> inForce.dropFramesTo.contains("*"));
     }
 
     /** One thread at a time. */

@@ -50,11 +50,12 @@ final class Saboteur {
         Targets.Choice choice = targets.take(wish, fault.count());
         List<LocalProcess> victims =
                 choice.names().stream().map(cluster::process).toList();
-        boolean onProcess =
-                List.of(Fault.Kind.KILL, Fault.Kind.WIPE, Fault.Kind.PAUSE).contains(fault.kind());
-        if (!onProcess && victims.stream().anyMatch(LocalProcess::isRegistryMember)) {
+        boolean fitsRegistry = List.of(Fault.Kind.KILL, Fault.Kind.WIPE, Fault.Kind.PAUSE, Fault.Kind.PARTITION)
+                .contains(fault.kind());
+        if (!fitsRegistry && victims.stream().anyMatch(LocalProcess::isRegistryMember)) {
             targets.release(choice.names());
-            throw new IllegalStateException("a registry member can be killed, wiped or paused, and no more");
+            throw new IllegalStateException(
+                    "a registry member can be killed, wiped, paused or partitioned, and no more");
         }
         List<NodeInfo> nodes = desk.view().nodes().stream()
                 .filter(node -> choice.names().contains(node.name()) && node.state() != NodeInfo.State.RETIRED)
