@@ -105,8 +105,10 @@ class OverloadTest {
         offer(3, 2_000);
         cluster.node(1).grants(256, false);
         cluster.node(1).dead = false;
-        offer(0, 200);
-        assertThat(appended()).isBetween(1L, 1_000L);
+        for (int millis = 0; millis < 2_000 && appended() < 500; millis++) {
+            offer(0, 1);
+        }
+        assertThat(appended()).isBetween(500L, 1_000L);
 
         List<Response> fresh = cluster.startAppend(ScriptedCluster.STREAM, Request.ANY_POSITION);
         offer(0, 30);

@@ -42,18 +42,21 @@ public final class Leaders {
         return leader;
     }
 
-    /**
-     * For a member of the quorum that does not lead: the last leader it heard of if alive, or else the first live member.
-     * If that node is not fit, a fit member is named instead.
-     */
+    /** For a member of the quorum that does not lead: the last leader it heard of if alive, or else the first live member. */
     public int likelyLeader(Replica replica) {
         NodeList quorum = replica.record().quorum();
         int last = replica.state().promised().node();
-        int likely = quorum.contains(last) && shard.peers.isAlive(last) ? last : quorum.first(shard.peers::isAlive);
+        return quorum.contains(last) && shard.peers.isAlive(last) ? last : quorum.first(shard.peers::isAlive);
+    }
+
+    /** Where a client should go: to the likely leader, or if that is not fit, to a member that is. */
+    public int leaderForClients(Replica replica) {
+        int likely = likelyLeader(replica);
         // The other members of a new stream have yet to hear of it.
-        int standIn = last == NodeList.NOBODY || shard.peers.isFit(likely)
+        boolean isNew = replica.state().promised().node() == NodeList.NOBODY;
+        int standIn = isNew || shard.peers.isFit(likely)
                 ? NodeList.NOBODY
-                : quorum.first(shard.peers::isFit);
+                : replica.record().quorum().first(shard.peers::isFit);
         return standIn == NodeList.NOBODY ? likely : standIn;
     }
 

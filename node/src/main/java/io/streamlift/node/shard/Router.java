@@ -125,7 +125,7 @@ final class Router {
             leader.serve(call);
             leaders.handOverIfSlow(leader);
         } else {
-            int likely = leaders.likelyLeader(replica);
+            int likely = leaders.leaderForClients(replica);
             if (likely == shard.self() || call.request().insist()) {
                 leaders.volunteer(replica, call);
             } else {

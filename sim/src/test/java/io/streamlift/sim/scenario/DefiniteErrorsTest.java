@@ -61,6 +61,8 @@ class DefiniteErrorsTest {
         assertThat(stream.readAll()).endsWith("3");
 
         stream.retainAndAwait(DELETE_FOR_GOOD);
+        // Until the client closes the connection, the first answer may still reach it.
+        cluster.runFor(ofSeconds(11));
         cluster.heal();
 
         assertThat(cluster.await(outcome)).isEqualTo(SimClient.Outcome.UNKNOWN);

@@ -158,6 +158,10 @@ class OverloadTest {
     void subscriptionsThatAreCancelledWhileTheyWaitToBeOpened() {
         cluster.registry().lagBy(ofMillis(700));
         StreamName unknown = StreamName.of("unknown");
+        for (int round = 0; round < 10; round++) {
+            flood(1_000, id -> List.of(subscribe(id, unknown)));
+            flood(1_000, id -> List.of(new Request.Unsubscribe(id, unknown)));
+        }
         flood(10_000, id -> List.of(subscribe(id, unknown), new Request.Unsubscribe(id, unknown)));
         cluster.runFor(ofSeconds(5));
 

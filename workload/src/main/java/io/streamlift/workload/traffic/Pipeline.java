@@ -99,11 +99,12 @@ final class Pipeline {
     }
 
     private void start(StreamliftClient client, int[] streams, int[] charges) {
+        StreamliftClient patient = client.waitingForRoom();
         var _ = client.batch(() -> {
             for (int i = 0; i < streams.length; i++) {
                 int charge = charges[i];
                 try {
-                    var _ = work.start(client, streams[i]).whenComplete((_, error) -> end(charge, error));
+                    var _ = work.start(patient, streams[i]).whenComplete((_, error) -> end(charge, error));
                 } catch (RuntimeException | Error e) {
                     end(charge, e);
                 }
