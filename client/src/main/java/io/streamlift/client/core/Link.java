@@ -50,7 +50,12 @@ final class Link {
 
     private static final long STANDING_MILLIS = 1_000;
     private static final long SHED_AFTER_MILLIS = 100;
-    private static final Response.Window FIRST_WINDOW = new Response.Window(Response.Window.LEAST, false);
+
+    /** A queue that is short for a moment does not end an overload. Shedding goes on unless none was needed for this long. */
+    private static final long RELIEF_MILLIS = 2_000;
+
+    /** A call that has waited for longer than this, and has less than this left, would be served just too late. */
+    private static final long TOO_LATE_MILLIS = 1_000;
 
     final int node;
     private final Links links;
@@ -64,7 +69,7 @@ final class Link {
     private final List<SendQueue> queues =
             Stream.of(SendQueue.Kind.values()).map(SendQueue::new).toList();
     private final Queue<Call> newCalls = queues.get(SendQueue.Kind.NEW.ordinal()).waiting;
-    private Response.Window window = FIRST_WINDOW;
+    private Response.Window window = Response.Window.FIRST;
     private List<Request> outbox = new ArrayList<>();
 
     private @Nullable Connection connection;
@@ -74,6 +79,8 @@ final class Link {
 
     /** When the last flush left no new call that had waited for long. */
     private long queueWasShortMillis;
+
+    private long overloadedUntilMillis = Long.MIN_VALUE;
 
     private long lastId;
 
@@ -143,13 +150,17 @@ final class Link {
         }
         List<Request> requests = outbox;
         List<Call> late = new ArrayList<>(0);
+        List<Call> hopeless = new ArrayList<>(0);
         outbox = new ArrayList<>();
         for (SendQueue queue : queues) {
-            while (queue.maySend(window.requests())) {
+            while (queue.maySend(window)) {
                 Call call = queue.waiting.remove();
                 if (nowMillis >= call.deadlineMillis) {
                     // Sending it after a pause of this process could outlast the node's memory of ids.
                     late.add(call);
+                } else if (nowMillis - call.queuedMillis > TOO_LATE_MILLIS
+                        && call.deadlineMillis - nowMillis < TOO_LATE_MILLIS) {
+                    hopeless.add(call);
                 } else if (!call.isDone()) {
                     call.sentMillis = nowMillis;
                     sent.put(++lastId, call);
@@ -166,6 +177,7 @@ final class Link {
             connection.channel.send(requests);
         }
         late.forEach(dispatcher::dispatch);
+        hopeless.forEach(this::refuse);
     }
 
     void tick(long nowMillis) {
@@ -206,7 +218,7 @@ final class Link {
         silentTicks = 0;
         outbox.clear();
         abandoned.clear();
-        window = FIRST_WINDOW;
+        window = Response.Window.FIRST;
         queues.forEach(SendQueue::forgetAttempts);
         evict(reason, tail -> true);
     }
@@ -298,7 +310,11 @@ final class Link {
      */
     private void shed(long nowMillis) {
         boolean heldBack = nowMillis - queueWasShortMillis > SHED_AFTER_MILLIS;
-        boolean overloaded = nowMillis - queueWasShortMillis > STANDING_MILLIS && !links.isRecovering(nowMillis);
+        boolean standing = nowMillis - queueWasShortMillis > STANDING_MILLIS || nowMillis < overloadedUntilMillis;
+        boolean overloaded = heldBack && standing && !newCalls.isEmpty() && !links.isRecovering(nowMillis);
+        if (overloaded) {
+            overloadedUntilMillis = nowMillis + RELIEF_MILLIS;
+        }
         while (open && heldBack && !newCalls.isEmpty()) {
             Call call = newCalls.element();
             long waitedMillis = nowMillis - call.queuedMillis;
@@ -307,13 +323,17 @@ final class Link {
                 dispatcher.divert(about, node);
             } else if ((waitedMillis > SHED_AFTER_MILLIS && overloaded && call.isSheddable())
                     || waitedMillis > call.deadlineMillis - nowMillis) {
-                dispatcher.counters().count(Counters.Of.SHED_CALLS);
-                newCalls.remove().fail(ErrorCode.REFUSED, links.nameOf(node) + " is overloaded");
+                refuse(newCalls.remove());
             } else {
                 break;
             }
         }
         flushIfWaiting();
+    }
+
+    private void refuse(Call call) {
+        dispatcher.counters().count(Counters.Of.SHED_CALLS);
+        call.fail(ErrorCode.REFUSED, links.nameOf(node) + " is overloaded");
     }
 
     private void flushIfWaiting() {
@@ -350,7 +370,7 @@ final class Link {
 
     private void take(Response response) {
         if (response instanceof Response.Window granted) {
-            window = new Response.Window(Math.max(Response.Window.LEAST, granted.requests()), granted.slow());
+            window = granted;
             return;
         }
         if (response instanceof Response.Pong pong) {

@@ -1,5 +1,6 @@
 package io.streamlift.client.core;
 
+import io.streamlift.protocol.client.Response;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -13,28 +14,35 @@ import java.util.function.Predicate;
 final class SendQueue {
     enum Kind {
         /** Calls that have not had to wait before. */
-        NEW(1, 1_000),
+        NEW(1_000),
         /** {@link Searches} bounds these, and once sent they only wait for the registry. */
-        SEARCH(1, 50),
-        /** Calls that have waited out an outage or a refusal. This share of the window is their retry budget. */
-        RETRY(4, 1_000),
-        TAIL(4, 1_000);
-
-        private final int windowDivisor;
+        SEARCH(50),
+        /** Calls that have waited out an outage or a refusal. A quarter of the window is their retry budget. */
+        RETRY(1_000),
+        TAIL(1_000),
+        TAIL_SEARCH(50);
 
         /** An attempt takes up room for no longer than this, so that stuck streams do not hold up the node's others. */
         private final int ticksOfRoom;
 
-        Kind(int windowDivisor, long millisOfRoom) {
-            this.windowDivisor = windowDivisor;
+        Kind(long millisOfRoom) {
             this.ticksOfRoom = Dispatcher.ticks(millisOfRoom);
         }
 
         static Kind of(Call call) {
-            if (call instanceof StreamCall about && about.searchingUnder != null) {
-                return SEARCH;
+            boolean searching = call instanceof StreamCall about && about.searchingUnder != null;
+            if (call instanceof Tail) {
+                return searching ? TAIL_SEARCH : TAIL;
             }
-            return call instanceof Tail ? TAIL : call.hasWaited ? RETRY : NEW;
+            return searching ? SEARCH : call.hasWaited ? RETRY : NEW;
+        }
+
+        private int roomIn(Response.Window window) {
+            return switch (this) {
+                case NEW, SEARCH -> window.requests();
+                case RETRY -> window.requests() / 4;
+                case TAIL, TAIL_SEARCH -> window.subscriptions();
+            };
         }
     }
 
@@ -54,8 +62,8 @@ final class SendQueue {
         this.takenByTick = new int[kind.ticksOfRoom];
     }
 
-    boolean maySend(int window) {
-        return !waiting.isEmpty() && taken + refusedThisTick < window / kind.windowDivisor;
+    boolean maySend(Response.Window window) {
+        return !waiting.isEmpty() && taken + refusedThisTick < Math.max(1, kind.roomIn(window));
     }
 
     void sent(Call call) {

@@ -60,7 +60,7 @@ final class ScriptedCluster implements Transport {
         UUID cluster = ID;
         boolean dead;
         boolean paused;
-        Response.Window window = new Response.Window(Response.Window.MOST, false);
+        Response.Window window = new Response.Window(Response.Window.MOST, 1_024, false);
         Function<Request, List<Response>> script = request -> List.of();
 
         void answers(Function<Request, Response> answer) {
@@ -90,7 +90,7 @@ final class ScriptedCluster implements Transport {
         }
 
         void grants(int requests, boolean slow) {
-            window = new Response.Window(requests, slow);
+            window = new Response.Window(requests, window.subscriptions(), slow);
             wires.forEach(wire -> wire.deliver(List.of(window)));
         }
 

@@ -4,7 +4,7 @@ import io.streamlift.node.host.Host;
 import java.util.ArrayDeque;
 
 /**
- * Work for clients that must not hold up appends: opening subscriptions, and reading history for those that are behind.
+ * Work for clients that must not hold up appends, such as opening subscriptions or reading history for those that are behind.
  * It is run in order, a slice at a time, and the loop takes in whatever has arrived between two slices. Each task
  * stands for a subscription, and those are bounded.
  */

@@ -6,8 +6,12 @@ import java.util.List;
 
 /** The verdicts of all of a node's {@link LoadMonitor}s, as one shard last read them. The worst shard speaks for the node. */
 public final class NodeLoad {
+    /** What a shard opens in a fraction of a second. The connections that have subscriptions share it equally. */
+    private static final int OPENING_PER_SHARD = 1_024;
+
     private final List<LoadMonitor> shards;
-    private Response.Window window = new Response.Window(Response.Window.LEAST, false);
+    private Response.Window window = Response.Window.FIRST;
+    private int subscribers;
     private Fitness fitness = Fitness.BUSY;
 
     public NodeLoad(List<LoadMonitor> shards) {
@@ -19,7 +23,20 @@ public final class NodeLoad {
         fitness = shards.stream().map(LoadMonitor::fitness).reduce(Fitness.FIT, Fitness::worse);
         window = new Response.Window(
                 shards.stream().mapToInt(LoadMonitor::window).min().orElseThrow(),
+                subscriptionWindow(),
                 shards.stream().anyMatch(LoadMonitor::isStruggling));
+    }
+
+    /** Counts the connections that have subscriptions on this shard. A crowd arrives between two ticks, so it acts at once. */
+    public void countSubscribers(int change) {
+        subscribers += change;
+        window = new Response.Window(window.requests(), subscriptionWindow(), window.slow());
+    }
+
+    /** A power of two, so that it seldom changes. */
+    private int subscriptionWindow() {
+        int share = OPENING_PER_SHARD * shards.size() / Math.max(1, subscribers);
+        return Math.max(Response.Window.LEAST_SUBSCRIPTIONS, Integer.highestOneBit(share));
     }
 
     public Response.Window window() {

@@ -9,7 +9,7 @@ import java.util.Map;
 /** One client connection on one shard, and the subscriptions it has there. */
 public final class Caller {
     final Replies.Client client;
-    final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
+    private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
     final Intake intake;
 
     Caller(Replies.Client client, Intake intake) {
@@ -32,6 +32,19 @@ public final class Caller {
         Subscription subscription = subscriptions.get(id);
         if (subscription != null) {
             subscription.cancel();
+        }
+    }
+
+    void add(Subscription subscription) {
+        if (subscriptions.isEmpty()) {
+            intake.load.countSubscribers(1);
+        }
+        subscriptions.put(subscription.id(), subscription);
+    }
+
+    void remove(Subscription subscription) {
+        if (subscriptions.remove(subscription.id()) != null && subscriptions.isEmpty()) {
+            intake.load.countSubscribers(-1);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.streamlift.node.call;
 
 import io.streamlift.node.batch.LoadMonitor;
+import io.streamlift.node.batch.NodeLoad;
 import io.streamlift.node.batch.Replies;
 import io.streamlift.node.batch.Turn;
 import io.streamlift.node.host.ClientLink;
@@ -34,6 +35,7 @@ public final class Intake {
 
     final Stats stats;
     final Turn turn;
+    final NodeLoad load;
     private final Replies replies;
     private final long limitBytes;
     private final SlowCalls slowCalls;
@@ -44,7 +46,8 @@ public final class Intake {
     private int mostActiveCalls;
     private boolean refused;
 
-    public Intake(Replies replies, Turn turn, Stats stats, long limitBytes) {
+    public Intake(Replies replies, NodeLoad load, Turn turn, Stats stats, long limitBytes) {
+        this.load = load;
         this.replies = replies;
         this.turn = turn;
         this.stats = stats;

@@ -28,7 +28,7 @@ public final class Subscription extends Call {
         this.from = request.from();
         this.creditBytes = request.creditBytes();
         caller.unsubscribe(request.id());
-        caller.subscriptions.put(request.id(), this);
+        caller.add(this);
         caller.intake.countSubscriptions(1);
     }
 
@@ -116,7 +116,7 @@ public final class Subscription extends Call {
     /** It still counts against the node's bounds for as long as it lies in a queue, waiting to be opened or for a read. */
     void cancel() {
         ended = true;
-        caller.subscriptions.remove(id());
+        caller.remove(this);
         caller.intake.countSubscriptions(reading ? 0 : -1);
         if (source != null) {
             source.ended(this);

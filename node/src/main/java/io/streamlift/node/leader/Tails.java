@@ -129,7 +129,7 @@ final class Tails implements Subscription.Source {
             long lagBytes = (replica.log().committed().position() - subscription.next()) * GUESSED_EVENT_BYTES;
             int costBytes = Math.clamp(Math.min(lagBytes, subscription.roomBytes()), 0, CATCH_UP_BYTES);
             subscription.setReading(true);
-            shard.lowPriority.add(costBytes, () -> {
+            shard.catchUpReads.add(costBytes, () -> {
                 subscription.setReading(false);
                 send(subscription, Math.max(DELIVERY_BYTES, costBytes));
             });

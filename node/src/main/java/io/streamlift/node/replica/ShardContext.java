@@ -34,7 +34,7 @@ public final class ShardContext {
     public final Turn turn;
     public final Strain strain = new Strain();
     public final NodeLoad load;
-    public final LowPriorityQueue lowPriority;
+    public final LowPriorityQueue catchUpReads;
     public final Pacer pacer;
     public final Journal journal;
     public final Peers peers;
@@ -69,7 +69,7 @@ public final class ShardContext {
         this.idBudget = idBudget;
         steadyClock = new SteadyClock(host);
         turn = new Turn(host);
-        lowPriority = new LowPriorityQueue(host, turn);
+        catchUpReads = new LowPriorityQueue(host, turn);
         journal = new Journal(host, storage, turn, stats, journalPosition, strain::observeFlush);
         peers = new Peers(
                 host,

@@ -1,5 +1,6 @@
 package io.streamlift.node.shard;
 
+import io.streamlift.node.batch.LowPriorityQueue;
 import io.streamlift.node.call.Call;
 import io.streamlift.node.call.Caller;
 import io.streamlift.node.call.Intake;
@@ -28,12 +29,14 @@ final class Router {
     private final Intake intake;
     private final WaitingTails waitingTails;
     private final Inquiries inquiries;
+    private final LowPriorityQueue toOpen;
     private int waitingSubscriptions;
 
     Router(ShardContext shard, Leaders leaders, Intake intake) {
         this.shard = shard;
         this.leaders = leaders;
         this.intake = intake;
+        this.toOpen = new LowPriorityQueue(shard.host, shard.turn);
         this.waitingTails = new WaitingTails(shard, this::accept);
         this.inquiries = new Inquiries(shard, this::route, waitingTails);
     }
@@ -50,11 +53,11 @@ final class Router {
             } else {
                 load(call);
             }
-        } else if (intake.hasTooManySubscriptions() || shard.lowPriority.waitMillis() > MAX_WAIT_MILLIS || !hasRoom()) {
+        } else if (intake.hasTooManySubscriptions() || toOpen.waitMillis() > MAX_WAIT_MILLIS || !hasRoom()) {
             refuse(call);
         } else {
             waitingSubscriptions++;
-            shard.lowPriority.add(SUBSCRIPTION_COST_BYTES, () -> open(subscription));
+            toOpen.add(SUBSCRIPTION_COST_BYTES, () -> open(subscription));
         }
     }
 

@@ -47,7 +47,7 @@ public final class Shard {
         this.context = context;
         leaders = new Leaders(context);
         acceptor = new Acceptor(context);
-        intake = new Intake(context.replies, context.turn, context.stats, requestBytes);
+        intake = new Intake(context.replies, context.load, context.turn, context.stats, requestBytes);
         router = new Router(context, leaders, intake);
         mover = new Mover(context, leaders);
         auditor = new Auditor(context, leaders);

@@ -74,13 +74,16 @@ public sealed interface Response {
     /**
      * Flow control, which answers no request: how many requests the connection may have unanswered from now on.
      *
+     * @param subscriptions how many it may be opening, besides
      * @param slow whether the node would rather have other members serve its replicated streams
      */
-    record Window(int requests, boolean slow) implements Response {
+    record Window(int requests, int subscriptions, boolean slow) implements Response {
         /** The least that a node grants, and what a new connection may assume. Smaller windows would destroy batching. */
         public static final int LEAST = 32;
 
         public static final int MOST = 8_192;
+        public static final int LEAST_SUBSCRIPTIONS = 8;
+        public static final Window FIRST = new Window(LEAST, LEAST_SUBSCRIPTIONS, false);
 
         @Override
         public long id() {

@@ -76,6 +76,7 @@ final class ResponseCodec {
         } else if (response instanceof Response.Window window) {
             writeHead(WINDOW, response, out);
             out.varint(window.requests());
+            out.varint(window.subscriptions());
             out.bool(window.slow());
         } else if (response instanceof Response.Pong pong) {
             writeHead(PONG, response, out);
@@ -111,7 +112,7 @@ final class ResponseCodec {
                         NodeList.read(in),
                         in.string());
             case RETAINED -> new Response.Retained(id, StreamRecord.read(in), in.varlong(), in.varlong());
-            case WINDOW -> new Response.Window(in.varint(), in.bool());
+            case WINDOW -> new Response.Window(in.varint(), in.varint(), in.bool());
             case PONG -> new Response.Pong(id, in.varlong());
             case VIEW -> new Response.View(id, ClusterView.read(in));
             case ADMINISTERED -> new Response.Administered(id, RegistryCodec.readReply(in));
