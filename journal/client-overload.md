@@ -1,5 +1,7 @@
 # What a client does when a node has too much
 
+This design was [replaced](overload.md). Its code is at c503d02.
+
 **Problem.** `saturate.json` gave no result: soon nothing was answered at all. Part of that was a bug in the node
 ([bugs/late-answer-without-registry.md](bugs/late-answer-without-registry.md)). The rest was by design. The client sent all that it was given, the node timed out whatever
 had waited 1.5 s, and the client then tried the other members, which canvassed. Every request was worked on several times, and none in time.

@@ -19,3 +19,6 @@ failover (`Rehearsal`). The simulator already runs the very classes that the ser
 
 **The price.** About five seconds of one core at each start, [once the node is proven](restarting.md), which a one-core node takes from its clients; `--no-warm-up` saves it. The server's
 process now holds the simulator's classes. Sockets are not rehearsed: a node's first link to a peer still holds its loop for up to 50 ms.
+
+**Later.** On a loaded node of one core the rehearsal gave appends a p99 of 9 s. It now pauses while the node has work and the machine has no idle core (`SpareTime`), and no longer keeps the node from being ready.
+So a small node that is restarted under load may meet its next wave cold.

@@ -49,7 +49,7 @@ final class Link {
     private static final long SHORT_WAIT_MILLIS = 10;
 
     private static final long STANDING_MILLIS = 1_000;
-    private static final long SHED_AFTER_MILLIS = 100;
+    private static final long SHED_AFTER_MILLIS = 50;
 
     /** A queue that is short for a moment does not end an overload. Shedding goes on unless none was needed for this long. */
     private static final long RELIEF_MILLIS = 2_000;

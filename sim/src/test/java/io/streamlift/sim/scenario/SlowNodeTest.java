@@ -1,5 +1,6 @@
 package io.streamlift.sim.scenario;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -59,8 +60,9 @@ class SlowNodeTest {
 
     @Test
     void aNodeThatHasJustReturnedLeavesTheElectionToAFitMember() {
-        a.kill();
-        a.start();
+        // Once it is sealed as settled, nothing but a request makes anyone lead it.
+ cluster.runFor(ofSeconds(20));
+ a.kill(); a.start();
         cluster.runUntil(a::isServing);
         cluster.runFor(ofMillis(1_000));
 
@@ -102,6 +104,26 @@ class SlowNodeTest {
         assertThat(answers).hasSizeLessThan(2_500);
         cluster.runFor(ofSeconds(1));
         assertThat(answers).filteredOn(Response.Subscribed.class::isInstance).hasSize(5_000);
+    }
+
+    /** One of Hearthline's hot streams, on nodes that take a tenth of a second for each read. */
+    @Test
+    void aTailThatIsBehindAHotStreamGainsOnItThoughEachReadIsSlow() {
+        String text = "x".repeat(18_000);
+        cluster.world().every(ofMillis(10), () -> {
+            var _ = stream.append(text);
+        });
+        cluster.runFor(ofSeconds(3));
+        cluster.nodes().forEach(node -> node.disk().slowTo(ofMillis(180)));
+        AtomicLong delivered = new AtomicLong();
+        a.door()
+                .connect(answer -> delivered.addAndGet(
+                        answer instanceof Response.Delivery delivery ? delivery.events().count() : 0))
+                .accept(List.of(new Request.Subscribe(1, stream.name(), 0, false, 0, Integer.MAX_VALUE, false)));
+
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(stream.inspectOn("a").committedEnd() - delivered.get()).as("events behind, of 300 at first").isLessThan(150);
     }
 
     private static long count(SimNode node, String name) {
