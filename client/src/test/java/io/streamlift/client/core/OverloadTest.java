@@ -99,6 +99,51 @@ class OverloadTest {
         assertThat(appended()).isEqualTo(16_000);
     }
 
+    /** The burst is seen by a tick before it is seen by a flush. */
+    @Test
+    void aBurstOnALinkThatHasBeenIdleIsNotRefused() {
+        cluster.node(1).grants(256, false);
+        offer(1, 1);
+        offer(0, 4_999);
+
+        offer(4_000, 1);
+        offer(0, 1_000);
+
+        assertThat(appended()).isEqualTo(4_001);
+    }
+
+    @Test
+    void aPatientCallerDoesNotKeepOthersFromBeingRefusedPromptly() {
+        cluster.node(1).grants(256, false);
+        cluster.client.setPatient(true);
+        offer(14_000, 1);
+        offer(0, 1_200);
+        cluster.client.setPatient(false);
+
+        List<Response> impatient = cluster.startAppend(ScriptedCluster.STREAM, Request.ANY_POSITION);
+        offer(0, 250);
+
+        assertThat(impatient).hasSize(1);
+    }
+
+    @Test
+    void overloadOfASlowNodeWithTheOnlyCopyIsRefusedPromptly() {
+        cluster.node(1).grants(256, true);
+        cluster.node(2).redirects(1, 1, 1);
+        cluster.node(3).redirects(1, 1, 1);
+
+        offer(2 * SERVED_PER_MILLI, 5_000);
+        offer(0, 250);
+
+        assertThat(answers.size()).as("answered, one way or the other").isEqualTo(5_000 * 2 * SERVED_PER_MILLI);
+    }
+
+    @Test
+    void streamsThatWaitForTheRegistryDoNotHoldUpALightLoadUnderTheLeastWindow() {
+        cluster.node(1).grants(Response.Window.LEAST, false);
+        streamsThatWaitForTheRegistryDoNotHoldUpALightLoad();
+    }
+
     @Test
     void theBacklogOfAnOutageIsNotRefusedAndDoesNotHoldUpNewCalls() {
         IntStream.of(1, 2, 3).forEach(id -> cluster.node(id).kill());

@@ -91,6 +91,21 @@ class SuspectLinkTest {
         assertThat(answers).singleElement().isInstanceOf(Response.Appended.class);
     }
 
+    @Test
+    void aTailThatStaysWithItStillEndsAfterItsDeadline() {
+        silent.answers(request -> new Response.Subscribed(request.id(), 0, ALONE));
+        cluster.node(2).redirects(1, 1, 1);
+        cluster.node(3).redirects(1, 1, 1);
+        List<Response> heard = new ArrayList<>();
+        cluster.client.subscribe(STREAM, 0, true, 1_000, 2_000, heard::add);
+        cluster.run(20);
+
+        silent.paused = true;
+        cluster.run(4_000);
+
+        assertThat(heard).last().isInstanceOf(Response.Failure.class);
+    }
+
     /** The ping is lost, and nothing more will come on that connection. */
     private void loseTheConnectionSilently() {
         silent.paused = true;

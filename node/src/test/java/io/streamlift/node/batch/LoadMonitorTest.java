@@ -67,6 +67,17 @@ class LoadMonitorTest {
         }
     }
 
+    @Test
+    void aNodeWhoseDiskHasRecoveredIsNotSlowForAsLongAsSomeCallsWaitForOthers() {
+        run(3_000, 0, 300, 0);
+        for (int second = 0; second < 600; second++) {
+            run(950, 0, 0, 0);
+            monitor.tick(new LoadMonitor.Sample(50, 0, 0, 0, false, true));
+        }
+
+        assertThat(monitor.fitness()).isEqualTo(Fitness.BUSY);
+    }
+
     private void run(long millis, long loopMillis, long diskMillis, int openCalls) {
         long tickMillis = 50 + loopMillis;
         for (long passed = 0; passed < millis; passed += tickMillis) {
