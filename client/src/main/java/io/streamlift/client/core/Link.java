@@ -107,6 +107,9 @@ final class Link {
 
     /** The call becomes an attempt only when it is flushed. Until then it is certain not to have been stored. */
     void submit(Call call, long nowMillis) {
+        if (newCalls.isEmpty()) {
+            queueWasShortMillis = nowMillis;
+        }
         call.queuedMillis = nowMillis;
         queues.get(SendQueue.Kind.of(call).ordinal()).waiting.add(call);
         requestFlush();
