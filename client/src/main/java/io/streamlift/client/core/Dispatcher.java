@@ -146,6 +146,7 @@ final class Dispatcher {
     void divert(StreamCall call, int node) {
         counters.count(Counters.Of.DIVERTED_CALLS);
         call.hasWaited = true;
+        call.diverted = true;
         Router.passOver(call, node);
         retry(call, links.nameOf(node) + " is slow");
     }

@@ -107,6 +107,14 @@ final class Link {
 
     /** The call becomes an attempt only when it is flushed. Until then it is certain not to have been stored. */
     void submit(Call call, long nowMillis) {
+        if (nowMillis < overloadedUntilMillis
+                && call instanceof StreamCall about
+                && about.diverted
+                && about.isSheddable()
+                && !about.mayBeServedElsewhere()) {
+            refuse(call);
+            return;
+        }
         if (newCalls.isEmpty()) {
             queueWasShortMillis = nowMillis;
         }

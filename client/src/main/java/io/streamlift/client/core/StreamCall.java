@@ -33,6 +33,9 @@ abstract class StreamCall extends Call {
     /** How many outsiders have been asked, so that each time it is another. */
     int detours;
 
+    /** Whether it has been taken from a slow node, unsent, in case another could serve it. */
+    boolean diverted;
+
     StreamCall(StreamName stream, long deadlineMillis, Consumer<Response> caller) {
         super(deadlineMillis, caller);
         this.stream = stream;
@@ -41,5 +44,11 @@ abstract class StreamCall extends Call {
     /** Whether its route comes from a node's answer to this call, rather than from the cache or the slot table. */
     boolean hasRecentRoute() {
         return foundUnavailable;
+    }
+
+    /** Whether its stream has, or may by now have, a majority without the node that serves it. */
+    boolean mayBeServedElsewhere() {
+        int factor = route.quorum().size();
+        return factor == 0 || factor >= 3 || !route.next().isEmpty();
     }
 }

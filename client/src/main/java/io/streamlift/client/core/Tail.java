@@ -92,12 +92,6 @@ public final class Tail extends StreamCall {
         }
     }
 
-    /** Whether its stream has, or may by now have, a majority without the node that serves it. */
-    boolean mayBeServedElsewhere() {
-        int factor = route.quorum().size();
-        return factor == 0 || factor >= 3 || !route.next().isEmpty();
-    }
-
     /** If the tail was open, the time to find it another node starts now. */
     void interrupted(long nowMillis) {
         if (open) {
