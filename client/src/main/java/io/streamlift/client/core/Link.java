@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Link {
     private static final int TICKS_TO_SUSPECT = Dispatcher.ticks(700);
-    private static final int TICKS_TO_CLOSE = Dispatcher.ticks(10_000);
+    private static final long CLOSE_MILLIS = 10_000;
+    private static final int TICKS_TO_CLOSE = Dispatcher.ticks(CLOSE_MILLIS);
 
     /** By now the node's peers would have missed it too, if the silence were the node's and not this connection's. */
     private static final int TICKS_TO_BLAME_THE_CONNECTION = Dispatcher.ticks(2_000);
@@ -242,7 +243,7 @@ final class Link {
                 abandoned.put(id, call);
             }
         });
-        evict(links.nameOf(node) + silence, Tail::mayBeServedElsewhere);
+        evict(links.nameOf(node) + silence, tail -> tail.mayBeServedElsewhere() || !tail.canWait(CLOSE_MILLIS));
     }
 
     private void heard() {

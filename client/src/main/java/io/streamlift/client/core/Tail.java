@@ -92,6 +92,11 @@ public final class Tail extends StreamCall {
         }
     }
 
+    /** Whether it may be without a node for that long. */
+    boolean canWait(long millis) {
+        return timeoutMillis >= millis;
+    }
+
     /** If the tail was open, the time to find it another node starts now. */
     void interrupted(long nowMillis) {
         if (open) {
