@@ -61,6 +61,7 @@ public final class LoadMonitor {
 
     private long limitedMillis;
     private long calmMillis;
+    private long promptMillis;
     private long wantedCalmMillis = LEAST_CALM_MILLIS;
     private long sinceSlowMillis = RELAPSE_MILLIS;
 
@@ -71,13 +72,16 @@ public final class LoadMonitor {
         long lateBefore = lateMillis;
         lateMillis = Math.clamp(lateBefore + (late ? millis : -millis / 2), 0, MOST_LATE_MILLIS);
         limitedMillis = window < Response.Window.MOST && (heldDown || limitedMillis > 0) ? limitedMillis + millis : 0;
-        boolean troubled = sample.slowCalls()
-                || (late && lateMillis >= STALL_MILLIS)
-                || (heldDown && limitedMillis >= LIMITED_MILLIS);
+        boolean stalled = late && lateMillis >= STALL_MILLIS;
+        boolean troubled = stalled || sample.slowCalls() || (heldDown && limitedMillis >= LIMITED_MILLIS);
+        promptMillis = stalled ? 0 : promptMillis + millis;
         calmMillis = troubled ? 0 : calmMillis + millis;
         sinceSlowMillis += millis;
         if (isStruggling()) {
             becomeSlow();
+        } else if (fitness == Fitness.SLOW && promptMillis >= wantedCalmMillis && calmMillis < wantedCalmMillis) {
+            sinceSlowMillis = 0;
+            fitness = Fitness.BUSY;
         } else if (troubled) {
             fitness = Fitness.BUSY.worse(fitness);
         } else if (calmMillis >= (fitness == Fitness.SLOW ? wantedCalmMillis : LEAST_CALM_MILLIS)) {
@@ -106,6 +110,7 @@ public final class LoadMonitor {
                     : LEAST_CALM_MILLIS;
         }
         calmMillis = 0;
+        promptMillis = 0;
         fitness = Fitness.SLOW;
     }
 
