@@ -92,10 +92,9 @@ public final class Tail extends StreamCall {
         }
     }
 
-    /** Whether its stream has, or may by now have, a majority without the node that serves it. */
-    boolean mayBeServedElsewhere() {
-        int factor = route.quorum().size();
-        return factor == 0 || factor >= 3 || !route.next().isEmpty();
+    /** Whether it may be without a node for that long. */
+    boolean canWait(long millis) {
+        return timeoutMillis >= millis;
     }
 
     /** If the tail was open, the time to find it another node starts now. */
