@@ -39,7 +39,7 @@ final class Link {
 
     private static final int TICKS_TO_CONNECT = Dispatcher.ticks(5_000);
     private static final int TICKS_TO_PING_FOR_CALLS = Dispatcher.ticks(100);
-    private static final int TICKS_TO_PING_FOR_TAILS = Dispatcher.ticks(500);
+    private static final int TICKS_TO_PING_FOR_TAILS = Dispatcher.ticks(200);
 
     /** A busy link is never silent, but its pongs are how a new view is noticed. */
     private static final int TICKS_BETWEEN_PINGS = Dispatcher.ticks(1_000);
@@ -339,6 +339,11 @@ final class Link {
             } else {
                 break;
             }
+        }
+        if (open && overloaded && !newCalls.isEmpty() && !newCalls.element().isSheddable()) {
+            queues.get(SendQueue.Kind.NEW.ordinal())
+                    .sweep(call -> call.isSheddable() && nowMillis - call.queuedMillis > SHED_AFTER_MILLIS)
+                    .forEach(this::refuse);
         }
         flushIfWaiting();
     }

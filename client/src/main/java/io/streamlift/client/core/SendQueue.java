@@ -55,7 +55,6 @@ final class SendQueue {
     private int taken;
     private int refusedThisTick;
     private long tick;
-    private int ticksSinceSweep;
 
     SendQueue(Kind kind) {
         this.kind = kind;
@@ -89,11 +88,8 @@ final class SendQueue {
 
     /** Takes out the waiting calls that match. A queue of a million is not walked at every tick. */
     List<Call> sweep(Predicate<Call> test) {
-        if (waiting.isEmpty() || ++ticksSinceSweep <= waiting.size() / CALLS_PER_SWEEP) {
-            return List.of();
-        }
-        ticksSinceSweep = 0;
-        return Dispatcher.removeAll(waiting, test);
+        boolean due = !waiting.isEmpty() && tick % (1 + waiting.size() / CALLS_PER_SWEEP) == 0;
+        return due ? Dispatcher.removeAll(waiting, test) : List.of();
     }
 
     /** The connection has gone, and its attempts with it. */

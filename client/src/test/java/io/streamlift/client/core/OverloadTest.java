@@ -139,12 +139,6 @@ class OverloadTest {
     }
 
     @Test
-    void streamsThatWaitForTheRegistryDoNotHoldUpALightLoadUnderTheLeastWindow() {
-        cluster.node(1).grants(Response.Window.LEAST, false);
-        streamsThatWaitForTheRegistryDoNotHoldUpALightLoad();
-    }
-
-    @Test
     void theBacklogOfAnOutageIsNotRefusedAndDoesNotHoldUpNewCalls() {
         IntStream.of(1, 2, 3).forEach(id -> cluster.node(id).kill());
         offer(3, 2_000);
@@ -224,8 +218,10 @@ class OverloadTest {
     void aMomentOfRefusalsIsSoonForgotten() {
         var serving = cluster.node(1).script;
         cluster.node(1).fails(ErrorCode.REFUSED);
+        cluster.node(1).grants(Response.Window.LEAST, false);
         offer(2, 500);
         cluster.node(1).script = serving;
+        cluster.node(1).grants(Response.Window.MOST, false);
         offer(2, 700);
 
         assertThat(appended()).isGreaterThan(2 * (1_200 - 10));

@@ -124,7 +124,9 @@ public final class Leaders {
         } else if (last != shard.self()
                 && last != candidate
                 && replica.record().quorum().contains(last)
-                && shard.peers.isAlive(last)) {
+                && shard.peers.isAlive(last)
+                && !(shard.peers.isSlow(last) && shard.peers.isFit(candidate))) {
+            // A slow leader may take seconds just to load the replica, so a fit candidate need not hear from it.
             live = last;
         }
         shard.send(

@@ -12,7 +12,9 @@ import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.stream.StreamName;
 
 /** Takes a client's request to the stream's leader if that is here, or can be, and otherwise says where to go. */
@@ -23,6 +25,8 @@ final class Router {
 
     /** A subscription that has waited longer would run out of time during its election. */
     private static final long MAX_WAIT_MILLIS = 750;
+
+    private static final long SLOW_LOAD_MILLIS = 100;
 
     private final ShardContext shard;
     private final Leaders leaders;
@@ -84,6 +88,11 @@ final class Router {
         } else if (shard.cache.isSwamped()) {
             intake.refused();
             refuse(call);
+        } else if (shard.cache.loadWaitMillis() > SLOW_LOAD_MILLIS
+                && shard.load.fitness() == Fitness.SLOW
+                && !call.request().insist()) {
+            // Even a redirect would wait for this disk. Other nodes may know better, and send the client back if not.
+            call.redirect(StreamRecord.NONE, NodeList.NOBODY);
         } else {
             shard.cache.with(stream, loaded -> consider(call, loaded));
         }

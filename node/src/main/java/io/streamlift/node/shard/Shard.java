@@ -65,6 +65,7 @@ public final class Shard {
 
     public void start() {
         tickedMillis = context.nowMillis();
+        publishLoad();
         context.steadyClock.tick();
         context.host.schedule(TICK_MILLIS, this::tick);
     }
@@ -240,6 +241,10 @@ public final class Shard {
         tickedMillis += elapsedMillis;
         long diskMillis = Math.max(context.journal.takeWorstWaitNanos() / 1_000_000, context.cache.loadWaitMillis());
         context.load.tick(context.index, intake.tick(elapsedMillis, elapsedMillis - TICK_MILLIS, diskMillis));
+        publishLoad();
+    }
+
+    private void publishLoad() {
         if (context.index == 0) {
             context.stats.set(Stat.CLIENT_WINDOW, context.load.window().requests());
             context.stats.set(Stat.FITNESS, context.load.fitness().ordinal());

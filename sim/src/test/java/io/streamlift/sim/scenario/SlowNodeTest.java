@@ -1,6 +1,5 @@
 package io.streamlift.sim.scenario;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,11 +9,13 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -61,8 +62,9 @@ class SlowNodeTest {
     @Test
     void aNodeThatHasJustReturnedLeavesTheElectionToAFitMember() {
         // Once it is sealed as settled, nothing but a request makes anyone lead it.
- cluster.runFor(ofSeconds(20));
- a.kill(); a.start();
+        cluster.runFor(ofSeconds(20));
+        a.kill();
+        a.start();
         cluster.runUntil(a::isServing);
         cluster.runFor(ofMillis(1_000));
 
@@ -118,12 +120,57 @@ class SlowNodeTest {
         AtomicLong delivered = new AtomicLong();
         a.door()
                 .connect(answer -> delivered.addAndGet(
-                        answer instanceof Response.Delivery delivery ? delivery.events().count() : 0))
+                        answer instanceof Response.Delivery delivery
+                                ? delivery.events().count()
+                                : 0))
                 .accept(List.of(new Request.Subscribe(1, stream.name(), 0, false, 0, Integer.MAX_VALUE, false)));
 
         cluster.runFor(ofSeconds(10));
 
-        assertThat(stream.inspectOn("a").committedEnd() - delivered.get()).as("events behind, of 300 at first").isLessThan(150);
+        assertThat(stream.inspectOn("a").committedEnd() - delivered.get())
+                .as("events behind, of 300 at first")
+                .isLessThan(150);
+    }
+
+    /** A node starts by granting the least window, and opens it because such calls cost its loop nothing. */
+    @Test
+    void callsThatWaitForTheRegistryDoNotHoldUpALightLoad() {
+        a.stop();
+        cluster.runUntil(() -> !a.isRunning());
+        a.start();
+        cluster.runUntil(a::isServing);
+        cluster.registry().lagBy(ofMillis(900));
+        var traffic = new Traffic(cluster, stream, ofMillis(30));
+
+        for (int number = 0; number < 6_000; number++) {
+            var _ = cluster.stream("new/" + number).append("hello");
+            cluster.runFor(ofMillis(1));
+        }
+
+        traffic.finishWithNothingLost();
+        assertThat(traffic.slowest()).isLessThan(ofMillis(500));
+    }
+
+    @Test
+    void aStreamDoesNotWaitForASlowLeaderToLoadItsReplica() {
+        SimStream other = cluster.createStreamOn("a");
+        other.moveAndAwaitSettled("a", "b", "c");
+        other.appendAndAwaitAck("before");
+        SimStream alone = cluster.createStreamOn("a");
+        cluster.runFor(ofSeconds(100));
+        var traffic = new Traffic(cluster, alone, ofMillis(20));
+        AtomicLong loads = new AtomicLong();
+        cluster.world()
+                .every(ofMillis(50), () -> a.door().readLast(cluster.stream("cold/" + loads.incrementAndGet()), true));
+        a.disk().slowTo(ofMillis(500));
+        cluster.runFor(ofSeconds(5));
+
+        var append = other.append("after");
+        cluster.runFor(ofMillis(100));
+
+        assertThat(append).isCompletedWithValue(SimClient.Outcome.STORED);
+        a.disk().recover();
+        traffic.finishWithNothingLost();
     }
 
     private static long count(SimNode node, String name) {
