@@ -23,11 +23,11 @@ public final class LoadMonitor {
 
     private static final long LATE_MILLIS = 100;
 
-    /** One stall counts for no more than this, however long it was. It makes the shard busy, and it takes four to be slow. */
+    /** One stall counts for no more than this, however long it was. It makes the shard busy, and it takes three to be slow. */
     private static final long STALL_MILLIS = 500;
 
-    private static final long SLOW_MILLIS = 2_000;
-    private static final long MOST_LATE_MILLIS = 2_500;
+    private static final long SLOW_MILLIS = 1_500;
+    private static final long MOST_LATE_MILLIS = 2_000;
 
     /** A window that has been held down for this long means that clients are queueing. */
     private static final long LIMITED_MILLIS = 1_000;

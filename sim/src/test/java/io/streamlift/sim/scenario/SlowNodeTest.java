@@ -156,9 +156,10 @@ class SlowNodeTest {
         SimStream other = cluster.createStreamOn("a");
         other.moveAndAwaitSettled("a", "b", "c");
         other.appendAndAwaitAck("before");
-        SimStream alone = cluster.createStreamOn("a");
+
         cluster.runFor(ofSeconds(100));
-        var traffic = new Traffic(cluster, alone, ofMillis(20));
+        // Peers hear of its fitness only while they have dealings with it.
+        var traffic = new Traffic(cluster, stream, ofMillis(20));
         AtomicLong loads = new AtomicLong();
         cluster.world()
                 .every(ofMillis(50), () -> a.door().readLast(cluster.stream("cold/" + loads.incrementAndGet()), true));
