@@ -66,7 +66,7 @@ class SlowNodeTest {
         a.kill();
         a.start();
         cluster.runUntil(a::isServing);
-        cluster.runFor(ofMillis(1_000));
+        cluster.runFor(ofSeconds(1));
 
         stream.appendAndAwaitAck("after the restart");
 
