@@ -1,0 +1,60 @@
+# Slow is not dead: windows, suspect links and fitness
+
+**Problem.** The client guessed at a node's state in three ways, and each guess fed the trouble that it was meant to relieve.
+
+- After 700 ms of silence it closed the connection and sent everything again, so a busy node [stayed down](bugs/restarted-into-a-crowd.md).
+- It [sized its own window](client-overload.md) from refusals and late answers, and let the excess wait for half its deadline. At twice the ceiling the median append took 12.8 s.
+- Any node that answered pings was fit to lead. A node with a slow disk kept its streams, and a node that had just started was handed them back after 2 s.
+
+The final figures are in [performance.md](../docs/performance.md#a-node-that-dies-returns-slows-down-or-is-flooded). Those below are single runs on virtual machines of 8 cores, which differ by up to a factor of two.
+
+## The design
+
+| part | what it does | what it replaced |
+|---|---|---|
+| `LoadMonitor` | Measures how late a loop runs its tick and how long the disk keeps it waiting. It sets the clients' window and the node's fitness. | `SendWindow`, the heartbeat's own notion of a backlog, the warm-up flag, and the hand-back timer as the only test of a returning node |
+| `SendQueue` | Gives new calls, retries, searches and subscriptions room of their own in that window. | One queue for each node |
+| The suspect state of `Link` | Moves what can be served elsewhere, and keeps the socket. | Closing it |
+| `LowPriorityQueue` | Opens subscriptions and reads for lagging tails a slice at a time. | Doing both as they arrived |
+
+The window is cut only while at least 512 requests are open on the loop. A loop that is late because of a wave or the compiler gains nothing from a smaller window, and a hot stream would be refused for it.
+Because the window keeps the loop prompt, overload makes a node busy and not slow, so an overloaded cluster does not pass its streams round in a circle.
+
+## What we tried, in order
+
+**Shedding.** The first version refused calls after 100 ms once the queue had stood for a second. The p99 of a refusal was 745 ms, and that of a served append 598 ms. We took it that the queue was emptying for a moment whenever the
+window grew, and then needed another full second to count as standing. Shedding now goes on through a lull of up to 2 s, as CoDel's does. That gave 261 and 471 ms, and we then lowered the wait to 50 ms.
+
+**Opening subscriptions.** They first got a quarter of the request window. That window is wide on a node that is merely cold, so all 43,000 tails arrived at once and the node refused them 354,000 times.
+The node now grants a second window, which the connections that have subscriptions share. Refusals fell to 70,000, and the worst second of a mass resubscription from 457 to 230 ms (1,942 ms before either).
+It has a price: a dead node's tails now reach the survivors a thousand at a time, so the last of them are later than they were.
+
+**A slow disk.** Handing a stream over on its next request was not enough. With one disk held to 5 MiB/s, factor-3 appends still took 5 s and reads 16 s, and so did reads of streams that had long left that node.
+To hand a stream over, or even to redirect its client, the node had to load the replica from that disk. A slow node now sends such a request away unread, and a fit candidate no longer needs a slow leader's answer to its pre-vote.
+In a shorter run with the same fault the slowest append then took 144 ms and the slowest read 2.8 s. We supposed that those reads had reached the disk before the node called itself slow, and cut that time from 2 s to 1.5 s.
+
+**A restart on a quarter of a core** still fails appends. In a profile of the first 12 s of serving, the two compilers had used twice as much of the core as the loop, and the loop's own time was flat.
+We had suspected the 256 copies of the cluster's view that returning clients fetch; they were 8% of it. The node serves under 2,000 appends a second until it has been compiled, by when the oldest calls have run out of time.
+
+## Judged by reasoning, and not built
+
+- *Moving a suspect node's tails only after one probe has been served elsewhere.* Peers give a node up after 600 ms, so by the client's 700 ms the takeover is nearly always under way. The probe would add a round trip to every failover.
+- *A threshold of suspicion that grows after each false alarm.* It would slow the failover from a node that is paused twice.
+- *Answering 503 from `/healthz` when a node is not fit.* A supervisor would restart a node for being slow, and a load balancer would drop every node of an overloaded cluster. The caller has to ask for that.
+- *Keeping the old floor of 640 requests a second for each connection.* Across 256 connections it allows 164,000, which is no limit at all.
+
+## Wrong guesses
+
+- We first let an unfit node's background work choose a stand-in leader too. A restarted node then lost the lead of idle streams for no reason, and two scenario tests showed it. Only clients are sent to a stand-in.
+- The runner's preloader was refused as overload, since it starts seconds of work at once. It now says that it would rather wait. Any bulk caller must do the same.
+- A review found four more faults, each with a test: a burst on an idle link was taken for a standing queue; the overload of a slow sole owner was queued and not refused; a tail could outlive a short deadline
+  on a suspect link; and one slow call a second kept a node slow for ever.
+
+## The 58.6 million late deliveries
+
+They were at two runners that had hot streams, in [the full-size run](../docs/results/machines.md#faults-and-the-outage-at-full-size). A hot stream has 64,000 deliveries a second, so that is two streams whose tails were over 30 s behind for 460 s each.
+[Tails that waited behind streams that were down](bugs/upgraded-tails-go-silent.md) can explain how they fell behind, but not why they stayed there. Nor can the client's window, which that runner had set to 1 MiB.
+
+A tail that is behind reads sealed history, and had one read of 128 KiB out at a time. The stream grows by 1.8 MB a second, so the tail gains only if a read takes under 70 ms, including two turns of the loop.
+Those nodes were near their limit, with a median append of 40 ms and a p99 of 255. In the simulator, with reads of about that length, a tail 300 events behind gained 56 in ten seconds; with reads of 512 KiB it gains 196 (`SlowNodeTest`).
+That fits the evidence, but the run's machines are gone and it has not been confirmed on them.
