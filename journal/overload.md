@@ -27,7 +27,7 @@ window grew, and then needed another full second to count as standing. Shedding 
 
 **Opening subscriptions.** They first got a quarter of the request window. That window is wide on a node that is merely cold, so all 43,000 tails arrived at once and the node refused them 354,000 times.
 The node now grants a second window, which the connections that have subscriptions share. Refusals fell to 70,000, and the worst second of a mass resubscription from 457 to 230 ms (1,942 ms before either).
-It has a price: a dead node's tails now reach the survivors a thousand at a time, so the last of them are later than they were.
+It has a price: tails now reach a node a thousand at a time, so all have caught up after 3 s, where it was 2.
 
 **A slow disk.** Handing a stream over on its next request was not enough. With one disk held to 5 MiB/s, factor-3 appends still took 5 s and reads 16 s, and so did reads of streams that had long left that node.
 To hand a stream over, or even to redirect its client, the node had to load the replica from that disk. A slow node now sends such a request away unread, and a fit candidate no longer needs a slow leader's answer to its pre-vote.
@@ -49,6 +49,9 @@ We had suspected the 256 copies of the cluster's view that returning clients fet
 - The runner's preloader was refused as overload, since it starts seconds of work at once. It now says that it would rather wait. Any bulk caller must do the same.
 - A review found four more faults, each with a test: a burst on an idle link was taken for a standing queue; the overload of a slow sole owner was queued and not refused; a tail could outlive a short deadline
   on a suspect link; and one slow call a second kept a node slow for ever.
+- We expected refusing at the client to be safe for a stream whose node is merely busy. On two-core machines 90 requests at factor 3, a hot stream's among them, were refused while another node's disk was slow. The window is the same for every
+  connection, so the few that carry a hot stream are likely the first to queue. That is not fixed.
+- The client now turns a transient into refusals after one second, where it used to queue for fifteen. A search for the ceiling in short steps therefore stops a quarter lower.
 
 ## The 58.6 million late deliveries
 
