@@ -9,6 +9,6 @@ That node's disk had been replaced 22 s earlier, and the whole registry had been
 instead of sending it elsewhere, so that a slow registry does not scatter new streams, and keeps doing so until the registry counts as silent. That takes 3 s.
 
 **Evidence.** In the simulator, move a stream from `a` to `b`, `c` and `d`, wipe and restart `a`, cut the registry off, and append from a new client. The append takes 3,009 ms, both at 5ccd80d and at c503d02.
-The record of the failed run was not traced further, so the other four failures may have another cause.
+The other four failures have [another cause](../../docs/results/fault-runs.md#the-check-at-5ccd80d).
 
 **What a fix needs.** The home cannot tell a new stream from one that it has not heard of, but the other nodes of the slot can say whether they hold it. They should be asked after the first wait, without being allowed to create it.
