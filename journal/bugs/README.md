@@ -58,4 +58,5 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [An unproven node could be promoted to be the whole quorum](unproven-sole-target.md)
 - [Tails on upgraded streams waited behind streams that were down](upgraded-tails-go-silent.md)
 - [A stream that was recovered with no events could not be recovered again](recovered-empty-and-lost-again.md)
-- [A home with no record of a stream holds its append for three seconds](new-home-waits-for-the-registry.md) (open)
+- [A home with no record of a stream holds its append for three seconds](new-home-waits-for-the-registry.md)
+- [A conflict was answered while its stream was still closed](answered-while-closed.md)

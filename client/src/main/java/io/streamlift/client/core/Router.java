@@ -62,12 +62,14 @@ final class Router {
         Route route = call.route;
         boolean bySlot = route.quorum().isEmpty();
         int first = firstChoice(call);
+        call.awaitsCreation &= links.isUsable(first);
         boolean hasTurn = call.vouchedFor || !call.tried.contains(first);
         call.vouchedFor = false;
         if (hasTurn && links.isUsable(first)) {
+            call.awaitsCreation = false;
             return first;
         }
-        call.insist = true;
+        call.insist = !call.awaitsCreation;
         NodeList members = bySlot ? view.slotOf(call.stream) : route.quorum();
         int member = members.first(node -> !call.tried.contains(node) && links.isUsable(node));
         if (member != NodeList.NOBODY || !call.tried.all(members::contains)) {
@@ -96,6 +98,7 @@ final class Router {
         // Only a fresh voice can send the call back, so two nodes that name each other cannot hold it for ever.
         boolean secondOpinion = from != call.route.leader() && !call.tried.contains(from);
         call.route = Route.of(record, redirect.leader());
+        call.awaitsCreation = !record.exists() && (redirect.leader() == from || call.awaitsCreation);
         if (newer) {
             call.tried = NodeList.EMPTY;
         }
@@ -122,7 +125,7 @@ final class Router {
     /** Gives the other nodes a turn before this one is asked again. */
     static void passOver(StreamCall call, int node) {
         call.tried = call.tried.union(NodeList.of(node));
-        call.insist = true;
+        call.insist = !call.awaitsCreation;
     }
 
     /** Notes where a tail's stream is, and who served a call that had to insist, so that the next goes straight there. */

@@ -30,6 +30,9 @@ abstract class StreamCall extends Call {
     /** Whether the leader gets the next attempt though it has had its turn, because another member has named it since. */
     boolean vouchedFor;
 
+    /** Whether its home is waiting for the registry to create it. Insisting elsewhere would have it created there. */
+    boolean awaitsCreation;
+
     /** How many outsiders have been asked, so that each time it is another. */
     int detours;
 

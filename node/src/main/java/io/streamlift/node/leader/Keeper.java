@@ -141,17 +141,15 @@ final class Keeper {
         } else if (request.ifEpoch() != record.epoch()) {
             call.answer(new Response.Retained(call.id(), record, firstKept(), end));
         } else if (endIsMoving || !Request.isAsExpected(request.expected(), record.retention(), end)) {
-            call.answer(new Response.Retained(call.id(), record, firstKept(), end));
-            if (replica.state().isClosed()) {
-                shard.proposals.fence(replica);
-            }
+            decline(call, () -> call.answer(new Response.Retained(call.id(), record, firstKept(), end)));
         } else if (request.wanted().firstPosition() > end) {
             call.fail(ErrorCode.INVALID, "the stream ends at " + end);
         } else if (mayBringBackExpired(request.wanted(), end)) {
-            call.fail(ErrorCode.REFUSED, "damaged history hides which events have expired; truncate past it, or retry");
-            if (replica.state().isClosed()) {
-                shard.proposals.fence(replica);
-            }
+            decline(
+                    call,
+                    () -> call.fail(
+                            ErrorCode.REFUSED,
+                            "damaged history hides which events have expired; truncate past it, or retry"));
         } else if (shard.registrar.isOverloaded()) {
             call.fail(ErrorCode.REFUSED, "the node is overloaded");
         } else if (replica.state().isClosed() || !(conditional || loosensCount(request))) {
@@ -163,6 +161,24 @@ final class Keeper {
         } else {
             close(call);
         }
+    }
+
+    /** A change that has been answered must hold no appends, so a closed stream is first opened again by a new epoch. */
+    private void decline(Call call, Runnable answer) {
+        if (!replica.state().isClosed()) {
+            answer.run();
+            return;
+        }
+        int epoch = replica.record().epoch();
+        changesOut++;
+        shard.proposals.fence(replica, _ -> {
+            changesOut--;
+            if (replica.record().epoch() > epoch) {
+                serveAgain(call);
+            } else {
+                call.fail(ErrorCode.REFUSED, "the registry did not answer");
+            }
+        });
     }
 
     /** Only the registry can open a closed stream again, so it must first be seen to work. */

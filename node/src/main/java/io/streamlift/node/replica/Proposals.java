@@ -49,20 +49,21 @@ public final class Proposals {
      */
     public void settle(Replica replica) {
         if (replica.state().isRecordInDoubt() && replica.proposalsOut == 0) {
-            fence(replica);
+            fence(replica, _ -> {});
         }
     }
 
-    /** Ends the doubt, whatever is under way. */
-    public void fence(Replica replica) {
+    /** Ends the doubt, whatever is under way. {@code done} runs once any answer has been learnt. */
+    public void fence(Replica replica, Registrar.Outcome done) {
         begin(replica);
         if (shard.registrar.isOverloaded()) {
             end(replica, RETRY_MILLIS);
+            done.accept(null);
             return;
         }
         StreamRecord record = replica.record();
         shard.stats.count(Stat.RECORDS_IN_DOUBT_FENCED);
-        send(replica, new RecordChange.Retain(replica.stream(), record.epoch(), record.retention()), _ -> {});
+        send(replica, new RecordChange.Retain(replica.stream(), record.epoch(), record.retention()), done);
     }
 
     /** Whether a change may have been made, and even answered, in a boot of which the disk has lost the end. */

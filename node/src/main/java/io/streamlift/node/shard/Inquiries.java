@@ -102,8 +102,8 @@ final class Inquiries {
             if (inquiry.question != Question.CREATE || !isHome(inquiry.stream) || shard.registrar.isSilent()) {
                 shard.cache.with(inquiry.stream, replica -> resolve(inquiry, replica, null));
             } else if (now - inquiry.waitingSinceMillis > Registrar.PATIENCE_MILLIS) {
-                // A client waits out a refusal here. Sent elsewhere, it would have the stream created away from home.
-                inquiry.endCalls(call -> call.fail(ErrorCode.REFUSED, "the registry is slow to create the stream"));
+                // The stream may only be new to this node. Naming itself has the client ask others without insisting.
+                inquiry.endCalls(call -> call.redirect(StreamRecord.NONE, shard.self()));
                 inquiry.waitingSinceMillis = now;
                 open.putLast(inquiry.stream, inquiry);
             }
@@ -170,7 +170,7 @@ final class Inquiries {
 
     private void answerAbsent(Call call, Question question) {
         Request.Routed request = call.request();
-        if (createsStream(request) && request.insist() && question == Question.CREATE) {
+        if (createsStream(request) && (request.insist() || isHome(request.stream())) && question == Question.CREATE) {
             call.fail(ErrorCode.REFUSED, "the cluster has fewer nodes than the default factor");
         } else if (call instanceof Subscription tail
                 && !createsStream(request)

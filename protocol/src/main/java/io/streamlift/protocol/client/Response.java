@@ -45,7 +45,8 @@ public sealed interface Response {
      *
      * @param record the newest this node knows, or {@link StreamRecord#NONE}
      * @param leader the node to ask, or {@link NodeList#NOBODY} if this one cannot serve and knows no better: then try
-     *     the other members of the quorum, insisting
+     *     the other members of the quorum, insisting. A node that names itself and has no record is still waiting for the
+     *     registry to create the stream: ask others whether they know it, without insisting, and then come back
      * @param maybeStored whether this attempt wrote the append, so that its outcome is unknown
      */
     record Redirect(long id, StreamRecord record, int leader, boolean maybeStored) implements Response {}

@@ -57,6 +57,7 @@ public final class SimRegistry {
     private final ArrayDeque<Runnable> uncommitted = new ArrayDeque<>();
     private final Witnesses witnesses = new Witnesses();
     private Registry state = new Registry(store);
+    private Runnable onLookup = () -> {};
     private boolean running = true;
     private long lagNanos;
     private long slownessNanos;
@@ -116,6 +117,11 @@ public final class SimRegistry {
     /** Tells the listener of each change that a node asks for, as it arrives and before it is committed. */
     public void onAsked(Consumer<RecordChange> listener) {
         eavesdroppers.add(listener);
+    }
+
+    /** Runs the action whenever a node's lookup arrives, before it is answered. */
+    public void onLookedUp(Runnable action) {
+        onLookup = action;
     }
 
     /** The operator's word, which takes effect at once whatever the faults. */
@@ -181,6 +187,7 @@ public final class SimRegistry {
 
     private RegistryReply query(RegistryRequest request) {
         if (request instanceof NodeRequest.Lookup lookup) {
+            onLookup.run();
             long asOfNanos =
                     world.nowNanos() - dice.spread(1, MAX_COMMIT_NANOS + lagNanos) - (dice.chance(0.5) ? lagNanos : 0);
             RegistryReply stale = new RegistryReply.Records(lookup.streams().stream()

@@ -1,11 +1,13 @@
 package io.streamlift.sim.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RecordChange;
@@ -13,7 +15,9 @@ import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -107,6 +111,26 @@ class ChangeInDoubtTest {
         a.crash();
 
         requireServingAsFarAsIsSafe(kind);
+    }
+
+    /** An append gets in while the leader makes sure of the registry, which fails as soon as the change is answered. */
+    @Test
+    void aConflictIsNotAnsweredUntilTheStreamIsOpenAgain() {
+        cluster.registry().slowBy(ofMillis(100));
+        AtomicBoolean raced = new AtomicBoolean();
+        cluster.registry().onLookedUp(() -> {
+            if (raced.compareAndSet(false, true)) {
+                a.door().append(stream, stream.prepare(END, "racer"), false);
+            }
+        });
+        var answer = new CompletableFuture<Response>();
+        deleter.retain(stream, END, Kind.CONDITIONAL_TRUNCATE.change(), answer::complete);
+        assertThat(cluster.await(answer)).isInstanceOf(Response.WrongPosition.class);
+        assertThat(cluster.counters()).containsEntry("streams_closed_total", 1L);
+        cluster.registry().stop();
+
+        stream.appendAndAwaitAck("later");
+        cluster.healAndVerify();
     }
 
     /** Its disk may have lost the change's answer, so it must ask. A node needs the registry to start in any case. */

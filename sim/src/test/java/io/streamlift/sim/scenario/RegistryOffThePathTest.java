@@ -4,11 +4,13 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -54,6 +56,29 @@ class RegistryOffThePathTest {
 
         writers.forEach(Traffic::finishWithNothingLost);
         assertThat(writers).allSatisfy(writer -> assertThat(writer.slowest()).isLessThan(ofSeconds(1)));
+        cluster.healAndVerify();
+    }
+
+    /** The home takes the append for the creation of a stream. An HTTP request has 1.8 s. */
+    @Test
+    void norDoesAStreamWaitLongAtAHomeThatHasNoRecordOfIt() {
+        var cluster = SimulatedCluster.of(5, "a", "b", "c", "d");
+        SimStream stream = cluster.createStreamOn("a");
+        stream.appendAndAwaitAck("first");
+        stream.moveAndAwaitSettled("b", "c", "d");
+        cluster.node("a").wipeDisk();
+        cluster.node("a").start();
+        cluster.runFor(ofSeconds(20));
+        SimClient newcomer = cluster.addPatientClient();
+        cluster.nodes()
+                .forEach(node -> cluster.cut(node.endpoint(), cluster.registry().endpoint()));
+        cluster.runFor(ofMillis(230));
+
+        List<SimClient.Outcome> outcomes = new ArrayList<>();
+        newcomer.append(stream, stream.prepare(Request.ANY_POSITION, "second"), outcomes::add);
+        cluster.runFor(ofMillis(1_300));
+
+        assertThat(outcomes).containsExactly(SimClient.Outcome.STORED);
         cluster.healAndVerify();
     }
 
