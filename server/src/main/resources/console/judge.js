@@ -3,8 +3,8 @@
 import { clock, count, duration, millis, plural, some, sum } from "./format.js";
 import { isActive, p99Before, p99Now, paceOf } from "./pace.js";
 
-/** Moves avoid a disk from 95%, so this leaves time to act. */
-const FULL_SHARE = 0.9;
+/** Moves avoid a disk from 90%, so this leaves time to act. */
+const FULL_SHARE = 0.85;
 
 /** As in the example alert. */
 const SLOW_MILLIS = 100;

@@ -32,4 +32,9 @@ public final class Limits {
     public static final long ID_MEMORY_MILLIS = 120_000 + MAX_CLOCK_SKEW_MILLIS;
 
     private Limits() {}
+
+    /** The last tenth of a disk is kept for the streams that are on it, and for merging. No new copy may use it. */
+    public static boolean isNearlyFull(long usedBytes, long freeBytes) {
+        return freeBytes < usedBytes / 9;
+    }
 }

@@ -22,8 +22,12 @@ abstract class Call {
     long sentMillis;
     long sentTick;
 
+    /** The queue in whose part of a window its attempt takes room, if it does. */
     @Nullable
     SendQueue sentFrom;
+
+    /** The id of its last attempt. */
+    long attemptId;
 
     /** Whether it has waited out an outage or a refusal, and so draws on the retry budget. */
     boolean hasWaited;

@@ -134,6 +134,12 @@ final class Dispatcher {
         }
     }
 
+    void deferred(Tail tail) {
+        tail.deferred();
+        attemptEnded(tail);
+        rations.succeeded(tail);
+    }
+
     /** The node answers pings, so it is probably behind, and may still have this call in its queue. */
     void unanswered(Call call, int node) {
         attemptEnded(call);
@@ -146,7 +152,7 @@ final class Dispatcher {
     void divert(StreamCall call, int node) {
         counters.count(Counters.Of.DIVERTED_CALLS);
         call.hasWaited = true;
-        call.diverted = true;
+
         Router.passOver(call, node);
         retry(call, links.nameOf(node) + " is slow");
     }

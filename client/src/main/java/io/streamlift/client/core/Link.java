@@ -1,7 +1,5 @@
 package io.streamlift.client.core;
 
-import static java.util.Objects.requireNonNull;
-
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
@@ -46,15 +44,6 @@ final class Link {
 
     private static final int MAX_TICKS_BETWEEN_PROBES = Dispatcher.ticks(500);
 
-    /** New calls are shed once their queue has not been shorter than this for a whole second, as in CoDel. */
-    private static final long SHORT_WAIT_MILLIS = 10;
-
-    private static final long STANDING_MILLIS = 1_000;
-    private static final long SHED_AFTER_MILLIS = 50;
-
-    /** A queue that is short for a moment does not end an overload. Shedding goes on unless none was needed for this long. */
-    private static final long RELIEF_MILLIS = 2_000;
-
     /** A call that has waited for longer than this, and has less than this left, would be served just too late. */
     private static final long TOO_LATE_MILLIS = 1_000;
 
@@ -70,6 +59,7 @@ final class Link {
     private final List<SendQueue> queues =
             Stream.of(SendQueue.Kind.values()).map(SendQueue::new).toList();
     private final Queue<Call> newCalls = queues.get(SendQueue.Kind.NEW.ordinal()).waiting;
+    private final Shedding shedding = new Shedding(newCalls);
     private Response.Window window = Response.Window.FIRST;
     private List<Request> outbox = new ArrayList<>();
 
@@ -77,11 +67,6 @@ final class Link {
     private boolean open;
     private boolean down;
     private boolean flushDue;
-
-    /** When the last flush left no new call that had waited for long. */
-    private long queueWasShortMillis;
-
-    private long overloadedUntilMillis = Long.MIN_VALUE;
 
     private long lastId;
 
@@ -108,16 +93,11 @@ final class Link {
 
     /** The call becomes an attempt only when it is flushed. Until then it is certain not to have been stored. */
     void submit(Call call, long nowMillis) {
-        if (nowMillis < overloadedUntilMillis
-                && call instanceof StreamCall about
-                && about.diverted
-                && about.isSheddable()
-                && !about.mayBeServedElsewhere()) {
+        shedding.observe(nowMillis);
+        boolean hasAlternative = window.slow() && call instanceof StreamCall about && about.mayBeServedElsewhere();
+        if (!hasAlternative && shedding.refusesOnArrival(call, nowMillis)) {
             refuse(call);
             return;
-        }
-        if (newCalls.isEmpty()) {
-            queueWasShortMillis = nowMillis;
         }
         call.queuedMillis = nowMillis;
         queues.get(SendQueue.Kind.of(call).ordinal()).waiting.add(call);
@@ -175,16 +155,19 @@ final class Link {
                     hopeless.add(call);
                 } else if (!call.isDone()) {
                     call.sentMillis = nowMillis;
-                    sent.put(++lastId, call);
                     queue.sent(call);
-                    requests.add(call.attempt(this, lastId));
+                    // An attempt that is still on this connection will be answered, and a second would double a slow
+                    // node's work.
+                    if (abandoned.isEmpty() || !abandoned.remove(call.attemptId, call)) {
+                        call.attemptId = ++lastId;
+                        requests.add(call.attempt(this, lastId));
+                    }
+                    sent.put(call.attemptId, call);
                     usedSincePing = true;
                 }
             }
         }
-        if (newCalls.isEmpty() || nowMillis - newCalls.element().queuedMillis < SHORT_WAIT_MILLIS) {
-            queueWasShortMillis = nowMillis;
-        }
+        shedding.observe(nowMillis);
         if (!requests.isEmpty()) {
             connection.channel.send(requests);
         }
@@ -251,7 +234,7 @@ final class Link {
             dispatcher.nodeReturning();
             setDown(false);
         }
-        queueWasShortMillis = dispatcher.nowMillis();
+
         requestFlush();
         dispatcher.unpark();
     }
@@ -315,34 +298,19 @@ final class Link {
         }
     }
 
-    /**
-     * Keeps the queue of new calls short. A node that says it is slow loses them to the other members. Otherwise a queue
-     * that stands is overload, unless an outage explains it, and those who can be told so at once are refused. Any call is
-     * refused once it has waited for longer than it has left, or else each would be sent just too late.
-     */
+    /** Keeps the queue of new calls short. A node that says it is slow loses them to the other members. */
     private void shed(long nowMillis) {
-        boolean heldBack = nowMillis - queueWasShortMillis > SHED_AFTER_MILLIS;
-        boolean standing = nowMillis - queueWasShortMillis > STANDING_MILLIS || nowMillis < overloadedUntilMillis;
-        boolean overloaded = heldBack && standing && !newCalls.isEmpty() && !links.isRecovering(nowMillis);
-        if (overloaded) {
-            overloadedUntilMillis = nowMillis + RELIEF_MILLIS;
+        shedding.judge(nowMillis, window.slow(), links.isRecovering(nowMillis));
+        while (open
+                && window.slow()
+                && shedding.isBackedUp(nowMillis)
+                && newCalls.element() instanceof StreamCall call) {
+            newCalls.remove();
+            dispatcher.divert(call, node);
         }
-        while (open && heldBack && !newCalls.isEmpty()) {
-            Call call = newCalls.element();
-            long waitedMillis = nowMillis - call.queuedMillis;
-            if (waitedMillis > SHED_AFTER_MILLIS && window.slow() && call instanceof StreamCall about) {
-                newCalls.remove();
-                dispatcher.divert(about, node);
-            } else if ((waitedMillis > SHED_AFTER_MILLIS && overloaded && call.isSheddable())
-                    || waitedMillis > call.deadlineMillis - nowMillis) {
-                refuse(newCalls.remove());
-            } else {
-                break;
-            }
-        }
-        if (open && overloaded && !newCalls.isEmpty() && !newCalls.element().isSheddable()) {
+        if (open && shedding.isBackedUp(nowMillis)) {
             queues.get(SendQueue.Kind.NEW.ordinal())
-                    .sweep(call -> call.isSheddable() && nowMillis - call.queuedMillis > SHED_AFTER_MILLIS)
+                    .sweep(call -> shedding.refusesWaiting(call, nowMillis))
                     .forEach(this::refuse);
         }
         flushIfWaiting();
@@ -387,6 +355,9 @@ final class Link {
 
     private void take(Response response) {
         if (response instanceof Response.Window granted) {
+            if (granted.slow() && !window.slow()) {
+                links.nodeLostOrFound();
+            }
             window = granted;
             return;
         }
@@ -401,12 +372,16 @@ final class Link {
             return;
         }
         Long id = response.id();
+        if (response instanceof Response.Deferred deferred) {
+            deferred(sent.get(id), deferred);
+            return;
+        }
         Call call = sent.remove(id);
         if (call == null) {
             call = tails.get(id);
-        } else {
+        } else if (call.sentFrom != null) {
             boolean refused = response instanceof Response.Failure failure && failure.code() == ErrorCode.REFUSED;
-            requireNonNull(call.sentFrom).answered(call, refused);
+            call.sentFrom.answered(call, refused);
         }
         if (call != null) {
             dispatcher.answered(call, response, this);
@@ -417,6 +392,15 @@ final class Link {
         Call append = abandoned.remove(id);
         if (append != null && response instanceof Response.Appended) {
             append.finish(response);
+        }
+    }
+
+    private void deferred(@Nullable Call call, Response.Deferred deferred) {
+        if (call != null && call.sentFrom != null) {
+            call.sentFrom.answered(call, false);
+        }
+        if (call instanceof Tail tail && deferred.untilNeeded()) {
+            dispatcher.deferred(tail);
         }
     }
 

@@ -73,6 +73,7 @@ final class SendQueue {
 
     /** A refusal keeps its room until the next tick. It is so quick that nothing else would slow the asking. */
     void answered(Call call, boolean refused) {
+        call.sentFrom = null;
         if (tick - call.sentTick < takenByTick.length) {
             take(call, -call.weight());
         }

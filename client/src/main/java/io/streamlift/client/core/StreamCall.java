@@ -36,9 +36,6 @@ abstract class StreamCall extends Call {
     /** How many outsiders have been asked, so that each time it is another. */
     int detours;
 
-    /** Whether it has been taken from a slow node, unsent, in case another could serve it. */
-    boolean diverted;
-
     StreamCall(StreamName stream, long deadlineMillis, Consumer<Response> caller) {
         super(deadlineMillis, caller);
         this.stream = stream;

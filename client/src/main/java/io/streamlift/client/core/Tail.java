@@ -33,6 +33,11 @@ public final class Tail extends StreamCall {
     private long id;
     private boolean open;
 
+    /** Whether a node has put off opening it since it was last open, and whether that is what it now waits for. */
+    private boolean wasDeferred;
+
+    private boolean deferred;
+
     /** Delivered to the caller and not yet consumed. */
     private long heldBytes;
 
@@ -75,7 +80,8 @@ public final class Tail extends StreamCall {
         link = on;
         id = attemptId;
         creditBytes = Math.max(0, windowBytes - heldBytes);
-        return new Request.Subscribe(id, stream, route.epoch(), insist, nextPosition, (int) creditBytes, create);
+        return new Request.Subscribe(
+                id, stream, route.epoch(), insist, nextPosition, (int) creditBytes, create, isLazy());
     }
 
     @Override
@@ -90,6 +96,23 @@ public final class Tail extends StreamCall {
             detached(true);
             dispatcher.retryAfterPause(this, "a node did not continue the tail at " + nextPosition);
         }
+    }
+
+    /** The node will open it when there is something to deliver. That is allowed once in each outage. */
+    void deferred() {
+        wasDeferred = true;
+        deferred = true;
+    }
+
+    @Override
+    long patienceMillis() {
+        return super.patienceMillis() + (deferred ? Response.Deferred.MOST_MILLIS : 0);
+    }
+
+    private boolean isLazy() {
+        return announced
+                && !wasDeferred
+                && deadlineMillis - sentMillis > Response.Deferred.MOST_MILLIS + super.patienceMillis();
     }
 
     /** Whether it may be without a node for that long. */
@@ -115,6 +138,7 @@ public final class Tail extends StreamCall {
         }
         link = null;
         open = false;
+        deferred = false;
     }
 
     /** The node that serves a tail tells it of every change to the record. */
@@ -133,6 +157,7 @@ public final class Tail extends StreamCall {
         nextPosition = subscribed.from();
         if (!open) {
             open = true;
+            wasDeferred = false;
             on.keep(id, this);
             grantCredit();
         }

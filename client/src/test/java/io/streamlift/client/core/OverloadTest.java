@@ -194,7 +194,7 @@ class OverloadTest {
                 return List.of(new Response.Appended(request.id(), 0, 1));
             }
             atNode.add(new Arrival(cluster.nowMillis(), request));
-            return List.of();
+            return List.of(new Response.Deferred(request.id(), false));
         };
         flushMillis = 1_000;
         for (int round = 0; round < 200; round++) {
@@ -203,6 +203,12 @@ class OverloadTest {
             offer(0, 30);
             assertThat(settled).hasSize(1);
         }
+    }
+
+    @Test
+    void streamsThatWaitForTheRegistryDoNotHoldUpALightLoadUnderTheLeastWindow() {
+        cluster.node(1).grants(Response.Window.LEAST, false);
+        streamsThatWaitForTheRegistryDoNotHoldUpALightLoad();
     }
 
     @Test

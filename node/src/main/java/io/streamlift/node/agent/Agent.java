@@ -7,6 +7,7 @@ import io.streamlift.node.shard.Shard;
 import io.streamlift.node.stats.ActivityMeter;
 import io.streamlift.node.stats.NodeStats;
 import io.streamlift.node.stats.Stat;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Activity;
@@ -147,10 +148,12 @@ public final class Agent {
         NodeList shunned = shunning.report(number);
         boolean compared = comparison.isComplete();
         long[] positions = new long[shards.count()];
+        boolean nearlyFull = Limits.isNearlyFull(storage.usedBytes(), storage.freeBytes());
         Traffic[] traffic = new Traffic[shards.count()];
         NodeHealth[] healths = new NodeHealth[shards.count()];
         shards.ask(
                 (shard, done) -> {
+                    shard.context().setDiskIsNearlyFull(nearlyFull);
                     healths[shard.context().index] = shard.auditor().health();
                     positions[shard.context().index] = shard.context().journal.durablePosition();
                     traffic[shard.context().index] = shard.context().meter.traffic();

@@ -119,6 +119,11 @@ public final class Peers {
         return !peer.down && !peer.shunned;
     }
 
+    /** Whether the node is alive, and not known to have restarted since that boot. */
+    public boolean isInBoot(int node, int boot) {
+        return isAlive(node) && boot >= (node == membership.self() ? membership.boot() : peer(node).boot);
+    }
+
     /** Whether the node, which may be this one, should be given streams to lead. */
     public boolean isFit(int node) {
         return fitnessOf(node) == Fitness.FIT && (node == membership.self() || isSteady(node, STEADY_MILLIS));

@@ -61,6 +61,11 @@ public sealed class Call permits Subscription {
         return emptiedBy;
     }
 
+    /** Tells the client that the call waits for something other than this node's loop. */
+    public void defer(boolean untilNeeded) {
+        caller.send(new Response.Deferred(id(), untilNeeded));
+    }
+
     /** Gives the final answer. */
     public void answer(Response response) {
         if (response instanceof Response.Appended || response instanceof Response.WrongPosition) {

@@ -16,12 +16,17 @@ public final class Subscription extends Call {
         void ended(Subscription subscription);
     }
 
+    private static final int GUESSED_EVENT_BYTES = 2 << 10;
+
     private final long from;
     private @Nullable Source source;
     private long next;
     private long creditBytes;
     private boolean ended;
     private boolean reading;
+    private boolean queued = true;
+    private boolean counted = true;
+    private int eventBytes = GUESSED_EVENT_BYTES;
 
     Subscription(Caller caller, Request.Subscribe request, long arrivedNanos, int heldBytes) {
         super(caller, request, arrivedNanos, heldBytes);
@@ -33,7 +38,7 @@ public final class Subscription extends Call {
     }
 
     public void open(Source by, long firstKept, long committedEnd, StreamRecord record) {
-        release();
+        leaveQueue();
         source = by;
         next = from == Request.END ? committedEnd : Math.max(from, firstKept);
         announce(record);
@@ -48,6 +53,25 @@ public final class Subscription extends Call {
 
     public Caller caller() {
         return caller;
+    }
+
+    /** Holds it unopened. It counts as a subscription, and no longer as an open call. */
+    public void hold(Source by) {
+        leaveQueue();
+        source = by;
+        defer(true);
+    }
+
+    /** Whether it may be held while its stream ends at that position. */
+    public boolean mayBeHeldAt(long end) {
+        return ((Request.Subscribe) request()).lazy() && from == end;
+    }
+
+    /** The request that opens a held subscription, under the same id . */
+    public Request.Subscribe resumption() {
+        Request.Subscribe asked = (Request.Subscribe) request();
+        return new Request.Subscribe(
+                id(), asked.stream(), asked.epoch(), asked.insist(), from, asked.creditBytes(), asked.create());
     }
 
     /** The request that would continue this open subscription, under the same id and with the credit that it has. */
@@ -66,7 +90,12 @@ public final class Subscription extends Call {
 
     /** Lets go of one that was cancelled while it waited to be opened. */
     public void discard() {
-        release();
+        leaveQueue();
+    }
+
+    /** A high estimate of the size of its next events. */
+    public int eventBytes() {
+        return eventBytes;
     }
 
     /** The position of the next event to deliver. */
@@ -84,16 +113,15 @@ public final class Subscription extends Call {
     }
 
     public void setReading(boolean reading) {
-        if (ended && this.reading) {
-            caller.intake.countSubscriptions(-1);
-        }
         this.reading = reading && !ended;
+        uncountIfGone();
     }
 
     public void deliver(EventBlock events) {
         caller.intake.stats.add(Stat.DELIVERIES, events.count());
         caller.send(new Response.Delivery(id(), next, events));
         next += events.count();
+        eventBytes = Math.max(GUESSED_EVENT_BYTES, events.sizeBytes() / events.count());
         creditBytes -= events.sizeBytes();
     }
 
@@ -103,7 +131,7 @@ public final class Subscription extends Call {
             cancel();
             super.answer(response);
         }
-        release();
+        leaveQueue();
     }
 
     void credit(int bytes) {
@@ -113,13 +141,26 @@ public final class Subscription extends Call {
         }
     }
 
-    /** It still counts against the node's bounds for as long as it lies in a queue, waiting to be opened or for a read. */
     void cancel() {
         ended = true;
         caller.remove(this);
-        caller.intake.countSubscriptions(reading ? 0 : -1);
+        uncountIfGone();
         if (source != null) {
             source.ended(this);
+        }
+    }
+
+    private void leaveQueue() {
+        release();
+        queued = false;
+        uncountIfGone();
+    }
+
+    /** One that has ended still counts against the node's bounds for as long as it waits to be opened, or for a read. */
+    private void uncountIfGone() {
+        if (counted && ended && !queued && !reading) {
+            counted = false;
+            caller.intake.countSubscriptions(-1);
         }
     }
 }

@@ -49,6 +49,15 @@ public final class Leaders {
         return quorum.contains(last) && shard.peers.isAlive(last) ? last : quorum.first(shard.peers::isAlive);
     }
 
+    /** Whether the stream's last leader is gone, and a majority is here to elect another when one is wanted. */
+    public boolean isOrphaned(Replica replica) {
+        Ballot last = replica.state().promised();
+        return last.node() != NodeList.NOBODY
+                && !shard.peers.isInBoot(last.node(), last.boot())
+                && shard.membership.needs(replica.state()).isEmpty()
+                && canReachMajority(replica);
+    }
+
     /** Where a client should go: to the likely leader, or if that is not fit, to a member that is. */
     public int leaderForClients(Replica replica) {
         int likely = likelyLeader(replica);
@@ -124,7 +133,7 @@ public final class Leaders {
         } else if (last != shard.self()
                 && last != candidate
                 && replica.record().quorum().contains(last)
-                && shard.peers.isAlive(last)
+                && shard.peers.isInBoot(last, replica.state().promised().boot())
                 && !(shard.peers.isSlow(last) && shard.peers.isFit(candidate))) {
             // A slow leader may take seconds just to load the replica, so a fit candidate need not hear from it.
             live = last;

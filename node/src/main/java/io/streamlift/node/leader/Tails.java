@@ -15,8 +15,6 @@ final class Tails implements Subscription.Source {
     /** A tail has one read out at a time, and each takes a few turns of the loop. So one that is far behind needs large ones. */
     private static final int CATCH_UP_BYTES = 512 << 10;
 
-    private static final int GUESSED_EVENT_BYTES = 2 << 10;
-
     private final ShardContext shard;
     private final Replica replica;
     private final Keeper keeper;
@@ -126,7 +124,7 @@ final class Tails implements Subscription.Source {
         if (subscription.next() >= replica.log().memoryStart()) {
             send(subscription, DELIVERY_BYTES);
         } else if (subscription.roomBytes() > 0) {
-            long lagBytes = (replica.log().committed().position() - subscription.next()) * GUESSED_EVENT_BYTES;
+            long lagBytes = (replica.log().committed().position() - subscription.next()) * subscription.eventBytes();
             int costBytes = Math.clamp(Math.min(lagBytes, subscription.roomBytes()), 0, CATCH_UP_BYTES);
             subscription.setReading(true);
             shard.catchUpReads.add(costBytes, () -> {

@@ -49,6 +49,7 @@ public final class ShardContext {
     public final SlotMeter meter = new SlotMeter();
 
     private long round;
+    private boolean diskIsNearlyFull;
 
     public ShardContext(
             Host host,
@@ -154,6 +155,18 @@ public final class ShardContext {
         if (!registrar.isOverloaded()) {
             registrar.lookUp(stream, record -> replicas.learn(stream, record));
         }
+    }
+
+    public void setDiskIsNearlyFull(boolean nearlyFull) {
+        diskIsNearlyFull = nearlyFull;
+    }
+
+    /**
+     * Whether a replica's events must be turned away. A new copy is refused by the node that would hold it, since the registry
+     * calls a move off only when it next lists it, and by then thousands may have filled the disk.
+     */
+    public boolean hasNoRoomFor(Replica replica) {
+        return isBehind() || (diskIsNearlyFull && !replica.record().quorum().contains(self()));
     }
 
     /** Whether the disk has fallen so far behind that new events should be turned away. */

@@ -33,12 +33,9 @@ final class Inquiries {
         CREATE
     }
 
-    private static final class Inquiry {
+    private final class Inquiry {
         final StreamName stream;
         final Question question;
-
-        /** Whether it began with a client's search for a stream whose own nodes did not serve it. */
-        final boolean search;
 
         /** The calls that preceded the question. The answer can speak only for these. */
         final List<Call> covered;
@@ -49,12 +46,13 @@ final class Inquiries {
         Inquiry(StreamName stream, Question question, List<Call> covered, long nowMillis) {
             this.stream = stream;
             this.question = question;
-            this.search = covered.getFirst().request().insist();
+
             this.covered = new ArrayList<>(covered);
             this.waitingSinceMillis = nowMillis;
         }
 
         void endCalls(Consumer<Call> end) {
+            waitingCalls -= covered.size() + later.size();
             covered.forEach(end);
             later.forEach(end);
             covered.clear();
@@ -69,7 +67,7 @@ final class Inquiries {
     /** The longest waiting first. */
     private final LinkedHashMap<StreamName, Inquiry> open = new LinkedHashMap<>();
 
-    private int openSearches;
+    private int waitingCalls;
 
     /** {@code route} takes a call on once its stream is known, as well as it is going to be. */
     Inquiries(ShardContext shard, BiConsumer<Call, Replica> route, WaitingTails waitingTails) {
@@ -80,16 +78,20 @@ final class Inquiries {
 
     void add(Call call, Replica replica) {
         Inquiry inquiry = open.get(replica.stream());
+        if (!shard.registrar.isOverloaded()) {
+            call.defer(false);
+        }
         if (inquiry == null) {
             ask(replica, List.of(call));
         } else {
             inquiry.later.add(call);
+            waitingCalls++;
         }
     }
 
-    /** How many calls only wait to hear where a stream is. When another node dies, each of its streams may bring one. */
-    int openSearches() {
-        return openSearches;
+    /** These are in nobody's way. When another node dies, each of its streams may bring one. */
+    int waitingCalls() {
+        return waitingCalls;
     }
 
     void tick() {
@@ -122,7 +124,7 @@ final class Inquiries {
                 : isLost(replica) ? Question.LOOK_UP_FRESH : Question.LOOK_UP;
         Inquiry inquiry = new Inquiry(stream, question, calls, shard.nowMillis());
         open.put(stream, inquiry);
-        openSearches += inquiry.search ? 1 : 0;
+        waitingCalls += calls.size();
         Registrar.Outcome outcome = record -> shard.cache.with(stream, loaded -> resolve(inquiry, loaded, record));
         switch (question) {
             case LOOK_UP -> shard.registrar.lookUp(stream, outcome);
@@ -141,7 +143,7 @@ final class Inquiries {
         if (!open.remove(inquiry.stream, inquiry)) {
             return;
         }
-        openSearches -= inquiry.search ? 1 : 0;
+
         if (replica.record().exists() && !isLost(replica)) {
             inquiry.endCalls(call -> route.accept(call, replica));
             return;
@@ -150,6 +152,7 @@ final class Inquiries {
             inquiry.endCalls(Inquiries::sendElsewhere);
             return;
         }
+        waitingCalls -= inquiry.covered.size() + inquiry.later.size();
         List<Call> left = new ArrayList<>();
         if (!replica.record().exists()) {
             inquiry.covered.forEach(call -> answerAbsent(call, inquiry.question));

@@ -32,6 +32,7 @@ final class Router {
     private final Leaders leaders;
     private final Intake intake;
     private final WaitingTails waitingTails;
+    private final IdleTails idleTails;
     private final Inquiries inquiries;
     private final LowPriorityQueue toOpen;
     private int waitingSubscriptions;
@@ -42,6 +43,7 @@ final class Router {
         this.intake = intake;
         this.toOpen = new LowPriorityQueue(shard.host, shard.turn);
         this.waitingTails = new WaitingTails(shard, this::accept);
+        this.idleTails = new IdleTails(shard, (caller, request) -> load(intake.accept(caller, request)));
         this.inquiries = new Inquiries(shard, this::route, waitingTails);
     }
 
@@ -66,7 +68,7 @@ final class Router {
     }
 
     private boolean hasRoom() {
-        return intake.admit(inquiries.openSearches() + waitingSubscriptions);
+        return intake.admit(inquiries.waitingCalls() + waitingSubscriptions);
     }
 
     private void open(Subscription subscription) {
@@ -120,10 +122,17 @@ final class Router {
     void tick() {
         inquiries.tick();
         waitingTails.tick();
+        idleTails.tick();
     }
 
     void recordChanged(Replica replica) {
         waitingTails.created(replica.stream());
+        idleTails.wake(replica.stream());
+    }
+
+    /** A peer has spoken of the stream, so it may be about to have a leader. */
+    void heardOf(StreamName stream) {
+        idleTails.wake(stream);
     }
 
     private void route(Call call, Replica replica) {
@@ -132,6 +141,13 @@ final class Router {
             call.redirect(record, record.quorum().get(0));
             return;
         }
+        if (call instanceof Subscription tail
+                && tail.mayBeHeldAt(replica.log().last().position())
+                && leaders.isOrphaned(replica)) {
+            idleTails.add(tail);
+            return;
+        }
+        idleTails.wake(replica.stream());
         Leader leader = leaders.current(replica);
         if (leader != null) {
             leader.serve(call);

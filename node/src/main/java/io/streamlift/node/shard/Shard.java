@@ -160,6 +160,7 @@ public final class Shard {
     private void receive(Sender sender, StreamMessage message, Replica replica) {
         int from = sender.node();
         context.replicas.learn(replica, message.record());
+        router.heardOf(replica.stream());
         switch (message.body()) {
             case StreamMessage.Replicate replicate -> acceptor.replicate(replica, from, replicate);
             case StreamMessage.Answer answer -> {

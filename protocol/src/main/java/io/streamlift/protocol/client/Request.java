@@ -61,11 +61,26 @@ public sealed interface Request {
      * redirect or a failure ends it. A delivery may overdraw the credit.
      *
      * @param create whether a stream that does not exist is created; if not, the tail opens all the same, and waits for it
+     * @param lazy whether it resumes a tail, and nobody waits for it to open. The node may then put off an election
+     *     for it while there is nothing to deliver
      */
-    record Subscribe(long id, StreamName stream, int epoch, boolean insist, long from, int creditBytes, boolean create)
+    record Subscribe(
+            long id,
+            StreamName stream,
+            int epoch,
+            boolean insist,
+            long from,
+            int creditBytes,
+            boolean create,
+            boolean lazy)
             implements Routed {
+        public Subscribe(
+                long id, StreamName stream, int epoch, boolean insist, long from, int creditBytes, boolean create) {
+            this(id, stream, epoch, insist, from, creditBytes, create, false);
+        }
+
         public Subscribe withoutCreating() {
-            return new Subscribe(id, stream, epoch, insist, from, creditBytes, false);
+            return new Subscribe(id, stream, epoch, insist, from, creditBytes, false, lazy);
         }
     }
 

@@ -30,6 +30,7 @@ final class RequestCodec {
     private static final int HAS_POSITION = 2;
     private static final int BACKWARD = 4;
     private static final int NO_CREATE = 8;
+    private static final int LAZY = 16;
 
     /** A request was read to its end, and breaks a rule. */
     static final class Rejection extends RuntimeException {
@@ -57,7 +58,12 @@ final class RequestCodec {
             writeRouted(READ, read, read.backward() ? BACKWARD : 0, read.from(), out);
             out.varint(read.limit());
         } else if (request instanceof Request.Subscribe subscribe) {
-            writeRouted(SUBSCRIBE, subscribe, subscribe.create() ? 0 : NO_CREATE, subscribe.from(), out);
+            writeRouted(
+                    SUBSCRIBE,
+                    subscribe,
+                    (subscribe.create() ? 0 : NO_CREATE) | (subscribe.lazy() ? LAZY : 0),
+                    subscribe.from(),
+                    out);
             out.varint(subscribe.creditBytes());
         } else if (request instanceof Request.Retain retain) {
             writeRouted(RETAIN, retain, 0, retain.expected(), out);
@@ -153,7 +159,8 @@ final class RequestCodec {
             return new Request.Retain(id, name(id, name), epoch, insist, amount, position, wanted);
         }
         if (kind == SUBSCRIBE) {
-            return new Request.Subscribe(id, name(id, name), epoch, insist, position, amount, (flags & NO_CREATE) == 0);
+            return new Request.Subscribe(
+                    id, name(id, name), epoch, insist, position, amount, (flags & NO_CREATE) == 0, (flags & LAZY) != 0);
         }
         boolean backward = (flags & BACKWARD) != 0;
         if (amount < 1 || amount > Limits.MAX_READ_EVENTS) {

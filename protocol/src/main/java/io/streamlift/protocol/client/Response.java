@@ -92,6 +92,16 @@ public sealed interface Response {
         }
     }
 
+    /**
+     * An interim answer: the request has left the node's queue and waits for something else, so it takes no more room in the window.
+     *
+     * @param untilNeeded whether it is a {@linkplain Request.Subscribe#lazy lazy} subscription, which may now wait for up to
+     *     {@link #MOST_MILLIS}. Otherwise it waits for the registry, and is answered as soon as any other request
+     */
+    record Deferred(long id, boolean untilNeeded) implements Response {
+        public static final long MOST_MILLIS = 10_000;
+    }
+
     record Pong(long id, long viewVersion) implements Response {}
 
     record View(long id, ClusterView view) implements Response {}

@@ -24,6 +24,7 @@ final class ResponseCodec {
     private static final int ADMINISTERED = 11;
     private static final int RETAINED = 12;
     private static final int WINDOW = 13;
+    private static final int DEFERRED = 14;
 
     private static final ErrorCode[] CODES = ErrorCode.values();
 
@@ -78,6 +79,9 @@ final class ResponseCodec {
             out.varint(window.requests());
             out.varint(window.subscriptions());
             out.bool(window.slow());
+        } else if (response instanceof Response.Deferred deferred) {
+            writeHead(DEFERRED, response, out);
+            out.bool(deferred.untilNeeded());
         } else if (response instanceof Response.Pong pong) {
             writeHead(PONG, response, out);
             out.varint(pong.viewVersion());
@@ -113,6 +117,7 @@ final class ResponseCodec {
                         in.string());
             case RETAINED -> new Response.Retained(id, StreamRecord.read(in), in.varlong(), in.varlong());
             case WINDOW -> new Response.Window(in.varint(), in.varint(), in.bool());
+            case DEFERRED -> new Response.Deferred(id, in.bool());
             case PONG -> new Response.Pong(id, in.varlong());
             case VIEW -> new Response.View(id, ClusterView.read(in));
             case ADMINISTERED -> new Response.Administered(id, RegistryCodec.readReply(in));

@@ -1,5 +1,6 @@
 package io.streamlift.registry.table;
 
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Fitness;
@@ -79,9 +80,8 @@ public final class NodeEntry {
         return info.state() == NodeInfo.State.RETIRED;
     }
 
-    /** The last twentieth of a disk is kept for the streams that are on it. */
     public boolean isNearlyFull() {
-        return freeBytes < usedBytes / 19;
+        return Limits.isNearlyFull(usedBytes, freeBytes);
     }
 
     /** Whether it is slow, or over 80% full, which is as far as a rebalance would fill it. */

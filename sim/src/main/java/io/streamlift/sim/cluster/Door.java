@@ -113,9 +113,7 @@ public final class Door {
         ClientSession session = life.node.connect(new ClientLink() {
             @Override
             public void send(List<Response> responses) {
-                responses.stream()
-                        .filter(response -> !(response instanceof Response.Window))
-                        .forEach(answered);
+                responses.stream().filter(Door::isAnswer).forEach(answered);
             }
 
             @Override
@@ -124,6 +122,10 @@ public final class Door {
             }
         });
         return requests -> life.input.execute(() -> session.receive(requests));
+    }
+
+    private static boolean isAnswer(Response response) {
+        return !(response instanceof Response.Window || response instanceof Response.Deferred);
     }
 
     /** A node that does not serve, or dies first, never answers. */
@@ -156,9 +158,11 @@ public final class Door {
 
         @Override
         public void send(List<Response> responses) {
-            narrate("-> ", responses.getFirst());
-            answered.accept(responses.getFirst());
-            life.input.execute(session::close);
+            responses.stream().filter(Door::isAnswer).findFirst().ifPresent(answer -> {
+                narrate("-> ", answer);
+                answered.accept(answer);
+                life.input.execute(session::close);
+            });
         }
 
         @Override

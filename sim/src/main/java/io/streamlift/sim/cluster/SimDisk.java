@@ -73,6 +73,10 @@ public final class SimDisk {
         }
     }
 
+    public void setCapacity(long bytes) {
+        contents.setCapacity(bytes);
+    }
+
     /** The bytes that it holds now. */
     public long usedBytes() {
         return contents.usedBytes();

@@ -9,6 +9,7 @@ import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A target that the registry takes for healthy, but that a move cannot use, is replaced and never blocks the wave. */
@@ -45,6 +46,25 @@ class BadTargetsTest {
 
         cluster.runUntil(() -> stream.record().epoch() > 2);
         assertThat(stream.inspectOn("a").setback()).contains(usual.name() + " could not keep up");
+        cluster.runUntil(() -> cluster.wave(wave).hasEnded());
+        assertThat(stream.quorum()).hasSize(2).doesNotContain(usual.name());
+    }
+
+    /** The registry calls a move off only when it next lists it, which here it cannot. */
+    @Test
+    void oneThatRunsOutOfRoomStopsTakingTheCopyByItself() {
+        String large = "x".repeat(500_000);
+        IntStream.range(0, 160).forEach(_ -> stream.appendAndAwaitAck(large));
+        long capacity = usual.disk().usedBytes() + (60 << 20);
+        usual.disk().setCapacity(capacity);
+        long wave = cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 2).withCap(4 << 20));
+        cluster.runUntil(() -> usual.disk().usedBytes() > capacity / 10);
+        cluster.registry().stop();
+
+        cluster.runFor(ofSeconds(50));
+        assertThat(usual.disk().usedBytes()).isLessThan(capacity);
+
+        cluster.registry().start();
         cluster.runUntil(() -> cluster.wave(wave).hasEnded());
         assertThat(stream.quorum()).hasSize(2).doesNotContain(usual.name());
     }

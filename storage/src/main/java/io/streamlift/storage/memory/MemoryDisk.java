@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * current one, after which its queued storage tasks do nothing.
  */
 public final class MemoryDisk implements Volume {
-    private static final long CAPACITY_BYTES = 1L << 40;
 
+    private long capacityBytes = 1L << 40;
     private MemoryFolder folder = new MemoryFolder();
     private @Nullable StorageEngine engine;
     private final List<MemoryDisk> setAside = new ArrayList<>();
@@ -127,7 +127,12 @@ public final class MemoryDisk implements Volume {
 
     @Override
     public long freeBytes() {
-        return folder.isFailing() ? 0 : CAPACITY_BYTES - usedBytes();
+        return folder.isFailing() ? 0 : Math.max(0, capacityBytes - usedBytes());
+    }
+
+    /** Changes what it reports as free. Writes beyond that still succeed. */
+    public void setCapacity(long bytes) {
+        capacityBytes = bytes;
     }
 
     /** Aims at what is in use: of a stream's states, only at the newest. */

@@ -1,0 +1,74 @@
+package io.streamlift.client.core;
+
+import java.util.Queue;
+
+/**
+ * Decides when the new calls for one node are refused unsent. A queue that forms in a burst or an outage drains by itself,
+ * and is left alone. One that has both stood for a second and grown long is overload, as in CoDel. From then on a call that
+ * would have to wait is refused as it arrives, which costs its caller no time.
+ */
+final class Shedding {
+    private static final long SHORT_MILLIS = 10;
+    private static final long STANDING_MILLIS = 1_000;
+    private static final long LONG_MILLIS = 250;
+
+    /** Under overload, the queue is kept to about this. */
+    private static final long WANTED_MILLIS = 50;
+
+    /** A queue that is short for a moment does not end an overload. It lasts until nothing has been refused for this long. */
+    private static final long RELIEF_MILLIS = 2_000;
+
+    private final Queue<Call> queue;
+    private long shortMillis;
+    private long overloadedUntilMillis = Long.MIN_VALUE;
+
+    Shedding(Queue<Call> queue) {
+        this.queue = queue;
+    }
+
+    /** To be called whenever calls have left the queue, and before one joins it. */
+    void observe(long nowMillis) {
+        if (waitMillis(nowMillis) < SHORT_MILLIS) {
+            shortMillis = nowMillis;
+        }
+    }
+
+    /**
+     * Must be called regularly.
+     *
+     * @param slow whether the node says that it is. Its queue is then kept short by other means, so it is enough that it stands
+     * @param recovering whether trouble on some node may explain a queue at a healthy one
+     */
+    void judge(long nowMillis, boolean slow, boolean recovering) {
+        boolean standing = nowMillis - shortMillis > STANDING_MILLIS && (slow || waitMillis(nowMillis) > LONG_MILLIS);
+        if (recovering && !slow) {
+            overloadedUntilMillis = Long.MIN_VALUE;
+        } else if (isBackedUp(nowMillis) && (standing || isOverloaded(nowMillis))) {
+            overloadedUntilMillis = nowMillis + RELIEF_MILLIS;
+        }
+    }
+
+    boolean isOverloaded(long nowMillis) {
+        return nowMillis < overloadedUntilMillis;
+    }
+
+    /** Whether calls are being held back for longer than they should be. */
+    boolean isBackedUp(long nowMillis) {
+        return waitMillis(nowMillis) > WANTED_MILLIS;
+    }
+
+    boolean refusesOnArrival(Call call, long nowMillis) {
+        return isOverloaded(nowMillis) && call.isSheddable() && (call.setbacks > 0 || isBackedUp(nowMillis));
+    }
+
+    /** Whether a call that is in the queue has waited too long, for an overloaded node or for its own deadline. */
+    boolean refusesWaiting(Call call, long nowMillis) {
+        long waitedMillis = nowMillis - call.queuedMillis;
+        return (isOverloaded(nowMillis) && call.isSheddable() && waitedMillis > 3 * WANTED_MILLIS)
+                || waitedMillis > call.deadlineMillis - nowMillis;
+    }
+
+    private long waitMillis(long nowMillis) {
+        return queue.isEmpty() ? 0 : nowMillis - queue.element().queuedMillis;
+    }
+}
