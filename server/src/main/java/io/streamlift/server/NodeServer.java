@@ -10,6 +10,7 @@ import io.streamlift.node.Node;
 import io.streamlift.node.host.ClientLink;
 import io.streamlift.node.host.Host;
 import io.streamlift.node.host.NodeSettings;
+import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.registry.link.MembersFile;
 import io.streamlift.registry.link.RegistryLink;
 import io.streamlift.server.access.Gate;
@@ -139,7 +140,10 @@ public final class NodeServer {
      * run what it is given, which waits for as long as clients need the processors.
      */
     public void warmUp(Consumer<Runnable> task) {
-        SpareTime spareTime = new SpareTime(this::requestsServed, machine::idleCores);
+        SpareTime spareTime = new SpareTime(
+                this::requestsServed,
+                () -> node.stats().snapshot().getOrDefault("fitness", 0L) == Fitness.FIT.ordinal(),
+                machine::idleCores);
         Thread thread = Thread.ofPlatform().name("warm-up").daemon().unstarted(() -> {
             try {
                 task.accept(spareTime::await);

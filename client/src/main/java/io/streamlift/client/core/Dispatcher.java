@@ -197,6 +197,19 @@ final class Dispatcher {
         removeAll(parked, call -> true).forEach(this::dispatch);
     }
 
+    /** A node is usable again, so calls need not sit out their pauses. Their rations still hold. */
+    void nodeReturned() {
+        removeAll(paused).forEach(this::resume);
+    }
+
+    private static List<Pause> removeAll(Queue<Pause> queue) {
+        List<Pause> all = new ArrayList<>();
+        while (!queue.isEmpty()) {
+            all.add(queue.remove());
+        }
+        return all;
+    }
+
     /** A node has turned down the client's credentials, and so would the others: waiting for one is pointless. */
     void denied(String reason) {
         removeAll(parked, call -> true).forEach(call -> call.fail(ErrorCode.DENIED, reason));
@@ -246,9 +259,7 @@ final class Dispatcher {
         unpark();
         rations.dispatchAll();
         searches.dispatchAll();
-        while (!paused.isEmpty()) {
-            dispatch(paused.remove().call());
-        }
+        removeAll(paused).forEach(pause -> dispatch(pause.call()));
     }
 
     boolean isConnecting() {

@@ -233,6 +233,7 @@ final class Link {
         if (down) {
             dispatcher.nodeReturning();
             setDown(false);
+            dispatcher.nodeReturned();
         }
 
         requestFlush();
@@ -300,7 +301,7 @@ final class Link {
 
     /** Keeps the queue of new calls short. A node that says it is slow loses them to the other members. */
     private void shed(long nowMillis) {
-        shedding.judge(nowMillis, window.slow(), links.isRecovering(nowMillis));
+        shedding.judge(nowMillis, window.slow(), links.isRecovering(node, nowMillis));
         while (open
                 && window.slow()
                 && shedding.isBackedUp(nowMillis)
@@ -356,7 +357,7 @@ final class Link {
     private void take(Response response) {
         if (response instanceof Response.Window granted) {
             if (granted.slow() && !window.slow()) {
-                links.nodeLostOrFound();
+                links.nodeSlowed(node);
             }
             window = granted;
             return;

@@ -31,6 +31,8 @@ final class Links {
     private @Nullable Link[] byNode = new Link[0];
     private @Nullable ClusterView view;
     private long recoveringUntilMillis = Long.MIN_VALUE;
+    private long slowedUntilMillis = Long.MIN_VALUE;
+    private int slowedNode = NodeList.NOBODY;
 
     Links(Transport transport, Dispatcher dispatcher) {
         this.transport = transport;
@@ -122,8 +124,14 @@ final class Links {
         recoveringUntilMillis = transport.nowMillis() + RECOVERY_MILLIS;
     }
 
-    boolean isRecovering(long nowMillis) {
-        return nowMillis < recoveringUntilMillis;
+    /** Its streams are about to move to other nodes, as if it had been lost. */
+    void nodeSlowed(int node) {
+        slowedNode = node;
+        slowedUntilMillis = transport.nowMillis() + RECOVERY_MILLIS;
+    }
+
+    boolean isRecovering(int node, long nowMillis) {
+        return nowMillis < recoveringUntilMillis || (node != slowedNode && nowMillis < slowedUntilMillis);
     }
 
     /** See {@link Link#heardOfByPeer}. */

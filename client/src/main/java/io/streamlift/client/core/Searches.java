@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  * <em>hopeful</em>.
  */
 final class Searches {
-    /** Two full batches of a node's lookups. Both queues together take half of the calls that a node always admits. */
+    /** Two full batches of a node's lookups. Both queues together take a quarter of the calls that a node always admits. */
     private static final int MOST_AT_ONCE = 1_024;
 
     /** While the registry is silent, searches that are out wait for a second. Those behind them may not need it. */

@@ -37,11 +37,11 @@ final class Shedding {
      * Must be called regularly.
      *
      * @param slow whether the node says that it is. Its queue is then kept short by other means, so it is enough that it stands
-     * @param recovering whether trouble on some node may explain a queue at a healthy one
+     * @param recovering whether an outage, or trouble on another node, may explain a queue
      */
     void judge(long nowMillis, boolean slow, boolean recovering) {
         boolean standing = nowMillis - shortMillis > STANDING_MILLIS && (slow || waitMillis(nowMillis) > LONG_MILLIS);
-        if (recovering && !slow) {
+        if (recovering) {
             overloadedUntilMillis = Long.MIN_VALUE;
         } else if (isBackedUp(nowMillis) && (standing || isOverloaded(nowMillis))) {
             overloadedUntilMillis = nowMillis + RELIEF_MILLIS;

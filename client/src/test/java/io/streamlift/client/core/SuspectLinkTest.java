@@ -106,6 +106,30 @@ class SuspectLinkTest {
         assertThat(heard).last().isInstanceOf(Response.Failure.class);
     }
 
+    @Test
+    void anAppendIsNotSentAgainOnTheConnectionThatStillHasIt() {
+        cluster.node(2).redirects(1, 1, 1);
+        cluster.node(3).redirects(1, 1, 1);
+        silent.appends();
+        cluster.append();
+        cluster.seen.clear();
+        silent.saysNothing();
+        List<Response> answers = cluster.startAppend(STREAM, Request.ANY_POSITION);
+        cluster.run(5);
+        long id = cluster.requests(Request.Append.class).get(0).id();
+        silent.paused = true;
+        cluster.run(1_200);
+
+        silent.paused = false;
+        silent.grants(Response.Window.LEAST, false);
+        cluster.run(500);
+        silent.push(new Response.Appended(id, 0, 1));
+
+        assertThat(cluster.await(answers)).isInstanceOf(Response.Appended.class);
+        assertThat(cluster.client.counters()).containsEntry("silent_nodes_total", 1L);
+        assertThat(cluster.seen).filteredOn(seen -> seen.node() == 1).hasSize(1);
+    }
+
     /** The ping is lost, and nothing more will come on that connection. */
     private void loseTheConnectionSilently() {
         silent.paused = true;

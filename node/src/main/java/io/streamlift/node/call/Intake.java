@@ -9,6 +9,7 @@ import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
 
 /**
  * Bounds a shard's unanswered requests: by their memory, and by how long they would take. A request that waits until
@@ -30,8 +31,8 @@ public final class Intake {
 
     private static final double MEMORY_MILLIS = 500;
 
-    /** However quiet it has been, a burst of this many is admitted. */
-    private static final int MIN_OPEN_CALLS = 4096;
+    /** However quiet it has been, a burst of this many is admitted. A hot stream brings one when it fails over. */
+    private static final int MIN_OPEN_CALLS = Response.Window.MOST;
 
     final Stats stats;
     final Turn turn;

@@ -62,9 +62,12 @@ public final class Subscription extends Call {
         defer(true);
     }
 
-    /** Whether it may be held while its stream ends at that position. */
-    public boolean mayBeHeldAt(long end) {
-        return ((Request.Subscribe) request()).lazy() && from == end;
+    public boolean isLazy() {
+        return ((Request.Subscribe) request()).lazy();
+    }
+
+    public boolean startsAt(long position) {
+        return from == position;
     }
 
     /** The request that opens a held subscription, under the same id . */

@@ -52,7 +52,8 @@ public final class Leaders {
     /** Whether the stream's last leader is gone, and a majority is here to elect another when one is wanted. */
     public boolean isOrphaned(Replica replica) {
         Ballot last = replica.state().promised();
-        return last.node() != NodeList.NOBODY
+        return of(replica) == null
+                && last.node() != NodeList.NOBODY
                 && !shard.peers.isInBoot(last.node(), last.boot())
                 && shard.membership.needs(replica.state()).isEmpty()
                 && canReachMajority(replica);

@@ -21,7 +21,9 @@ import io.streamlift.protocol.stream.StreamName;
 final class Router {
 
     /** Opening a subscription may take a load, an election and a round, which cost as much as delivering this many bytes. */
-    private static final int SUBSCRIPTION_COST_BYTES = 32 << 10;
+    private static final int OPENING_COST_BYTES = 32 << 10;
+
+    private static final int SORTING_COST_BYTES = 4 << 10;
 
     /** A subscription that has waited longer would run out of time during its election. */
     private static final long MAX_WAIT_MILLIS = 750;
@@ -34,6 +36,7 @@ final class Router {
     private final WaitingTails waitingTails;
     private final IdleTails idleTails;
     private final Inquiries inquiries;
+    private final LowPriorityQueue toSort;
     private final LowPriorityQueue toOpen;
     private int waitingSubscriptions;
 
@@ -41,6 +44,7 @@ final class Router {
         this.shard = shard;
         this.leaders = leaders;
         this.intake = intake;
+        this.toSort = new LowPriorityQueue(shard.host, shard.turn);
         this.toOpen = new LowPriorityQueue(shard.host, shard.turn);
         this.waitingTails = new WaitingTails(shard, this::accept);
         this.idleTails = new IdleTails(shard, (caller, request) -> load(intake.accept(caller, request)));
@@ -62,8 +66,7 @@ final class Router {
         } else if (intake.hasTooManySubscriptions() || toOpen.waitMillis() > MAX_WAIT_MILLIS || !hasRoom()) {
             refuse(call);
         } else {
-            waitingSubscriptions++;
-            toOpen.add(SUBSCRIPTION_COST_BYTES, () -> open(subscription));
+            queue(subscription);
         }
     }
 
@@ -71,15 +74,46 @@ final class Router {
         return intake.admit(inquiries.waitingCalls() + waitingSubscriptions);
     }
 
-    private void open(Subscription subscription) {
-        waitingSubscriptions--;
-        if (subscription.isEnded()) {
-            subscription.discard();
-        } else if (subscription.ageMillis(shard.nowMillis()) > MAX_WAIT_MILLIS) {
-            refuse(subscription);
-        } else {
-            load(subscription);
+    /** Lazy subscriptions are sorted first, which is cheap, so that those with events to deliver wait only for each other. */
+    private void queue(Subscription subscription) {
+        Runnable open = () -> queue(toOpen, OPENING_COST_BYTES, subscription, () -> load(subscription));
+        if (!subscription.isLazy()) {
+            open.run();
+            return;
         }
+        queue(
+                toSort,
+                SORTING_COST_BYTES,
+                subscription,
+                () -> shard.cache.with(subscription.request().stream(), replica -> {
+                    if (mayHold(subscription, replica)) {
+                        idleTails.add(subscription);
+                    } else {
+                        open.run();
+                    }
+                }));
+    }
+
+    private void queue(LowPriorityQueue queue, int costBytes, Subscription subscription, Runnable step) {
+        waitingSubscriptions++;
+        queue.add(costBytes, () -> {
+            waitingSubscriptions--;
+            if (subscription.isEnded()) {
+                subscription.discard();
+            } else if (subscription.ageMillis(shard.nowMillis()) > MAX_WAIT_MILLIS || shard.cache.isSwamped()) {
+                refuse(subscription);
+            } else {
+                step.run();
+            }
+        });
+    }
+
+    private boolean mayHold(Subscription subscription, Replica replica) {
+        StreamRecord record = replica.record();
+        return subscription.startsAt(replica.log().last().position())
+                && subscription.request().epoch() == record.epoch()
+                && record.quorum().contains(shard.self())
+                && leaders.isOrphaned(replica);
     }
 
     private void load(Call call) {
@@ -139,12 +173,6 @@ final class Router {
         StreamRecord record = replica.record();
         if (!record.quorum().contains(shard.self())) {
             call.redirect(record, record.quorum().get(0));
-            return;
-        }
-        if (call instanceof Subscription tail
-                && tail.mayBeHeldAt(replica.log().last().position())
-                && leaders.isOrphaned(replica)) {
-            idleTails.add(tail);
             return;
         }
         idleTails.wake(replica.stream());

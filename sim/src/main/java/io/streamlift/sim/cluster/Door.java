@@ -109,11 +109,16 @@ public final class Door {
 
     /** Opens a connection for a client that keeps to no rules. Its answers are not checked, only handed on. */
     public Consumer<List<Request>> connect(Consumer<Response> answered) {
+        return connect(answered, _ -> {});
+    }
+
+    /** The same, for one that also heeds flow control. */
+    public Consumer<List<Request>> connect(Consumer<Response> answered, Consumer<Response> flowControl) {
         Life life = requireNonNull(machine.life());
         ClientSession session = life.node.connect(new ClientLink() {
             @Override
             public void send(List<Response> responses) {
-                responses.stream().filter(Door::isAnswer).forEach(answered);
+                responses.forEach(response -> (isAnswer(response) ? answered : flowControl).accept(response));
             }
 
             @Override

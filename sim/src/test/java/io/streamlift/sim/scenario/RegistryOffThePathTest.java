@@ -5,9 +5,14 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimClient;
+import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.ArrayList;
@@ -102,6 +107,29 @@ class RegistryOffThePathTest {
                                 cluster.registry().view().slotOf(stream.name()).get(0)));
         assertThat(cluster.counters()).as("each is asked for once").containsEntry("stream_creations_total", 60L);
         cluster.healAndVerify();
+    }
+
+    /** Such calls take no room in the client's window once it has been told, and are not counted as load. */
+    @Test
+    void creationsThatWaitForTheRegistryAreDeferredAtOnceAndLeaveRoomForASettledStream() {
+        var cluster = SimulatedCluster.of(1);
+        SimNode node = cluster.addNode("a", new Hardware("zone", 1, 256 << 20, false));
+        cluster.startAll();
+        SimStream stream = cluster.createStreamOn("a");
+        cluster.registry().slowBy(ofMillis(900));
+        EventBlock event = EventBlock.of(stream.prepare(0, "x").events());
+        List<Response> interim = new ArrayList<>();
+        node.door()
+                .connect(_ -> {}, interim::add)
+                .accept(IntStream.rangeClosed(1, 10_000)
+                        .<Request>mapToObj(id -> new Request.Append(id, StreamName.of("new/" + id), 0, false, 0, event))
+                        .toList());
+        cluster.runFor(ofMillis(20));
+        assertThat(interim.stream().filter(Response.Deferred.class::isInstance).count())
+                .isEqualTo(10_000);
+
+        assertThat(cluster.await(node.door().append(stream, stream.prepare(0, "settled"), false)))
+                .isInstanceOf(Response.Appended.class);
     }
 
     private static List<SimStream> settledStreams(SimulatedCluster cluster, int count) {
