@@ -36,6 +36,30 @@ In a shorter run with the same fault the slowest append then took 144 ms and the
 **A restart on a quarter of a core** still fails appends. In a profile of the first 12 s of serving, the two compilers had used twice as much of the core as the loop, and the loop's own time was flat.
 We had suspected the 256 copies of the cluster's view that returning clients fetch; they were 8% of it. The node serves under 2,000 appends a second until it has been compiled, by when the oldest calls have run out of time.
 
+## The second attempt
+
+The first attempt met two of the eight targets. We then logged every factor-3 operation that took over 1.2 s on ten two-core machines, beside each node's counters for each second, and changed five things.
+
+| what we saw | change | slowest factor-3 operation, before and after |
+|---|---|---|
+| After a failover, 70,000 tails each needed an election, and a tail with a new event waited its turn among them. | `IdleTails` holds a resumed tail that has nothing to deliver, and any use of its stream opens it. | Delivery after a machine was destroyed: 3.0 s, then 1.8 s |
+| Tails still reached a node at only 6,400 a second, because each was charged for an election before anyone knew whether it needed one. | Lazy tails are sorted first, at an eighth of that cost. | Delivery after a zone was cut off: 5.8 s, 4.8 s, then 2.2 s; after a machine was destroyed, 1.3 s |
+| A hot stream's failover brought more than 4,096 calls at once, and the node refused 11,000 attempts and cut its window to 79. | A node admits one whole window. | Append after a zone was cut off: 2.3 s, then 1.9 s |
+| The client refused calls for a healthy node that was taking over a slow node's streams. | A queue must be long as well as standing, and a slow node excuses the others' queues as a lost one does. | 90 refusals, then none |
+| A suspect node that came back was sent all its appends again. | The client takes up the attempt that is still on the connection. | Append around a power loss: 2.8 s, then 1.3 s, together with the first change |
+
+Calls that wait for the registry used to fill the window. The node now says that they are `Deferred`. We considered having the client infer that from answers that overtake them, as TCP's RACK does,
+but a node has several loops, and a prompt one would have hidden an overloaded one.
+
+**Refusing on arrival did not lower the p99 of a refusal** (545 ms, against 317 to 1,737). Nearly all refusals now take no time. But the queue is left alone for its first second, and at twice the load the calls caught in it are
+over 1% of a minute's refusals. We kept that second: a shorter one would refuse the bursts that follow every failover.
+
+**The restart on a quarter of a core is not the compiler's fault**, or not only. That was our wrong guess from the first attempt. With the optimizing compiler switched off, compiling ended after 8 s, and the node still took
+over 20 s. Its loop gets a quarter of the core, which at best serves 8,000 appends a second against 5,000 arriving, and the backlog is 15 s long when it starts. Cheaper appends are the cure.
+
+**A repair filled three disks** in an earlier run. The registry stopped planning moves at 95%, but called off those under way only when it next listed them, and 5% of 8 GiB is little beside a thousand open moves and a merge.
+A node now refuses new copies by itself, at 90%. `BadTargetsTest` shows the refusal; we have not repeated the run that filled the disks.
+
 ## Judged by reasoning, and not built
 
 - *Moving a suspect node's tails only after one probe has been served elsewhere.* Peers give a node up after 600 ms, so by the client's 700 ms the takeover is nearly always under way. The probe would add a round trip to every failover.
@@ -50,9 +74,9 @@ We had suspected the 256 copies of the cluster's view that returning clients fet
 - A review found four more faults, each with a test: a burst on an idle link was taken for a standing queue; the overload of a slow sole owner was queued and not refused; a tail could outlive a short deadline
   on a suspect link; and one slow call a second kept a node slow for ever.
 - We expected refusing at the client to be safe for a stream whose node is merely busy. On two-core machines 90 requests at factor 3, a hot stream's among them, were refused while another node's disk was slow. The window is the same for every
-  connection, so the few that carry a hot stream are likely the first to queue. That is not fixed.
+  connection, so the few that carry a hot stream are likely the first to queue. The second attempt fixed it.
 - We dropped a reviewer's test, in which calls that wait for the registry fill the least window, on the ground that a real node would open its window. A second reviewer found the simulator test that replaced it less strict,
-  and that such calls do count as load. It is listed as a known fault, and the test should come back with the fix.
+  and that such calls do count as load. The test came back with the fix.
 - The client now turns a transient into refusals after one second, where it used to queue for fifteen. A search for the ceiling in short steps therefore stops a quarter lower.
 
 ## The 58.6 million late deliveries

@@ -119,12 +119,13 @@ class RegistryOffThePathTest {
         cluster.registry().slowBy(ofMillis(900));
         EventBlock event = EventBlock.of(stream.prepare(0, "x").events());
         List<Response> interim = new ArrayList<>();
-        node.door()
-                .connect(_ -> {}, interim::add)
-                .accept(IntStream.rangeClosed(1, 10_000)
-                        .<Request>mapToObj(id -> new Request.Append(id, StreamName.of("new/" + id), 0, false, 0, event))
-                        .toList());
-        cluster.runFor(ofMillis(20));
+        var connection = node.door().connect(_ -> {}, interim::add);
+        for (int first = 1; first < 10_000; first += 2_000) {
+            connection.accept(IntStream.range(first, first + 2_000)
+                    .<Request>mapToObj(id -> new Request.Append(id, StreamName.of("new/" + id), 0, false, 0, event))
+                    .toList());
+            cluster.runFor(ofMillis(20));
+        }
         assertThat(interim.stream().filter(Response.Deferred.class::isInstance).count())
                 .isEqualTo(10_000);
 
