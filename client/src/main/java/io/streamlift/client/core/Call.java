@@ -26,8 +26,8 @@ abstract class Call {
     @Nullable
     SendQueue sentFrom;
 
-    /** The id of its last attempt. */
-    long attemptId;
+    /** The id of the attempt that it last left behind on a suspect link. */
+    long abandonedId;
 
     /** Whether it has waited out an outage or a refusal, and so draws on the retry budget. */
     boolean hasWaited;

@@ -8,6 +8,7 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.wire.Hello;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -53,6 +54,8 @@ final class Dispatcher {
 
     /** Calls with no node to go to. They cost nothing until a connection opens or a view arrives. */
     private final List<Call> parked = new ArrayList<>();
+
+    private final Queue<Call> shed = new ArrayDeque<>();
 
     private long pauses;
     private long nextTickMillis = Long.MIN_VALUE;
@@ -131,6 +134,21 @@ final class Dispatcher {
                 rations.succeeded(streamCall);
             }
             call.answered(response, link, this);
+        }
+    }
+
+    /** The caller is told at the next poll, so that one which retries from its callback does not recurse. */
+    void shed(Call call, int node) {
+        counters.count(Counters.Of.SHED_CALLS);
+        call.lastProblem = links.nameOf(node) + " is overloaded";
+        shed.add(call);
+    }
+
+    private void reportShed() {
+        for (int left = shed.size(); left > 0 && !shed.isEmpty(); left--) {
+            Call call = shed.remove();
+            attemptEnded(call);
+            call.fail(ErrorCode.REFUSED, call.lastProblem);
         }
     }
 
@@ -239,7 +257,11 @@ final class Dispatcher {
             nextTickMillis = now + TICK_MILLIS;
             tick(now);
         }
+        reportShed();
         links.flush(transport.nowMillis());
+        if (!shed.isEmpty()) {
+            return now;
+        }
         return paused.isEmpty()
                 ? nextTickMillis
                 : Math.min(nextTickMillis, paused.element().untilMillis());
@@ -257,6 +279,7 @@ final class Dispatcher {
         seeds.stop();
         links.cutAll("the client is closed");
         unpark();
+        reportShed();
         rations.dispatchAll();
         searches.dispatchAll();
         removeAll(paused).forEach(pause -> dispatch(pause.call()));

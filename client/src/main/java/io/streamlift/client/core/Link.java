@@ -158,11 +158,12 @@ final class Link {
                     queue.sent(call);
                     // An attempt that is still on this connection will be answered, and a second would double a slow
                     // node's work.
-                    if (abandoned.isEmpty() || !abandoned.remove(call.attemptId, call)) {
-                        call.attemptId = ++lastId;
+                    if (!abandoned.isEmpty() && abandoned.remove(call.abandonedId, call)) {
+                        sent.put(call.abandonedId, call);
+                    } else {
+                        sent.put(++lastId, call);
                         requests.add(call.attempt(this, lastId));
                     }
-                    sent.put(call.attemptId, call);
                     usedSincePing = true;
                 }
             }
@@ -224,6 +225,7 @@ final class Link {
         sent.forEach((id, call) -> {
             if (call instanceof AppendCall) {
                 abandoned.put(id, call);
+                call.abandonedId = id;
             }
         });
         evict(links.nameOf(node) + silence, tail -> tail.mayBeServedElsewhere() || !tail.canWait(CLOSE_MILLIS));
@@ -318,8 +320,7 @@ final class Link {
     }
 
     private void refuse(Call call) {
-        dispatcher.counters().count(Counters.Of.SHED_CALLS);
-        call.fail(ErrorCode.REFUSED, links.nameOf(node) + " is overloaded");
+        dispatcher.shed(call, node);
     }
 
     private void flushIfWaiting() {

@@ -28,6 +28,8 @@ class OverloadTest {
     private final Queue<Arrival> atNode = new ArrayDeque<>();
     private final List<Response> answers = new ArrayList<>();
     private int streams;
+    private boolean defers;
+    private int depth;
     private long flushMillis;
     private long slowestMillis;
 
@@ -194,7 +196,7 @@ class OverloadTest {
                 return List.of(new Response.Appended(request.id(), 0, 1));
             }
             atNode.add(new Arrival(cluster.nowMillis(), request));
-            return List.of(new Response.Deferred(request.id(), false));
+            return defers ? List.of(new Response.Deferred(request.id(), false)) : List.of();
         };
         flushMillis = 1_000;
         for (int round = 0; round < 200; round++) {
@@ -208,7 +210,32 @@ class OverloadTest {
     @Test
     void streamsThatWaitForTheRegistryDoNotHoldUpALightLoadUnderTheLeastWindow() {
         cluster.node(1).grants(Response.Window.LEAST, false);
+        defers = true;
         streamsThatWaitForTheRegistryDoNotHoldUpALightLoad();
+    }
+
+    @Test
+    void aCallerThatRetriesARefusalAtOnceIsNotReentered() {
+        cluster.node(1).grants(256, false);
+        offer(2 * SERVED_PER_MILLI, 2_000);
+        flushMillis = 1_000;
+        offer(2 * SERVED_PER_MILLI, 100);
+
+        retry(100);
+        cluster.run(200);
+
+        assertThat(depth).isZero();
+    }
+
+    private void retry(int times) {
+        depth++;
+        cluster.client.append(ScriptedCluster.STREAM, Request.ANY_POSITION, EVENT, TIMEOUT_MILLIS, answer -> {
+            assertThat(depth).as("calls to append that have not returned").isZero();
+            if (times > 0) {
+                retry(times - 1);
+            }
+        });
+        depth--;
     }
 
     @Test

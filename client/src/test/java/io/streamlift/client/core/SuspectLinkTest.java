@@ -111,7 +111,9 @@ class SuspectLinkTest {
         cluster.node(2).redirects(1, 1, 1);
         cluster.node(3).redirects(1, 1, 1);
         silent.appends();
-        cluster.append();
+        for (int i = 0; i < 50; i++) {
+            cluster.append();
+        }
         cluster.seen.clear();
         silent.saysNothing();
         List<Response> answers = cluster.startAppend(STREAM, Request.ANY_POSITION);

@@ -27,7 +27,7 @@ public final class Acceptor {
 
     public void replicate(Replica replica, int from, StreamMessage.Replicate message) {
         Piece piece = message.piece();
-        if (!piece.runs().isEmpty() && shard.hasNoRoomFor(replica)) {
+        if (!piece.runs().isEmpty() && shard.hasNoRoomFor(replica, message.ballot())) {
             // As good as lost: the leader finds out when it next probes, and sends it again.
             shard.stats.count(Stat.PIECES_SHED);
             return;

@@ -11,6 +11,7 @@ import io.streamlift.node.batch.Replies;
 import io.streamlift.node.batch.Strain;
 import io.streamlift.node.batch.Turn;
 import io.streamlift.node.host.Host;
+import io.streamlift.node.log.Ballot;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.stats.SlotMeter;
@@ -163,10 +164,14 @@ public final class ShardContext {
 
     /**
      * Whether a replica's events must be turned away. A new copy is refused by the node that would hold it, since the registry
-     * calls a move off only when it next lists it, and by then thousands may have filled the disk.
+     * calls a move off only when it next lists it, and by then thousands may have filled the disk. Under a joint ballot
+     * it is too late, since appends depend on the copy.
      */
-    public boolean hasNoRoomFor(Replica replica) {
-        return isBehind() || (diskIsNearlyFull && !replica.record().quorum().contains(self()));
+    public boolean hasNoRoomFor(Replica replica, Ballot ballot) {
+        return isBehind()
+                || (diskIsNearlyFull
+                        && !ballot.joint()
+                        && !replica.record().quorum().contains(self()));
     }
 
     /** Whether the disk has fallen so far behind that new events should be turned away. */

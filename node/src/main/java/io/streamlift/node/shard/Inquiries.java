@@ -78,7 +78,7 @@ final class Inquiries {
 
     void add(Call call, Replica replica) {
         Inquiry inquiry = open.get(replica.stream());
-        if (!shard.registrar.isOverloaded()) {
+        if (inquiry != null || !shard.registrar.isOverloaded()) {
             call.defer(false);
         }
         if (inquiry == null) {

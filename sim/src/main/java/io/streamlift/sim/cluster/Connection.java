@@ -144,8 +144,9 @@ final class Connection implements Transport.Channel, SessionWatch.Surroundings {
         }
         // A view is immutable, and encoding its slot table would cost more than the rest of a seed.
         boolean bulky = responses.stream().anyMatch(Response.View.class::isInstance);
-        List<Response> sent = bulky ? List.copyOf(responses) : List.of();
-        byte[] payload = ClientCodec.encodeResponses(bulky ? List.of() : responses);
+        List<Response> heeded = responses.stream().filter(client::heeds).toList();
+        List<Response> sent = bulky ? heeded : List.of();
+        byte[] payload = ClientCodec.encodeResponses(bulky ? List.of() : heeded);
         world.mix(Arrays.hashCode(payload));
         down.send(
                 payload.length,

@@ -52,6 +52,7 @@ public final class SimClient {
     private final List<SimTail> tails = new ArrayList<>();
     private long pollDueMillis = Long.MAX_VALUE;
     private int openCalls;
+    private boolean heedsWindows = true;
 
     SimClient(SimulatedCluster cluster, String name, boolean patient) {
         this.cluster = cluster;
@@ -67,6 +68,15 @@ public final class SimClient {
         this.timeoutMillis = patient ? TIMEOUTS_MILLIS.getLast() : dice.pick(TIMEOUTS_MILLIS);
         List<String> seeds = cluster.nodes().stream().map(SimNode::name).toList();
         this.core = new ClientCore(new Sockets(), seeds, patient || dice.chance(0.7) ? 1_000 : 2, dice.anyLong());
+    }
+
+    /** Has it ignore every window that nodes grant from now on. On a new connection that leaves it the least. */
+    public void keepToTheLeastWindow() {
+        heedsWindows = false;
+    }
+
+    boolean heeds(Response response) {
+        return heedsWindows || !(response instanceof Response.Window);
     }
 
     public Network.Endpoint endpoint() {

@@ -70,6 +70,22 @@ class BadTargetsTest {
     }
 
     @Test
+    void butNotOnceAppendsDependOnIt() {
+        String large = "x".repeat(500_000);
+        IntStream.range(0, 60).forEach(_ -> stream.appendAndAwaitAck(large));
+        stream.moveTo("a", usual.name());
+        cluster.runUntil(() -> cluster.counters().getOrDefault("moves_joint_total", 0L) > 0);
+        cluster.registry().stop();
+        cluster.runFor(ofSeconds(3));
+        assertThat(stream.isMoving()).isTrue();
+
+        usual.disk().setCapacity(usual.disk().usedBytes() * 110 / 100);
+        cluster.runFor(ofSeconds(2));
+
+        stream.appendAndAwaitAck("served under both quorums");
+    }
+
+    @Test
     void oneThatIsTooSlowForAJointBallot() {
         usual.disk().slowTo(ofMillis(380));
         var traffic = new Traffic(cluster, stream, ofMillis(20));

@@ -133,6 +133,25 @@ class RegistryOffThePathTest {
                 .isInstanceOf(Response.Appended.class);
     }
 
+    /** A real client and node, under the load and the bound of the client's own test of this. */
+    @Test
+    void norDoTheyHoldUpALightLoadUnderTheLeastWindow() {
+        var cluster = SimulatedCluster.of(1, "a");
+        cluster.client().keepToTheLeastWindow();
+        SimStream settled = cluster.createStreamOn("a");
+        cluster.registry().slowBy(ofMillis(1_000));
+
+        for (int round = 0; round < 200; round++) {
+            for (int number = 0; number < 12; number++) {
+                var _ = cluster.stream("new/" + round + "/" + number).append("first");
+            }
+            cluster.runFor(ofMillis(1));
+            var append = settled.append("next");
+            cluster.runFor(ofMillis(30));
+            assertThat(append).as("in round %d", round).isCompletedWithValue(SimClient.Outcome.STORED);
+        }
+    }
+
     private static List<SimStream> settledStreams(SimulatedCluster cluster, int count) {
         cluster.runFor(ofSeconds(2));
         List<SimStream> streams = IntStream.range(0, count)
