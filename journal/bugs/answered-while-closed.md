@@ -6,6 +6,6 @@
 to reopen the stream at the same moment, so the caller had its answer while the stream still depended on the registry. `ChangeInDoubtTest` reproduces it by sending the append as the lookup arrives.
 Our first attempt at a reproduction varied the append's delay in whole milliseconds, and never hit the gap.
 
-**Fix.** A change that is declined on a closed stream now waits for the new epoch, as a change that is made always did. Once a caller has an answer, its request holds no appends.
+**Fix.** A change that is declined on a closed stream now waits for the new epoch, as a change that is made always did. Once a caller has been told of a conflict, its request holds no appends. One that is refused, because the registry did not answer, may still.
 
 **Not chosen.** The leader could reopen the stream by itself when it knows that it proposed nothing. But a successor cannot know that, and the rule that only a new epoch ends a joint ballot is one that the model checks.

@@ -13,4 +13,7 @@ The other four failures have [another cause](answered-while-closed.md).
 The client takes that to mean "ask the others, but do not insist", and a node other than the home creates a stream only for a client that insists. The same append now takes just over a second (`RegistryOffThePathTest`),
 and a slow registry still creates every stream once, at its home.
 
+**That was only half of it.** An independent check moved the stream further from its slot. Each node that had no record then waited its own second for the registry, and the append took 2.1 or 3.1 s.
+A node now also stops waiting once the registry has answered nothing, heartbeats included, for 1.2 s. All nodes reach that point together, so a client pays for it once.
+
 **Not chosen.** The other nodes could have refused to create a stream while they can hear its home. A client that is cut off from the home alone could then never create one.

@@ -20,6 +20,9 @@ final class Links {
     /** For this long after a node is lost or found, a queue is taken for the backlog of that, and not for overload. */
     private static final long RECOVERY_MILLIS = 30_000;
 
+    /** The same after a node has become slow. It leaves no backlog of an outage, so the others need less time. */
+    private static final long HANDOVER_MILLIS = 10_000;
+
     private final Transport transport;
     private final Dispatcher dispatcher;
     private final List<Link> all = new ArrayList<>();
@@ -127,7 +130,7 @@ final class Links {
     /** Its streams are about to move to other nodes, as if it had been lost. */
     void nodeSlowed(int node) {
         slowedNode = node;
-        slowedUntilMillis = transport.nowMillis() + RECOVERY_MILLIS;
+        slowedUntilMillis = transport.nowMillis() + HANDOVER_MILLIS;
     }
 
     boolean isRecovering(int node, long nowMillis) {

@@ -66,6 +66,8 @@ final class Router {
         boolean hasTurn = call.vouchedFor || !call.tried.contains(first);
         call.vouchedFor = false;
         if (hasTurn && links.isUsable(first)) {
+            // The nodes that were only asked in passing keep their turn to create it.
+            call.tried = call.awaitsCreation ? NodeList.EMPTY : call.tried;
             call.awaitsCreation = false;
             return first;
         }

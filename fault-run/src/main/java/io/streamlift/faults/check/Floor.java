@@ -191,7 +191,7 @@ final class Floor {
 
     /** The stream is no longer than the appends sent so far can have made it. One that was never seen may lie on top. */
     private void measure() {
-        List<Write> stored = sequence.writes().stream()
+        List<Write> stored = Stream.concat(sequence.writes().stream(), sequence.secondCopies().stream())
                 .filter(write -> write.storingCall().isPresent())
                 .sorted(Comparator.comparingLong(Floor::sent))
                 .toList();
@@ -212,7 +212,13 @@ final class Floor {
         return step == null ? 0 : step.getValue();
     }
 
+    /** When the first call began that can have put the append in this place. One that was told another place did not. */
     private static long sent(Write write) {
-        return write.storingCall().orElseThrow().start();
+        return write.calls.stream()
+                .filter(call -> call.outcome() == Outcome.UNKNOWN
+                        || (call.outcome() == Outcome.OK && call.position() == write.position()))
+                .mapToLong(Entry.Append::start)
+                .min()
+                .orElseGet(() -> write.storingCall().orElseThrow().start());
     }
 }

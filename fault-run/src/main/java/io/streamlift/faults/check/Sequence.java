@@ -7,6 +7,7 @@ import io.streamlift.faults.history.Entry.Read;
 import io.streamlift.faults.history.Entry.Seen;
 import io.streamlift.faults.history.Outcome;
 import io.streamlift.faults.history.Promise;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,8 @@ final class Sequence {
     private final WrongClocks clocks;
     private final NavigableMap<Long, Write> byEvent = new TreeMap<>();
     private final NavigableMap<Long, Write> byPosition = new TreeMap<>();
+
+    private final List<Write> secondCopies = new ArrayList<>();
 
     /** The fewest events that the stream had, as its answers showed. */
     private final Ratchet growth = new Ratchet();
@@ -54,6 +57,11 @@ final class Sequence {
 
     Collection<Write> writes() {
         return byEvent.values();
+    }
+
+    /** The appends that were stored again, as a wrong clock allows. Each takes positions of its own. */
+    List<Write> secondCopies() {
+        return secondCopies;
     }
 
     Optional<Ratchet.Mark> knownBefore(long time) {
@@ -112,7 +120,8 @@ final class Sequence {
         } else if (write.position() != position && clocks.excuseStoringTwice(write)) {
             Write there = byPosition.get(position);
             if (there == null || !there.first().equals(write.first())) {
-                place(write.duplicate(), position, witness);
+                secondCopies.add(write.duplicate());
+                place(secondCopies.getLast(), position, witness);
             }
         } else if (write.position() != position) {
             String what = "an append is at position " + write.position() + " and at " + position;

@@ -35,6 +35,8 @@ final class StreamCheck {
     private final Findings findings;
     private final List<Integer> quorum;
 
+    private int storedTwice;
+
     StreamCheck(String stream, History history, RunFacts run) {
         this.run = run;
         this.history = history;
@@ -47,6 +49,7 @@ final class StreamCheck {
 
     Set<Violation> violations() {
         Sequence sequence = isTrimmed() ? checkTrimmed() : checkKept();
+        storedTwice = sequence.secondCopies().size();
         for (Call call : history.all(Call.class)) {
             checkOutcome(call);
             boolean inDoubt = call instanceof Append append && isConflictInDoubt(append, sequence);
@@ -102,6 +105,11 @@ final class StreamCheck {
     }
 
     /** That a whole copy comes back whole needs no check here, since nothing that follows is excused. */
+    /** Known once {@link #violations} has run. */
+    int storedTwice() {
+        return storedTwice;
+    }
+
     private void checkRecovery(Recovery recovery, Sequence sequence) {
         if (!run.excusesLoss(recovery.quorum(), recovery.start())) {
             findings.add(Promise.LOSS, "a stream whose quorum is " + recovery.quorum() + " was lost", recovery);

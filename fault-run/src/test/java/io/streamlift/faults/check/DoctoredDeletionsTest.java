@@ -206,6 +206,19 @@ class DoctoredDeletionsTest {
     }
 
     @Test
+    void aSecondCopyCountsTowardsALimitFromWhenItWasSentAndNoEarlier() {
+        Supplier<Story> once = () -> story().add(new Entry.WrongClock(0, 100 * SECOND, 60 * SECOND))
+                .change(limit(2, UNLIMITED), OK)
+                .acknowledged(3, 1, ANY, 3);
+        Supplier<Story> twice = () -> once.get().acknowledged(3, 1, ANY, 4);
+
+        assertThat(twice.get().read(0, false, OK, run(3, 1, 3, 3)).violations())
+                .noneMatch(found -> found.startsWith("P8"));
+        breaks(TAKEN, twice.get().read(0, false, OK, run(4, 1, 3)));
+        breaks(TAKEN, once.get().read(0, false, OK, run(3, 1, 3)).acknowledged(3, 1, ANY, 4));
+    }
+
+    @Test
     void readsMustStillBeFreshAndGapFree() {
         breaks("P2 a read is not the gap-free run", story().read(0, false, OK, run(0, 2, 0, 2)));
         breaks("P2 an answer shows at most 1", story().read(0, 0));

@@ -192,6 +192,7 @@ public final class Agent {
 
     private void take(RegistryReply.Pulse pulse) {
         registryPosition = Math.max(registryPosition, pulse.registryPosition());
+        shards.tell(shard -> shard.context().registrar.heard());
         ClusterView view = pulse.view();
         if (view != null) {
             shards.tell(shard -> shard.context().membership.offer(view));

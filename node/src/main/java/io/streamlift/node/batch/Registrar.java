@@ -31,6 +31,9 @@ public final class Registrar {
     /** The same, once waiting has proved vain. A client may have several nodes to try before it finds a member. */
     private static final long SPENT_PATIENCE_MILLIS = 50;
 
+    /** More than two heartbeats. All nodes count from the start of an outage, so a client that tries several waits only once. */
+    private static final long OUT_OF_TOUCH_MILLIS = 1_200;
+
     /** Is given the stream's record, or null if the registry did not answer and the outcome is unknown. */
     public interface Outcome extends Consumer<@Nullable StreamRecord> {}
 
@@ -42,12 +45,14 @@ public final class Registrar {
     private final Lane<StreamName> lookups;
     private final Lane<StreamName> freshLookups;
     private final Lane<RecordChange> changes;
+    private long heardMillis;
     private boolean silent;
     private boolean closed;
 
     public Registrar(Host host, Turn turn, Supplier<Witness> disk) {
         this.host = host;
         this.turn = turn;
+        this.heardMillis = turn.nowMillis();
         this.lookups = new Lane<>(streams -> new NodeRequest.Lookup(streams, false));
         this.freshLookups = new Lane<>(streams -> new NodeRequest.Lookup(streams, true));
         this.changes = new Lane<>(batch -> new NodeRequest.Change(disk.get(), batch));
@@ -85,7 +90,14 @@ public final class Registrar {
     public long patienceMillis() {
         // A lookup waits for no commit, so one that is overdue is the first sign of an outage.
         boolean overdue = lookups.batchesOut > 0 && turn.nowMillis() - lookups.lastSentMillis > PATIENCE_MILLIS;
-        return silent || overdue ? SPENT_PATIENCE_MILLIS : PATIENCE_MILLIS;
+        return silent || overdue || turn.nowMillis() - heardMillis > OUT_OF_TOUCH_MILLIS
+                ? SPENT_PATIENCE_MILLIS
+                : PATIENCE_MILLIS;
+    }
+
+    /** Notes that the registry has just answered this node. */
+    public void heard() {
+        heardMillis = turn.nowMillis();
     }
 
     public void flush() {
@@ -135,6 +147,7 @@ public final class Registrar {
             turn.open();
             silent = !(reply instanceof RegistryReply.Records);
             if (reply instanceof RegistryReply.Records(var records)) {
+                heard();
                 Iterator<StreamRecord> each = records.iterator();
                 batch.forEach(
                         entry -> entry.outcome().accept(entry.question() == null ? StreamRecord.NONE : each.next()));

@@ -18,8 +18,10 @@ import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a registry that is down, or only slow, may cost. */
@@ -65,12 +67,19 @@ class RegistryOffThePathTest {
     }
 
     /** The home takes the append for the creation of a stream. An HTTP request has 1.8 s. */
-    @Test
-    void norDoesAStreamWaitLongAtAHomeThatHasNoRecordOfIt() {
-        var cluster = SimulatedCluster.of(5, "a", "b", "c", "d");
+    @ParameterizedTest
+    @CsvSource({"0, 1300", "1, 1600", "2, 1600"})
+    void norDoesAStreamWaitLongAtAHomeThatHasNoRecordOfIt(int otherStrangers, int boundMillis) {
+        var cluster = SimulatedCluster.of(5, NODES);
         SimStream stream = cluster.createStreamOn("a");
         stream.appendAndAwaitAck("first");
-        stream.moveAndAwaitSettled("b", "c", "d");
+        Stream<String> slot = cluster.registry().view().slotOf(stream.name()).stream()
+                .mapToObj(id -> cluster.machineOf(id).name());
+        stream.moveAndAwaitSettled(Stream.concat(slot, Stream.of(NODES))
+                .distinct()
+                .skip(1 + otherStrangers)
+                .limit(3)
+                .toArray(String[]::new));
         cluster.node("a").wipeDisk();
         cluster.node("a").start();
         cluster.runFor(ofSeconds(20));
@@ -81,10 +90,24 @@ class RegistryOffThePathTest {
 
         List<SimClient.Outcome> outcomes = new ArrayList<>();
         newcomer.append(stream, stream.prepare(Request.ANY_POSITION, "second"), outcomes::add);
-        cluster.runFor(ofMillis(1_300));
+        cluster.runFor(ofMillis(boundMillis));
 
         assertThat(outcomes).containsExactly(SimClient.Outcome.STORED);
         cluster.healAndVerify();
+    }
+
+    @Test
+    void aNewStreamWhoseHomeAloneIsCutFromTheRegistryIsCreatedOnTheNextNodeOfItsSlot() {
+        var cluster = SimulatedCluster.of(1, NODES);
+        cluster.runFor(ofSeconds(2));
+        SimStream stream = cluster.stream("new");
+        var slot = cluster.registry().view().slotOf(stream.name());
+        cluster.cut(
+                cluster.machineOf(slot.get(0)).endpoint(), cluster.registry().endpoint());
+
+        stream.appendAndAwaitAck("first");
+
+        assertThat(stream.record().quorum().get(0)).isEqualTo(slot.get(1));
     }
 
     @Test
