@@ -1,5 +1,6 @@
 package io.streamlift.cli.stream;
 
+import io.streamlift.cli.session.Durations;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
@@ -10,9 +11,6 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.cluster.Retention;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -108,7 +106,6 @@ final class RetentionCommands {
             description = "The limits given replace both of the old ones. Lifting one brings nothing back.",
             footer = {"%nExample:", "  streamlift stream keep chat/1 --max-age 90d --max-count 100000 --dir /tmp/c"})
     static final class Keep extends Base {
-        private static final Pattern AGE = Pattern.compile("([1-9]\\d{0,8})([smhd])");
 
         @Option(names = "--max-age", paramLabel = "AGE", description = "Such as 30s, 15m, 12h or 90d.")
         @Nullable
@@ -132,23 +129,9 @@ final class RetentionCommands {
             }
             return limited || everything
                     ? keeper.limit(
-                            maxAge == null ? Retention.UNLIMITED : millis(maxAge),
+                            maxAge == null ? Retention.UNLIMITED : Durations.millis("an age", maxAge),
                             Objects.requireNonNullElse(maxCount, Retention.UNLIMITED))
                     : keeper.get();
-        }
-
-        private static long millis(String age) {
-            Matcher parts = AGE.matcher(age);
-            if (!parts.matches()) {
-                throw new IllegalArgumentException("an age is a number and s, m, h or d, not " + age);
-            }
-            TimeUnit unit = switch (parts.group(2)) {
-                case "s" -> TimeUnit.SECONDS;
-                case "m" -> TimeUnit.MINUTES;
-                case "h" -> TimeUnit.HOURS;
-                default -> TimeUnit.DAYS;
-            };
-            return unit.toMillis(Long.parseLong(parts.group(1)));
         }
     }
 }

@@ -3,6 +3,7 @@ package io.streamlift.cli.trial;
 import static io.streamlift.cli.session.Usage.require;
 
 import io.streamlift.cli.session.ClientSecurity;
+import io.streamlift.cli.session.Durations;
 import io.streamlift.workload.display.Display;
 import io.streamlift.workload.format.Scaling;
 import io.streamlift.workload.format.Share;
@@ -82,6 +83,10 @@ public final class WorkloadCommand {
 
         @Option(names = "--cap-mib", paramLabel = "MIB", description = "The most MiB/s that a node copies for a wave.")
         double capMib;
+
+        @Option(names = "--finish-in", paramLabel = "TIME", description = "Give each wave this deadline, such as 45s.")
+        @Nullable
+        String finishIn;
 
         @Option(
                 names = "--dir",
@@ -169,7 +174,8 @@ public final class WorkloadCommand {
             footer = "%n  streamlift workload run workloads/hearthline.json --scale 0.002 --report r.json")
     int run(@Mixin Load load, @Mixin Conduct conduct, @Mixin Destination report) throws IOException {
         require(conduct.capMib >= 0, "--cap-mib cannot be negative");
-        Plan plan = load.plan(!conduct.unpaced, (long) Math.ceil(conduct.capMib * (1 << 20)));
+        Plan plan = load.plan(!conduct.unpaced, (long) Math.ceil(conduct.capMib * (1 << 20)))
+                .withWavesFinishingIn(conduct.finishIn == null ? 0 : Durations.millis("--finish-in", conduct.finishIn));
         Site site = conduct.site(load);
         report.prepare();
         return report.write(Runner.run(plan, site, Display.on(out())), out());

@@ -1,5 +1,6 @@
 package io.streamlift.cli.wave;
 
+import io.streamlift.cli.session.Durations;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
@@ -57,6 +58,13 @@ public final class WaveCommand {
         @Option(names = "--unpaced", description = "Copy at full speed, however much appends suffer.")
         boolean unpaced;
 
+        @Option(
+                names = "--finish-in",
+                paramLabel = "TIME",
+                description = "Go fast enough to end within this, such as 90s or 10m, even if appends notice.")
+        @Nullable
+        String finishIn;
+
         WaveSpec spec(Cap cap) {
             Selection selection = new Selection(
                     prefix,
@@ -66,7 +74,13 @@ public final class WaveCommand {
             if (all != selection.equals(Selection.EVERYTHING)) {
                 throw new IllegalArgumentException("select either --all, or by --prefix, --from, --before and --on");
             }
-            return new WaveSpec(selection, factor, onto, cap.bytesPerSecond(), !unpaced);
+            return new WaveSpec(
+                    selection,
+                    factor,
+                    onto,
+                    cap.bytesPerSecond(),
+                    !unpaced,
+                    finishIn == null ? 0 : Durations.millis("--finish-in", finishIn));
         }
     }
 

@@ -7,7 +7,9 @@ import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.WorkItem;
 import io.streamlift.protocol.stream.StreamName;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Jobs {
     private static final int PAGE = 512;
-    /** A page is out until its slowest move has ended, which for a long stream takes seconds. */
-    private static final int PAGES_A_SHARD = 10;
-
     private static final long PAUSE_MILLIS = 300;
 
     private final class Puller {
@@ -39,34 +38,63 @@ final class Jobs {
             this.job = job;
         }
 
+        /** Long streams that are being written go first. They decide when a job ends, and they grow while they wait. */
+        void begin() {
+            List<StreamName> first = Collections.synchronizedList(new ArrayList<>());
+            asking = true;
+            shards.ask(
+                    (shard, done) -> {
+                        first.addAll(shard.context().sealer.longStreams());
+                        done.run();
+                    },
+                    () -> {
+                        if (first.isEmpty() || job.kind() == Job.Kind.DROP) {
+                            asking = false;
+                            pull();
+                        } else {
+                            ask(first.stream().sorted().limit(PAGE).toList());
+                        }
+                    });
+        }
+
         void pull() {
             if (atEnd && pagesOut == 0 && !asking) {
                 atEnd = false;
                 pause();
-            } else if (listed && !asking && !atEnd && pagesOut < PAGES_A_SHARD * shards.count()) {
+            } else if (listed && !asking && !atEnd) {
                 asking = true;
-                home.host.ask(new NodeRequest.FindWork(home.self(), job.id(), after, PAGE, avoided), this::take);
+                ask(List.of());
             }
         }
 
-        void take(RegistryReply reply) {
+        void ask(List<StreamName> only) {
+            home.host.ask(
+                    new NodeRequest.FindWork(home.self(), job.id(), after, PAGE, avoided, only),
+                    reply -> take(reply, !only.isEmpty()));
+        }
+
+        void take(RegistryReply reply, boolean ahead) {
             if (!listed || !(reply instanceof RegistryReply.Work work)) {
                 pause();
                 return;
             }
-            asking = false;
-            after = work.resumeAfter();
-            atEnd = after == null;
+            if (!ahead) {
+                after = work.resumeAfter();
+                atEnd = after == null;
+            }
             pagesOut++;
             shards.share(
                     work.items(),
                     WorkItem::stream,
-                    (shard, share, done) -> shard.mover().take(job.kind(), share, done),
+                    (shard, share, done) -> shard.mover().take(job, share, ahead, done),
                     () -> {
                         pagesOut--;
                         pull();
                     });
-            pull();
+            shards.ask((shard, ready) -> shard.mover().whenHungry(job, ready), () -> {
+                asking = false;
+                pull();
+            });
         }
 
         /** The next pass must know of a target that was given up a moment ago, or it would choose it again. */
@@ -87,6 +115,7 @@ final class Jobs {
     private NodeList avoided = NodeList.EMPTY;
     private long capBytesPerSecond;
     private boolean paced = true;
+    private boolean hurried;
 
     Jobs(Shards shards) {
         this.shards = shards;
@@ -104,6 +133,7 @@ final class Jobs {
             }
         }
         limit(jobs);
+        hurry(jobs);
         if (!jobs.isEmpty()) {
             gatherAvoided(() -> {});
         }
@@ -111,7 +141,7 @@ final class Jobs {
             if (!pullers.containsKey(job.id())) {
                 Puller puller = new Puller(job);
                 pullers.put(job.id(), puller);
-                puller.pull();
+                puller.begin();
             }
         }
     }
@@ -127,6 +157,18 @@ final class Jobs {
                     avoided = Arrays.stream(byShard).reduce(NodeList.EMPTY, NodeList::union);
                     then.run();
                 });
+    }
+
+    private void hurry(List<Job> jobs) {
+        List<Job> due = jobs.stream().filter(job -> job.millisLeft() > 0).toList();
+        if (hurried || !due.isEmpty()) {
+            hurried = !due.isEmpty();
+            double streamsPerSecond = due.stream()
+                    .mapToDouble(job -> job.streamsLeft() * 1e3 / job.millisLeft())
+                    .sum();
+            long millis = due.stream().mapToLong(Job::millisLeft).min().orElse(0);
+            shards.tell(shard -> shard.context().pacer.finishIn(streamsPerSecond / shards.count(), millis));
+        }
     }
 
     /** Waves, and the moves that stopped ones left under way, share one budget. So the strictest limits apply to all. */

@@ -1,7 +1,9 @@
 package io.streamlift.node.ballot;
 
+import io.streamlift.node.batch.Pacer;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.Piece;
+import io.streamlift.node.log.Point;
 import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
@@ -33,7 +35,23 @@ public final class Acceptor {
             return;
         }
         if (accepts(replica, from, message.ballot())) {
+            account(replica, from, piece);
             importer.take(replica, from, message);
+        }
+    }
+
+    /** Tells the pace what is background work, and what is a client's append. */
+    private void account(Replica replica, int from, Piece piece) {
+        if (piece.runs().isEmpty()) {
+            return;
+        }
+        if (replica.record().quorum().contains(shard.self()) && piece.end().isAfter(piece.committed())) {
+            if (piece.sizeBytes() > 0) {
+                shard.pacer.pace.observeAppend();
+            }
+        } else {
+            shard.pacer.pace.received(
+                    from, piece.sizeBytes() + (piece.after().equals(Point.START) ? Pacer.START_COST / 2.0 : 0));
         }
     }
 
@@ -49,11 +67,6 @@ public final class Acceptor {
             return;
         }
         shard.replicas.accept(replica, piece);
-        if (!replica.record().quorum().contains(shard.self())) {
-            shard.strain.observeMove();
-        } else if (piece.end().position() > piece.after().position()) {
-            shard.strain.observeAppend();
-        }
         if (message.provenBoot() == shard.membership.boot()) {
             shard.replicas.prove(replica);
         }

@@ -30,6 +30,9 @@ final class Importer {
     /** Less than this is not worth the wait for storage to flush. */
     private static final int MIN_BYTES = 16 << 10;
 
+    /** The same for the rest of a history. The tail of a hot stream would otherwise wait for one flush after another. */
+    private static final long MIN_REST_BYTES = 8 << 20;
+
     /** The leader's window bounds the bytes that wait; this bounds its probes. */
     private static final int MAX_WAITING = 4096;
 
@@ -109,9 +112,18 @@ final class Importer {
         Piece piece = message.piece();
         return piece.sizeBytes() >= MIN_BYTES
                 && isHistory(piece)
+                && (piece.after().position() == 0 || restBytes(piece) >= MIN_REST_BYTES)
                 && endsInStorageAt(replica, piece.after())
                 && !replica.record().quorum().contains(shard.self())
                 && !message.ballot().joint();
+    }
+
+    /** An estimate of the committed history from the piece on. */
+    private static double restBytes(Piece piece) {
+        long from = piece.after().position();
+        return (double) piece.sizeBytes()
+                * (piece.committed().position() - from)
+                / (piece.end().position() - from);
     }
 
     private void stage(Import open, Replica replica, StreamMessage.Replicate message) {
@@ -121,7 +133,7 @@ final class Importer {
             open.latestTimeMillis =
                     Math.max(open.latestTimeMillis, chunk.events().latestTimeMillis());
         }
-        shard.strain.observeMove();
+
         shard.stats.add(Stat.IMPORTED_BYTES, message.piece().sizeBytes());
         open.storing++;
         open.probe = null;

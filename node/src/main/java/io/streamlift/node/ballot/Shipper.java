@@ -1,5 +1,6 @@
 package io.streamlift.node.ballot;
 
+import io.streamlift.node.batch.Pacer;
 import io.streamlift.node.log.Piece;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.log.StreamLog;
@@ -47,6 +48,9 @@ final class Shipper {
 
     private boolean unreadable;
 
+    /** What the pacer has granted, less what has been sent. */
+    private int grantedBytes;
+
     /**
      * While there is a backlog, where the log ended when it was found; otherwise -1. What is appended later costs no
      * budget, so the gap closes at the budget's rate however hot the stream is.
@@ -72,6 +76,7 @@ final class Shipper {
     }
 
     void beginAtStart() {
+        shard.pacer.charge(copy(), replica.state().copyBytes());
         sent = Point.START;
         beginBacklog();
     }
@@ -100,10 +105,13 @@ final class Shipper {
             fetching = true;
             if (sent.position() >= backlogEnd || term.members().isIndispensable(member.node)) {
                 fetch(false);
-            } else if (term.isUrgent(member.node)) {
-                shard.pacer.admitCopy(() -> fetch(true), sent.position() == 0, true);
+            } else if (grantedBytes > 0) {
+                fetch(true);
             } else {
-                shard.pacer.admitWaveCopy(member.node, pieceBytes(), () -> fetch(true), sent.position() == 0);
+                shard.pacer.admitCopy(copy(), bytes -> {
+                    grantedBytes = bytes;
+                    fetch(true);
+                });
             }
         }
         if (sentRound < round) {
@@ -116,17 +124,13 @@ final class Shipper {
             return;
         }
         Point from = sent;
-        // Charged before the read, or a burst of reads would all be admitted on the same budget.
-        int estimate = paced && from.position() < replica.log().memoryStart() ? pieceBytes() : 0;
-        shard.pacer.charge(estimate);
-        if (paced) {
-            shard.strain.observeMove();
-        }
         term.pieces.read(from, paced, piece -> {
             fetching = false;
             unreadable = piece == null;
             if (piece != null && !term.isOver() && from.equals(sent)) {
-                shard.pacer.charge(paced ? piece.sizeBytes() - estimate : 0);
+                if (paced) {
+                    spend(piece);
+                }
                 shard.stats.add(Stat.COPIED_BYTES, from.position() < backlogEnd ? piece.sizeBytes() : 0);
                 send(piece);
             }
@@ -136,8 +140,22 @@ final class Shipper {
         });
     }
 
-    private int pieceBytes() {
-        return (int) Math.min(History.PIECE_BYTES, replica.state().copyBytes());
+    /** Settles with the pacer once the grant is nearly used, or no longer needed. */
+    private void spend(Piece piece) {
+        grantedBytes -= piece.sizeBytes();
+        if (grantedBytes < History.PIECE_BYTES / 2 || piece.end().position() >= backlogEnd) {
+            shard.pacer.charge(copy(), -grantedBytes);
+            grantedBytes = 0;
+        }
+    }
+
+    private Pacer.Copy copy() {
+        long totalBytes = replica.state().copyBytes();
+        long end = replica.log().last().position();
+        double left = (double) (end - sent.position())
+                / Math.max(1, end - replica.log().floor());
+        return new Pacer.Copy(
+                member.node, totalBytes, (long) (totalBytes * Math.min(1, left)), term.isUrgent(member.node));
     }
 
     void probe() {

@@ -166,9 +166,6 @@ public final class Term {
         member.round = Math.max(member.round, answeredRound);
         member.journalPosition = Math.max(member.journalPosition, sender.journalPosition());
         noteNeeds(member, needs);
-        if (!shipper.isSynced() || member.node == replica.record().quorum().get(0)) {
-            shard.pacer.observePeer(sender.strainPermille());
-        }
         return shipper;
     }
 
@@ -296,7 +293,7 @@ public final class Term {
     /** Ships the log from its start to the members that are new under this joint ballot, as no sync has gone before. */
     public void sendWholeLog() {
         for (Shipper shipper : members.shippers) {
-            shard.pacer.charge(replica.state().copyBytes());
+
             shipper.beginAtStart();
         }
     }

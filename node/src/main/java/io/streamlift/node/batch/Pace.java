@@ -1,50 +1,74 @@
 package io.streamlift.node.batch;
 
+import java.util.HashMap;
+import java.util.Map;
+
 /**
- * How fast background work may go, set by feedback: it rises while this shard and the peers it works on are at ease, and
- * is cut when they are strained. The floor ends every wave, however busy the node.
+ * The rate at which one shard accepts background work from each of its peers, and half of that at which it sends its own. It is
+ * steered by the shard's own {@link Strain} alone, so a strained node slows only the work that it takes part in.
+ *
+ * <p>It is an integral controller on the logarithm of the rate. Good and bad ticks weigh the same, so noise that the work does not
+ * cause moves it up as much as down. If the strain outlasts a cut to the floor, the work was not its cause, and it is learnt.
  */
-final class Pace {
-    private static final double FLOOR = 0.125;
-    private static final double FIRST = 0.25;
+public final class Pace {
+    /** What is assumed of a node until it has been heard from, in bytes a second. */
+    static final double FIRST = 8 << 20;
 
-    /** The pace is steady when this many appends in a thousand are slower than they should be, on the worst of many nodes. */
-    static final double TOLERATED_PERMILLE = 16;
+    /** It ends every wave, however busy the node. All who send to the shard share it. */
+    static final double FLOOR = 2 << 20;
 
-    private static final double GAIN_PER_TICK = 0.05;
-    private static final double DEEPEST_CUT = 0.8;
+    private static final double LEAST = 64 << 10;
 
-    private double value = FIRST;
-    private int worstPeerPermille;
+    /** The rate is steady when this many appends in a thousand are slower than they should be. */
+    private static final double TOLERATED_PERMILLE = 14;
 
-    double value() {
-        return value;
+    private static final double GAIN_PER_TICK = 0.025;
+    private static final double SMOOTHING = 0.1;
+    private static final int IDLE_TICKS = 20;
+    private static final int LASTING_TICKS = 40;
+
+    private final Strain strain = new Strain();
+    private final Map<Integer, Double> inflows = new HashMap<>();
+    private double rate = FIRST;
+    private double usedRate;
+    private double senders;
+    private int idleTicks = IDLE_TICKS;
+    private int flooredTicks;
+
+    public void observeFlush(long nanos) {
+        strain.observeFlush(nanos);
     }
 
-    void observePeer(int permille) {
-        worstPeerPermille = Math.max(worstPeerPermille, permille);
+    /** Notes that a client's append is passing through. */
+    public void observeAppend() {
+        strain.observeAppend();
     }
 
-    /**
-     * Says whether the pace was cut.
-     *
-     * @param used the pace at which work was really done since the last call
-     * @param limited whether any had to wait
-     */
-    boolean steer(int ownPermille, double used, boolean limited) {
-        int permille = Math.max(ownPermille, worstPeerPermille);
-        double factor = Math.max(DEEPEST_CUT, 1 + GAIN_PER_TICK * (1 - permille / TOLERATED_PERMILLE));
-        worstPeerPermille = 0;
-        if (factor < 1 && used > 0) {
-            value = Math.max(FLOOR, value * factor);
-            return true;
-        }
-        if (value > 2 * used && value > FIRST) {
-            // The pace never stays far ahead of what is used, or a cut would take many ticks to bite.
-            value = Math.max(FIRST, value * (1 - GAIN_PER_TICK / 2));
-        } else if (limited || value < FIRST) {
-            value *= Math.max(1, factor);
-        }
-        return false;
+    /** Notes background work that a peer has sent. */
+    public void received(int node, double cost) {
+        inflows.merge(node, cost, Double::sum);
+    }
+
+    double rate() {
+        return rate;
+    }
+
+    /** Takes what the shard has sent since the last call, and says whether the rate was cut. */
+    boolean tick(long elapsedMillis, double sentCost) {
+        double used = inflows.values().stream().reduce(sentCost / 2, Math::max);
+        usedRate += SMOOTHING * (used * 1e3 / elapsedMillis - usedRate);
+        senders += SMOOTHING * (inflows.size() - senders);
+        inflows.clear();
+        idleTicks = used > 0 ? 0 : Math.min(IDLE_TICKS, idleTicks + 1);
+        boolean idle = idleTicks == IDLE_TICKS;
+        double permille = strain.tick(elapsedMillis, idle || flooredTicks >= LASTING_TICKS);
+        double factor = StrictMath.exp(GAIN_PER_TICK * (1 - permille / TOLERATED_PERMILLE));
+        // The rate never stays far ahead of what is used, or a cut would take many ticks to bite.
+        double ceiling = Math.max(Math.max(FIRST, 2 * usedRate), rate * (1 - GAIN_PER_TICK));
+        double floor = Math.max(LEAST, FLOOR / Math.max(1, senders));
+        double before = rate;
+        rate = Math.clamp(rate * (idle ? Math.max(1, factor) : factor), floor, ceiling);
+        flooredTicks = Math.clamp(flooredTicks + (rate < 1.5 * FLOOR ? 1 : -1), 0, LASTING_TICKS);
+        return factor < 1 && rate < before;
     }
 }

@@ -1,167 +1,215 @@
 package io.streamlift.node.batch;
 
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.node.host.Host;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.Fitness;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntConsumer;
 
 /**
- * Admits background work at the shard's {@link Pace}, in small batches. Appends notice a large one, and they notice a
- * trickle too, since every stream then pays for its own wake-ups, packets and flushes.
+ * Admission control for one shard's background work: copying, and starting moves or other elections. Work needs room in the
+ * shard's own budget, which its {@link Pace} sets, and in one for each node that it goes to, which that node sets.
  *
- * <p>A wave spends two things. Copying costs the disk, by the byte. Starting a move, or any other round of elections,
- * costs the loops, and about the same for an empty stream as for a full one.
+ * <p>Costs are in bytes. A start costs the loops about as much as copying {@link #START_COST}, for an empty stream as for a full one.
+ * Work is admitted in small batches, with clients' requests between them. Appends notice a large batch, and they notice a
+ * trickle too, since every stream then pays for its own wake-ups, packets and flushes.
  */
 public final class Pacer {
-    // What a pace of 1 allows.
-    private static final double BYTES_PER_SECOND = 32 << 20;
-    private static final double STARTS_PER_SECOND = 1_400;
+    /** Half as much falls on each of the stream's other nodes. */
+    public static final int START_COST = 24 << 10;
 
-    private static final double UNPACED = 1 << 15;
+    private static final double UNPACED = 1L << 40;
 
     /** So that an operator's cap holds back a wave of empty streams too. */
     private static final int START_BYTES = 4 << 10;
 
-    // The most that may be saved up. A lone copy must not lose what falls due while it waits for the disk.
-    private static final double BURST_BYTES = 256 << 10;
-    private static final double BURST_STARTS = 4;
-    private static final double BURST_SECONDS = 0.010;
+    /** All that a slow node takes of a wave from each shard. It is more than nothing, so that the wave ends. */
+    private static final double TRICKLE = 256 << 10;
+
+    /** Restoring a copy gets this much whatever the strain, since the next fault would stop its stream. */
+    private static final double URGENT_FLOOR = 16 << 20;
+
+    /** Starts, and copies to a slow node, get this many times less of it. Both are what a node that has just returned suffers from. */
+    private static final int URGENT_SURCHARGE = 4;
 
     private static final long BATCH_MILLIS = 8;
+    private static final int STEPS_PER_TURN = 16;
 
-    /** With this many copies waiting for their next piece, more moves would only wait too. */
-    private static final int MAX_WAITING_COPIES = 256;
+    /** Copies of this size or more get half of the budget. With many of them waiting, they get all of it. */
+    private static final long LONG_BYTES = 1 << 20;
 
-    /** What a wave may spend on a slow node, for each shard that sends to it. It is more than nothing, so that the wave ends. */
-    private static final double TRICKLE_BYTES_PER_SECOND = 256 << 10;
+    private static final int MANY_LONG_COPIES = 32;
 
-    private record Piece(int sizeBytes, Runnable step) {}
+    private static final int LEAST_GRANT = 128 << 10;
+    private static final int LARGEST_GRANT = 1 << 20;
+    private static final double GRANT_SECONDS = 0.05;
 
-    /** The copies that wait for one slow node. */
-    private static final class Trickle {
-        final Budget bytes = new Budget(START_BYTES, 0.1);
-        final ArrayDeque<Piece> pieces = new ArrayDeque<>();
+    /** A node that takes less than this share of what the shard could send holds up the streams that wait behind its own. */
+    private static final double LAGGARD_SHARE = 0.125;
+
+    private enum Kind {
+        URGENT,
+        LONG,
+        SHORT
     }
+
+    /** A copy of {@code totalBytes} in all, of which about {@code leftBytes} remain. Urgent ones restore a replica. */
+    public record Copy(int node, long totalBytes, long leftBytes, boolean urgent) {
+        private Kind kind() {
+            return urgent ? Kind.URGENT : totalBytes >= LONG_BYTES ? Kind.LONG : Kind.SHORT;
+        }
+    }
+
+    private record Grant(Copy copy, IntConsumer step) {}
+
+    private record Start(long order, Runnable step) {}
+
+    /** The budget for one other node, and the copies that wait for it. */
+    private static final class Lane {
+        final Budget budget = new Budget();
+        final Map<Kind, ArrayDeque<Grant>> copies = new EnumMap<>(Kind.class);
+        double rate = Pace.FIRST;
+        boolean slow;
+
+        ArrayDeque<Grant> copies(Kind kind) {
+            return copies.computeIfAbsent(kind, _ -> new ArrayDeque<>());
+        }
+    }
+
+    public final Pace pace = new Pace();
 
     private final Host host;
     private final Turn turn;
     private final Stats stats;
-    private final IntPredicate isSlow;
-    private final Map<Integer, Trickle> trickles = new LinkedHashMap<>();
-    private final Pace pace = new Pace();
-    private final Budget bytes = new Budget(BURST_BYTES, BURST_SECONDS);
-    private final Budget starts = new Budget(BURST_STARTS, BURST_SECONDS);
+    private final NodeLoad load;
+    private final Deadline deadline = new Deadline();
+    private final Budget own = new Budget();
+    private final Budget cap = new Budget();
+    private final Budget deadlineFloor = new Budget();
+    private final Budget urgentFloor = new Budget();
 
-    private final ArrayDeque<Runnable> urgentCopies = new ArrayDeque<>();
-    private final ArrayDeque<Runnable> firstPieces = new ArrayDeque<>();
-    private final ArrayDeque<Runnable> laterPieces = new ArrayDeque<>();
+    /** The one that was served longest ago is first. */
+    private final LinkedHashMap<Integer, Lane> lanes = new LinkedHashMap<>();
+
+    private final Map<NodeList, ArrayDeque<Start>> starts = new LinkedHashMap<>();
     private final ArrayDeque<Runnable> urgentStarts = new ArrayDeque<>();
-    private final ArrayDeque<Runnable> otherStarts = new ArrayDeque<>();
+    private final int[] waitingCopies = new int[Kind.values().length];
 
+    private int waitingStarts;
     private long capBytesPerSecond;
     private boolean paced = true;
+    private double deadlineRate;
+    private double spent;
+
+    /** What long copies have had more than the rest, lately. */
+    private double longLead;
+
     private long refilledNanos;
     private boolean scheduled;
-    private boolean limited;
 
-    /** {@code isSlow} says whether a copy to that node would burden a slow one, be it that or this. */
-    public Pacer(Host host, Turn turn, Stats stats, IntPredicate isSlow) {
-        this.isSlow = isSlow;
+    public Pacer(Host host, Turn turn, Stats stats, NodeLoad load) {
         this.host = host;
         this.turn = turn;
         this.stats = stats;
+        this.load = load;
         this.refilledNanos = host.nanoTime();
     }
 
-    /**
-     * Runs one step of a copy when there is budget; the step then calls {@link #charge}. Each copy has at most one step
-     * waiting and goes to the back for its next, so a giant holds up nobody. Most copies are one piece, so first pieces
-     * go ahead.
-     */
-    public void admitCopy(Runnable step, boolean isFirst, boolean isUrgent) {
-        admit(isUrgent ? urgentCopies : isFirst ? firstPieces : laterPieces, step);
+    /** Grants the copy some bytes when there is budget, and charges them. Each copy asks again when it has used them, and goes to the back. */
+    public void admitCopy(Copy copy, IntConsumer granted) {
+        lane(copy.node()).copies(copy.kind()).add(new Grant(copy, granted));
+        waitingCopies[copy.kind().ordinal()]++;
+        schedule();
     }
 
-    /** As {@link #admitCopy}, for a wave's copy to that node, of about that many bytes. */
-    public void admitWaveCopy(int node, int sizeBytes, Runnable step, boolean isFirst) {
-        if (spares(node)) {
-            trickleTo(node).pieces.add(new Piece(sizeBytes, step));
-        } else {
-            admitCopy(step, isFirst, false);
-        }
+    /** Runs a step that sets off elections for one stream on those other nodes. Of those with budget, the lowest order goes first. */
+    public void admitStart(NodeList nodes, long order, Runnable step) {
+        starts.computeIfAbsent(nodes, _ -> new ArrayDeque<>()).add(new Start(order, step));
+        waitingStarts++;
+        schedule();
     }
 
-    /** Whether a wave may begin another move onto that node now. If so, that is counted. */
-    public boolean mayMoveOnto(int node) {
-        if (!spares(node)) {
-            return true;
-        }
-        Trickle trickle = trickleTo(node);
-        boolean room = trickle.bytes.isOpen() && trickle.pieces.isEmpty();
-        trickle.bytes.spend(room ? 4 * START_BYTES : 0);
-        return room;
-    }
-
-    /** Runs a step that sets off elections or rounds for one stream, when there is budget. */
-    public void admitStart(Runnable step, boolean isUrgent) {
-        admit(isUrgent ? urgentStarts : otherStarts, step);
+    /** The same for a step that restores a replica, and so goes ahead of waves. */
+    public void admitUrgentStart(Runnable step) {
+        urgentStarts.add(step);
+        schedule();
     }
 
     public int waitingStarts() {
-        return urgentStarts.size() + otherStarts.size();
+        return waitingStarts + urgentStarts.size();
     }
 
-    public void charge(long copiedBytes) {
-        bytes.spend((double) copiedBytes);
+    /** Charges bytes that the copy sent without a grant, or with a negative number, gives back what it did not use. */
+    public void charge(Copy copy, long bytes) {
+        Lane lane = lane(copy.node());
+        lane.budget.spend((double) bytes);
+        spend((double) bytes, copy.kind() == Kind.LONG);
+        if (copy.urgent()) {
+            urgentFloor.spend((double) bytes * (lane.slow ? URGENT_SURCHARGE : 1));
+            return;
+        }
+        cap.spend((double) bytes);
+        deadline.spent(copy.totalBytes() < Deadline.GIANT_BYTES ? bytes : 0);
+    }
+
+    /** Whether one of the nodes takes work much more slowly than this shard could send it. */
+    public boolean hasLaggard(NodeList nodes) {
+        return paced && !nodes.all(node -> rateOf(lane(node)) >= LAGGARD_SHARE * ownRate() / 2);
     }
 
     /** Takes the operator's limits. A cap of 0 is none. */
-    public void limit(long cap, boolean byFeedback) {
-        capBytesPerSecond = cap;
+    public void limit(long bytesPerSecond, boolean byFeedback) {
+        refill();
+        capBytesPerSecond = bytesPerSecond;
         paced = byFeedback;
     }
 
-    /** Notes the {@link Strain} of a peer that is being given such work. */
-    public void observePeer(int permille) {
-        pace.observePeer(permille);
+    /** Takes what the operator's deadlines ask of this shard, and the time to the nearest, which is 0 if there is none. */
+    public void finishIn(double streamsPerSecond, long millis) {
+        deadline.set(streamsPerSecond, millis);
     }
 
-    public void tick(long elapsedMillis, int ownPermille) {
-        double spent = Math.max(bytes.takeSpent() / BYTES_PER_SECOND, starts.takeSpent() / STARTS_PER_SECOND);
-        if (pace.steer(ownPermille, spent * 1e3 / elapsedMillis, limited)) {
+    /** The rate that peers are told they may each send at. */
+    public long grantedRate() {
+        return (long) (isSlow() ? TRICKLE : pace.rate());
+    }
+
+    public void heardFrom(int node, long grantedRate, boolean slow) {
+        Lane lane = lane(node);
+        lane.rate = (double) grantedRate;
+        lane.slow = slow;
+    }
+
+    public void tick(long elapsedMillis) {
+        if (pace.tick(elapsedMillis, spent)) {
             stats.count(Stat.PACER_CUTS);
         }
-        limited = false;
-        trickles.entrySet().removeIf(each -> !release(each.getKey(), each.getValue(), elapsedMillis));
-        stats.set(Stat.COPY_BUDGET_BYTES_PER_SECOND, (long) bytesPerSecond());
+        spent = 0;
+        deadlineRate = deadline.rate(giantBytesLeft());
+        double rate = Math.max(ownRate(), deadlineRate);
+        stats.set(Stat.COPY_BUDGET_BYTES_PER_SECOND, (long) Math.min(rate, capRate()));
     }
 
-    private boolean spares(int node) {
-        return paced && isSlow.test(node);
+    private double giantBytesLeft() {
+        return waitingCopies[Kind.LONG.ordinal()] == 0
+                ? 0
+                : lanes.values().stream()
+                        .flatMap(lane -> lane.copies(Kind.LONG).stream())
+                        .map(Grant::copy)
+                        .filter(copy -> copy.totalBytes() >= Deadline.GIANT_BYTES)
+                        .mapToDouble(Copy::leftBytes)
+                        .sum();
     }
 
-    private Trickle trickleTo(int node) {
-        return trickles.computeIfAbsent(node, _ -> new Trickle());
-    }
-
-    /** Passes on the pieces that are due, or all if the node is no longer spared. Returns whether it still is. */
-    private boolean release(int node, Trickle trickle, long elapsedMillis) {
-        boolean spared = spares(node);
-        trickle.bytes.refill(TRICKLE_BYTES_PER_SECOND, elapsedMillis * 1_000_000);
-        while (!trickle.pieces.isEmpty() && (!spared || trickle.bytes.isOpen())) {
-            Piece piece = trickle.pieces.remove();
-            trickle.bytes.spend(piece.sizeBytes());
-            admitCopy(piece.step(), false, false);
-        }
-        return spared;
-    }
-
-    private void admit(ArrayDeque<Runnable> queue, Runnable step) {
-        queue.add(step);
+    private void schedule() {
         if (!scheduled) {
             scheduled = true;
             turn.defer(this::drain);
@@ -169,53 +217,138 @@ public final class Pacer {
     }
 
     private void drain() {
-        long now = host.nanoTime();
-        bytes.refill(bytesPerSecond(), now - refilledNanos);
-        starts.refill(STARTS_PER_SECOND * pace(), now - refilledNanos);
-
-        refilledNanos = now;
-        for (Runnable step = next(); step != null; step = next()) {
-            step.run();
+        refill();
+        for (int steps = 0; steps < STEPS_PER_TURN; steps++) {
+            if (!runNext()) {
+                scheduled = waitingStarts() > 0 || Arrays.stream(waitingCopies).sum() > 0;
+                if (scheduled) {
+                    host.schedule(BATCH_MILLIS, this::drain);
+                }
+                return;
+            }
         }
-        scheduled = waitingStarts() > 0 || waitingCopies() > 0;
-        if (scheduled) {
-            limited = true;
-            host.schedule(BATCH_MILLIS, this::drain);
+        host.execute(this::drain);
+    }
+
+    private void refill() {
+        long elapsedNanos = host.nanoTime() - refilledNanos;
+        refilledNanos += elapsedNanos;
+        own.refill(ownRate(), elapsedNanos);
+        cap.refill(capRate(), elapsedNanos);
+        deadlineFloor.refill(deadlineRate, elapsedNanos);
+        urgentFloor.refill(URGENT_FLOOR, elapsedNanos);
+        lanes.values().forEach(lane -> lane.budget.refill(rateOf(lane), elapsedNanos));
+    }
+
+    /** Copies that have begun go ahead of starts, so moves are never opened faster than they can be finished. */
+    private boolean runNext() {
+        boolean longFirst = longLead <= 0 || waitingCopies[Kind.LONG.ordinal()] >= MANY_LONG_COPIES;
+        return runUrgentStart()
+                || runCopy(Kind.URGENT)
+                || (cap.isOpen()
+                        && ((longFirst && runCopy(Kind.LONG))
+                                || runCopy(Kind.SHORT)
+                                || runStart()
+                                || runCopy(Kind.LONG)));
+    }
+
+    private boolean runUrgentStart() {
+        if (urgentStarts.isEmpty()
+                || waitingCopies[Kind.URGENT.ordinal()] >= MANY_LONG_COPIES
+                || !(own.isOpen() || urgentFloor.isOpen())) {
+            return false;
         }
+        spend(START_COST, false);
+        urgentFloor.spend(URGENT_SURCHARGE * START_COST);
+        urgentStarts.remove().run();
+        return true;
     }
 
-    private @Nullable Runnable next() {
-
-        if (starts.isOpen() && waitingStarts() > 0 && mayStart()) {
-            starts.spend(1);
-            bytes.spend(START_BYTES);
-            return urgentStarts.isEmpty() ? otherStarts.remove() : urgentStarts.remove();
+    private boolean runCopy(Kind kind) {
+        if (waitingCopies[kind.ordinal()] == 0) {
+            return false;
         }
-        if (!bytes.isOpen()) {
-            return null;
+        for (Lane lane : lanes.values()) {
+            if (!lane.copies(kind).isEmpty() && (hasRoom(lane) || (kind == Kind.URGENT && urgentFloor.isOpen()))) {
+                Grant grant = lane.copies(kind).remove();
+                waitingCopies[kind.ordinal()]--;
+                lanes.putLast(grant.copy().node(), lane);
+                double rate = Math.min(Math.max(Math.min(ownRate(), rateOf(lane)), deadlineRate), capRate());
+                int bytes = (int) Math.min(
+                        grant.copy().leftBytes(), Math.clamp(rate * GRANT_SECONDS, LEAST_GRANT, LARGEST_GRANT));
+                charge(grant.copy(), bytes);
+                grant.step().accept(bytes);
+                return true;
+            }
         }
-        return !urgentCopies.isEmpty()
-                ? urgentCopies.poll()
-                : !firstPieces.isEmpty() ? firstPieces.poll() : laterPieces.poll();
+        return false;
     }
 
-    /** Moves must not be opened faster than they can be finished, but one long copy must not keep them from opening. */
-    private boolean mayStart() {
-        int ahead = urgentStarts.isEmpty() ? waitingCopies() : urgentCopies.size();
-        return ahead < MAX_WAITING_COPIES && bytes.owes() < 2 * BURST_BYTES && (bytes.isOpen() || waitingCopies() > 0);
+    private boolean runStart() {
+        if (!own.isOpen() && !isBehindDeadline()) {
+            return false;
+        }
+        NodeList best = null;
+        long bestOrder = Long.MAX_VALUE;
+        for (Map.Entry<NodeList, ArrayDeque<Start>> each : starts.entrySet()) {
+            long order = each.getValue().element().order();
+            if (order < bestOrder && each.getKey().all(node -> hasRoom(lane(node)))) {
+                best = each.getKey();
+                bestOrder = order;
+            }
+        }
+        if (best == null) {
+            return false;
+        }
+        ArrayDeque<Start> queue = requireNonNull(starts.get(best));
+        Start start = queue.remove();
+        if (queue.isEmpty()) {
+            starts.remove(best);
+        }
+        waitingStarts--;
+        best.stream().forEach(node -> lane(node).budget.spend(START_COST / 2.0));
+        spend(START_COST, false);
+        cap.spend(START_BYTES);
+        deadline.started();
+        deadline.spent(START_COST);
+        start.step().run();
+        return true;
     }
 
-    private int waitingCopies() {
-        return urgentCopies.size() + firstPieces.size() + laterPieces.size();
+    private boolean hasRoom(Lane lane) {
+        return (own.isOpen() && lane.budget.isOpen()) || (isBehindDeadline() && !lane.slow);
     }
 
-    private double pace() {
-        return paced ? pace.value() : UNPACED;
+    /** A deadline overrides feedback, but nothing is gained by flooding a node that is slow. */
+    private boolean isBehindDeadline() {
+        return deadlineRate > 0 && deadlineFloor.isOpen() && !isSlow();
     }
 
-    private double bytesPerSecond() {
-        double rate = BYTES_PER_SECOND * pace();
-        boolean capped = capBytesPerSecond > 0 && urgentCopies.isEmpty() && urgentStarts.isEmpty();
-        return capped ? Math.min(rate, (double) capBytesPerSecond) : rate;
+    private void spend(double cost, boolean isLong) {
+        own.spend(cost);
+        deadlineFloor.spend(cost);
+        spent += cost;
+        longLead = Math.clamp(longLead + (isLong ? cost : -cost), -2.0 * LARGEST_GRANT, 2.0 * LARGEST_GRANT);
+    }
+
+    private Lane lane(int node) {
+        return lanes.computeIfAbsent(node, _ -> new Lane());
+    }
+
+    private boolean isSlow() {
+        return load.fitness() == Fitness.SLOW;
+    }
+
+    /** Most streams go to two nodes. */
+    private double ownRate() {
+        return paced ? 2 * (isSlow() ? TRICKLE : Math.max(Pace.FLOOR, pace.rate())) : UNPACED;
+    }
+
+    private double rateOf(Lane lane) {
+        return paced ? lane.rate : UNPACED;
+    }
+
+    private double capRate() {
+        return capBytesPerSecond > 0 ? (double) capBytesPerSecond : UNPACED;
     }
 }

@@ -129,7 +129,7 @@ public final class Peers {
         return fitnessOf(node) == Fitness.FIT && (node == membership.self() || isSteady(node, STEADY_MILLIS));
     }
 
-    /** Whether the node, which may be this one, should be spared the work of waves. */
+    /** Whether the node, which may be this one, has been slow for a while. */
     public boolean isSlow(int node) {
         return fitnessOf(node) == Fitness.SLOW;
     }

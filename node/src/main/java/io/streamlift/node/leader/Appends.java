@@ -100,7 +100,7 @@ final class Appends {
         } else {
             shard.stats.count(Stat.APPENDS);
             shard.meter.appended(append.stream());
-            shard.strain.observeAppend();
+            shard.pacer.pace.observeAppend();
 
             // If an earlier ballot wrote this call, its bytes may still be in a log, and must not change there.
             EventBlock stamped =

@@ -1,6 +1,7 @@
 package io.streamlift.node.leader;
 
 import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.cluster.NodeList;
 
 /** Returns a stream to its preferred leader, where clients look first, once that is fit. */
 final class HandBack {
@@ -24,7 +25,7 @@ final class HandBack {
         if (!awaitingPacer) {
             // A node that returns is owed a third of its peers' streams, and is at its slowest.
             awaitingPacer = true;
-            shard.pacer.admitStart(this::handOver, false);
+            shard.pacer.admitStart(NodeList.of(preferred()), 0, this::handOver);
         }
         return false;
     }

@@ -3,6 +3,7 @@ package io.streamlift.node.leader;
 import io.streamlift.node.ballot.Term;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replica.Sealer;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.NodeList;
@@ -34,6 +35,12 @@ import org.jspecify.annotations.Nullable;
 final class Move {
     /** A client may wait this long for each flush that a joint ballot needs of others: well inside the two seconds of P4. */
     private static final long CLIENT_STALL_MILLIS = 300;
+
+    /** The same in all, for a long stream. An abort would throw its copy away, since none may be kept across plans. */
+    private static final long LONG_CLIENT_STALL_MILLIS = 1_000;
+
+    /** A long stream goes joint only once its sync nodes have kept up for this long. */
+    private static final long LONG_STEADY_MILLIS = 1_000;
 
     /** How long a joint ballot may take when nobody is waiting. */
     private static final long JOINT_STALL_MILLIS = 5_000;
@@ -81,6 +88,7 @@ final class Move {
     private boolean asking;
     private long askAgainMillis = Long.MIN_VALUE;
     private long jointSinceMillis;
+    private long syncedSinceMillis = Long.MAX_VALUE;
     private @Nullable Term syncingIn;
     private @Nullable RecordChange verdict;
 
@@ -134,8 +142,7 @@ final class Move {
             }
             askToVerify();
             // The lag only decides when to try. Safety comes from the joint ballot.
-            return !needsVerifying
-                    && plan.next().all(node -> term.members().isSynced(node) && shard.peers.isAlive(node));
+            return !needsVerifying && isSteady(term);
         }
         if (phase == Phase.JOINT
                 && term.isMarkHeld()
@@ -162,6 +169,9 @@ final class Move {
             askToVerify();
             dismiss(node -> term.members().stalledMillis(node) >= SYNC_STALL_MILLIS, " took nothing for a long time");
             dismiss(node -> isFallingBehind(node, term), " could not keep up with its appends");
+            if (isLong() && isSteady(term)) {
+                shard.turn.defer(changed);
+            }
         }
         // No peer can mend it, so the move would never end, and a sync node that crashed meanwhile would never be
         // proven.
@@ -174,8 +184,8 @@ final class Move {
         if (phase != Phase.PROMOTING && !plan.next().all(this::isWithinReach)) {
             abort(shard.membership.names(plan.next().filter(node -> !isWithinReach(node))) + " did not answer");
         }
-        int flushes = isFromLoneOwner() ? 1 : 2;
-        if (jointMillis > JOINT_STALL_MILLIS || clientWaitMillis > flushes * CLIENT_STALL_MILLIS) {
+        long patienceMillis = isLong() ? LONG_CLIENT_STALL_MILLIS : (isFromLoneOwner() ? 1 : 2) * CLIENT_STALL_MILLIS;
+        if (jointMillis > JOINT_STALL_MILLIS || clientWaitMillis > patienceMillis) {
             if (phase == Phase.JOINT && shard.setbacks.count(replica.stream()) >= SETBACKS_BEFORE_BLAME) {
                 dismiss(
                         node -> !plan.quorum().contains(node)
@@ -197,6 +207,17 @@ final class Move {
 
     boolean isFromLoneOwner() {
         return plan.factor() == 1;
+    }
+
+    private boolean isLong() {
+        return replica.state().copyBytes() >= Sealer.LONG_BYTES;
+    }
+
+    private boolean isSteady(Term term) {
+        long now = shard.nowMillis();
+        boolean synced = plan.next().all(node -> term.members().isSynced(node) && shard.peers.isAlive(node));
+        syncedSinceMillis = synced ? Math.min(syncedSinceMillis, now) : Long.MAX_VALUE;
+        return synced && (!isLong() || now - syncedSinceMillis >= LONG_STEADY_MILLIS);
     }
 
     /** After a setback the sync nodes must show that they work before appends depend on them. */

@@ -61,7 +61,7 @@ public record PeerFrame(List<PeerMessage> messages, Sender sender) {
                     });
         }
         return new PeerFrame(
-                messages, new Sender(in.varint(), in.varint(), in.varlong(), in.varint(), in.oneOf(Fitness.values())));
+                messages, new Sender(in.varint(), in.varint(), in.varlong(), in.varlong(), in.oneOf(Fitness.values())));
     }
 
     /** Adds a message to a frame in the making. */
@@ -104,7 +104,7 @@ public record PeerFrame(List<PeerMessage> messages, Sender sender) {
         out.varint(sender.node());
         out.varint(sender.boot());
         out.varint(sender.journalPosition());
-        out.varint(sender.strainPermille());
+        out.varint(sender.grantedRate());
         out.u8(sender.fitness().ordinal());
         return out.toByteArray();
     }

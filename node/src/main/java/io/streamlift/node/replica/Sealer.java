@@ -6,12 +6,14 @@ import io.streamlift.node.log.Point;
 import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
+import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.Seal;
 import io.streamlift.storage.ShardStorage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 
 /**
@@ -19,6 +21,10 @@ import java.util.List;
  * leave memory. Waiting pays: a replica that changes many times is sealed once, in larger chunks.
  */
 public final class Sealer {
+    /** A stream of this size takes so long to copy that it is moved first, and with more care. */
+    public static final long LONG_BYTES = 16 << 20;
+
+    private static final int MAX_LONG_STREAMS = 32;
     private static final long MAX_AGE_MILLIS = 10_000;
 
     /** A busy stream is sealed at this size, or merging its runs would hold up the loop. */
@@ -43,6 +49,8 @@ public final class Sealer {
     private final ArrayDeque<Replica> dirty = new ArrayDeque<>();
     private final ArrayDeque<Replica> large = new ArrayDeque<>();
     private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
+    private final LinkedHashSet<StreamName> longStreams = new LinkedHashSet<>();
+
     private long unsealedBytes;
     private long fetchedBytes;
     private long taken;
@@ -74,6 +82,11 @@ public final class Sealer {
         }
         replica.unsealedBytes += journalBytes;
         unsealedBytes += journalBytes;
+    }
+
+    /** The long streams that were last written to, the latest first. */
+    public List<StreamName> longStreams() {
+        return List.copyOf(longStreams.reversed());
     }
 
     /** Seals everything that has changed so far, and then runs the task. */
@@ -170,6 +183,12 @@ public final class Sealer {
         replica.unsealedBytes = 0;
         replica.pins++;
         Seal seal = replica.state().seal(scratch, fetched);
+        if (replica.state().copyBytes() >= LONG_BYTES) {
+            longStreams.addLast(replica.stream());
+            if (longStreams.size() > MAX_LONG_STREAMS) {
+                longStreams.removeFirst();
+            }
+        }
         sealing.add(new Sealing(replica, replica.log(), replica.log().sealed()));
         return seal;
     }

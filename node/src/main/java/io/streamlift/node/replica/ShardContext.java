@@ -8,7 +8,6 @@ import io.streamlift.node.batch.Pacer;
 import io.streamlift.node.batch.Peers;
 import io.streamlift.node.batch.Registrar;
 import io.streamlift.node.batch.Replies;
-import io.streamlift.node.batch.Strain;
 import io.streamlift.node.batch.Turn;
 import io.streamlift.node.host.Host;
 import io.streamlift.node.log.Ballot;
@@ -33,7 +32,7 @@ public final class ShardContext {
     public final IdBudget idBudget;
     public final SteadyClock steadyClock;
     public final Turn turn;
-    public final Strain strain = new Strain();
+
     public final NodeLoad load;
     public final LowPriorityQueue catchUpReads;
     public final Pacer pacer;
@@ -72,7 +71,8 @@ public final class ShardContext {
         steadyClock = new SteadyClock(host);
         turn = new Turn(host);
         catchUpReads = new LowPriorityQueue(host, turn);
-        journal = new Journal(host, storage, turn, stats, journalPosition, strain::observeFlush);
+        pacer = new Pacer(host, turn, stats, load);
+        journal = new Journal(host, storage, turn, stats, journalPosition, pacer.pace::observeFlush);
         peers = new Peers(
                 host,
                 membership,
@@ -84,9 +84,9 @@ public final class ShardContext {
                         membership.self(),
                         membership.boot(),
                         journal.durablePosition(),
-                        strain.permille(),
+                        pacer.grantedRate(),
                         load.fitness()));
-        pacer = new Pacer(host, turn, stats, node -> peers.isSlow(node) || peers.isSlow(self()));
+
         registrar = new Registrar(
                 host, turn, () -> new Witness(membership.self(), membership.boot(), journal.durablePosition()));
         replies = new Replies(turn, load);

@@ -173,13 +173,11 @@ public final class Auditor {
 
     /** Restoring a copy goes ahead of waves, but not of clients. */
     private void attend(StreamName stream, Runnable done) {
-        shard.pacer.admitStart(
-                () -> shard.cache.with(stream, replica -> {
-                    if (replica.state().isUnsettled()) {
-                        leaders.attend(replica, false);
-                    }
-                    done.run();
-                }),
-                true);
+        shard.pacer.admitUrgentStart(() -> shard.cache.with(stream, replica -> {
+            if (replica.state().isUnsettled()) {
+                leaders.attend(replica, false);
+            }
+            done.run();
+        }));
     }
 }

@@ -1,5 +1,7 @@
 package io.streamlift.node.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.node.leader.Leaders;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
@@ -11,8 +13,12 @@ import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.WorkItem;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Starts the moves of one shard's streams as the pacer allows, and keeps only a bounded window of them open. */
@@ -25,39 +31,93 @@ public final class Mover {
     /** A target is waited for this long, so that a blip does not send streams away from their usual nodes. */
     private static final long SILENT_MILLIS = 5_000;
 
-    private record Task(WorkItem item, boolean urgent, Runnable done) {}
+    /** A job asks for more streams once fewer of its own than this are waiting. */
+    private static final int HUNGRY_BELOW = 4_096;
+
+    /** Once this many wait for a node that lags, later ones are left for the next pass, and make room for other nodes' streams. */
+    private static final int MAX_BEHIND_LAGGARD = 256;
+
+    private record Task(WorkItem item, boolean urgent, long job, long order, Runnable done) {}
+
+    /** The streams that wait for the same other nodes. Those that are left for the next pass still take their turn, which bounds a pass's pace. */
+    private record Route(NodeList nodes, boolean urgent, boolean leftForLater) {}
 
     private record Open(Task task, long sinceMillis) {}
 
     private final ShardContext shard;
     private final Leaders leaders;
-    private final ArrayDeque<Task> queue = new ArrayDeque<>();
+    private final Map<Route, ArrayDeque<Task>> queues = new LinkedHashMap<>();
+    private final Set<Route> awaitingPacer = new HashSet<>();
+    private final Map<Long, Integer> waitingByJob = new HashMap<>();
+    private final Map<Long, Runnable> hungry = new HashMap<>();
     private final LinkedHashMap<StreamName, Open> open = new LinkedHashMap<>();
-    private boolean awaitingPacer;
+    private long taken;
 
     Mover(ShardContext shard, Leaders leaders) {
         this.shard = shard;
         this.leaders = leaders;
     }
 
-    /** Takes streams of a job. {@code done} runs once each has been moved, skipped, or left to carry on by itself. */
-    public void take(Job.Kind kind, List<WorkItem> items, Runnable done) {
+    /**
+     * Takes streams of a job. {@code done} runs once each has been moved, skipped, or left to carry on by itself.
+     *
+     * @param ahead whether they go before all that are waiting
+     */
+    public void take(Job job, List<WorkItem> items, boolean ahead, Runnable done) {
         Runnable one = Countdown.of(items.size(), done);
         for (WorkItem item : items) {
-            switch (kind) {
-                case DROP -> drop(item, one);
-                case REPAIR -> queue.addFirst(new Task(item, true, one));
-                case FINISH, WAVE -> queue.add(new Task(item, false, one));
+            if (job.kind() == Job.Kind.DROP) {
+                drop(item, one);
+            } else {
+                enqueue(new Task(item, job.kind() == Job.Kind.REPAIR, job.id(), ahead ? 0 : ++taken, one), ahead);
             }
         }
-        requestStart();
+    }
+
+    /** Runs the task once there is room for more of the job's streams. */
+    public void whenHungry(Job job, Runnable ready) {
+        if (waitingByJob.getOrDefault(job.id(), 0) < HUNGRY_BELOW) {
+            ready.run();
+        } else {
+            hungry.put(job.id(), ready);
+        }
     }
 
     /** Forgets the moves of waves that have not begun. Any that is still wanted comes again in the next pass. */
     public void cancelWaiting() {
-        List<Task> cancelled = queue.stream().filter(task -> !task.urgent()).toList();
-        queue.removeIf(task -> !task.urgent());
-        cancelled.forEach(task -> task.done().run());
+        for (Route route : List.copyOf(queues.keySet())) {
+            if (!route.urgent()) {
+                for (Task task : requireNonNull(queues.remove(route))) {
+                    dequeued(task);
+                    task.done().run();
+                }
+            }
+        }
+    }
+
+    private void enqueue(Task task, boolean ahead) {
+        NodeList nodes = task.item().target().filter(node -> node != shard.self() && !task.urgent());
+        Route route = new Route(nodes, task.urgent(), false);
+        ArrayDeque<Task> same = queues.get(route);
+        if (!ahead && same != null && same.size() >= MAX_BEHIND_LAGGARD && shard.pacer.hasLaggard(nodes)) {
+            route = new Route(NodeList.EMPTY, false, true);
+        }
+        ArrayDeque<Task> queue = queues.computeIfAbsent(route, _ -> new ArrayDeque<>());
+        if (ahead) {
+            queue.addFirst(task);
+        } else {
+            queue.addLast(task);
+        }
+        waitingByJob.merge(task.job(), 1, Integer::sum);
+        requestStart(route);
+    }
+
+    private void dequeued(Task task) {
+        Integer waiting = waitingByJob.merge(task.job(), -1, (count, less) -> count + less == 0 ? null : count + less);
+        Runnable ready = waiting == null || waiting < HUNGRY_BELOW ? hungry.remove(task.job()) : null;
+        if (ready != null) {
+            ready.run();
+        }
     }
 
     void recordChanged(Replica replica) {
@@ -84,28 +144,41 @@ public final class Mover {
         shard.stats.set(Stat.MOVES_OPEN, open.size());
     }
 
-    private void requestStart() {
-        if (!awaitingPacer && !queue.isEmpty() && open.size() < WINDOW) {
-            awaitingPacer = true;
-            shard.pacer.admitStart(this::startNext, queue.element().urgent());
+    private void requestStart(Route route) {
+        ArrayDeque<Task> queue = queues.get(route);
+        if (queue == null || open.size() >= WINDOW || !awaitingPacer.add(route)) {
+            return;
+        }
+        if (route.urgent()) {
+            shard.pacer.admitUrgentStart(() -> startNext(route));
+        } else {
+            shard.pacer.admitStart(route.nodes(), queue.element().order(), () -> startNext(route));
         }
     }
 
-    private void startNext() {
-        awaitingPacer = false;
-        Task task = queue.poll();
-        if (task != null) {
-
-            start(task);
-            requestStart();
+    private void startNext(Route route) {
+        awaitingPacer.remove(route);
+        ArrayDeque<Task> queue = queues.get(route);
+        if (queue == null) {
+            return;
         }
+        Task task = queue.remove();
+        if (queue.isEmpty()) {
+            queues.remove(route);
+        }
+        dequeued(task);
+        if (route.leftForLater()) {
+            task.done().run();
+        } else {
+            start(task);
+        }
+        requestStart(route);
     }
 
     private void start(Task task) {
         WorkItem item = task.item();
         boolean plans = !item.record().isMoving() && !item.target().isEmpty();
-        if ((plans && !mayPlan(item, task.urgent()))
-                || open.putIfAbsent(item.stream(), new Open(task, shard.nowMillis())) != null) {
+        if ((plans && !mayPlan(item)) || open.putIfAbsent(item.stream(), new Open(task, shard.nowMillis())) != null) {
             task.done().run();
         } else if (item.target().isEmpty()) {
             drive(task, item.record());
@@ -119,13 +192,13 @@ public final class Mover {
         }
     }
 
-    private boolean mayPlan(WorkItem item, boolean urgent) {
+    private boolean mayPlan(WorkItem item) {
         if (shard.setbacks.isResting(item.stream())
                 || !item.target().all(node -> shard.membership.view().node(node) != null)) {
             return false;
         }
         if (item.target().all(shard.peers::isAlive)) {
-            return urgent || item.target().all(node -> node == shard.self() || shard.pacer.mayMoveOnto(node));
+            return true;
         }
         // The registry may well hear from a node that this one cannot reach, and would offer it for ever.
         NodeList silent = item.target().filter(node -> !shard.peers.isAlive(node));
@@ -164,7 +237,9 @@ public final class Mover {
         if (move != null && move.task().equals(task)) {
             open.remove(task.item().stream());
             task.done().run();
-            requestStart();
+            if (open.size() == WINDOW - 1) {
+                queues.keySet().forEach(this::requestStart);
+            }
         }
     }
 

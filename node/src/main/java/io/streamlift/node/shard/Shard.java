@@ -2,6 +2,7 @@ package io.streamlift.node.shard;
 
 import io.streamlift.node.ballot.Acceptor;
 import io.streamlift.node.ballot.Term;
+import io.streamlift.node.batch.Pacer;
 import io.streamlift.node.batch.Peers;
 import io.streamlift.node.call.Caller;
 import io.streamlift.node.call.Intake;
@@ -19,6 +20,7 @@ import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.RegistryReply;
 import java.util.List;
 import java.util.function.Consumer;
@@ -54,9 +56,6 @@ public final class Shard {
         restorer = new Restorer(context);
         trimmer = new Trimmer(context, leaders);
         context.replicas.onRecord(replica -> {
-            if (replica.record().isMoving()) {
-                context.strain.observeMove();
-            }
             router.recordChanged(replica);
             mover.recordChanged(replica);
             trimmer.recordChanged(replica.record());
@@ -126,6 +125,7 @@ public final class Shard {
     public void receive(Sender sender, List<PeerMessage> messages) {
         Peers peers = context.peers;
         boolean admitted = peers.admit(sender) && !stopped;
+        context.pacer.heardFrom(sender.node(), sender.grantedRate(), sender.fitness() == Fitness.SLOW);
         Prefetcher prefetcher = context.cache.prefetcher();
         for (PeerMessage message : messages) {
             if (message instanceof StreamMessage about) {
@@ -173,7 +173,10 @@ public final class Shard {
             case StreamMessage.Fetch fetch -> acceptor.fetch(replica, from, fetch);
             case StreamMessage.Refusal(var promised) -> leaders.refused(replica, promised);
             case StreamMessage.Canvass() -> leaders.canvassed(replica, from);
-            case StreamMessage.Handover(var ballot) -> leaders.handedOver(replica, ballot);
+            case StreamMessage.Handover(var ballot) -> {
+                context.pacer.pace.received(from, Pacer.START_COST / 2.0);
+                leaders.handedOver(replica, ballot);
+            }
             case StreamMessage.Nudge() -> {
                 leaders.attend(replica, true);
                 if (replica.record().epoch() > message.record().epoch()) {
@@ -224,8 +227,7 @@ public final class Shard {
         context.host.schedule(TICK_MILLIS, this::tick);
         judgeLoad();
         context.peers.tick(TICK_MILLIS);
-        context.strain.tick(TICK_MILLIS);
-        context.pacer.tick(TICK_MILLIS, context.strain.permille());
+        context.pacer.tick(TICK_MILLIS);
         context.stats.set(Stat.REQUEST_BYTES, intake.heldBytes());
         router.tick();
         leaders.tick();

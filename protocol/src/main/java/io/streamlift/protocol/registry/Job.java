@@ -5,8 +5,13 @@ package io.streamlift.protocol.registry;
  *
  * @param capBytesPerSecond the most this node may copy for it, or 0 for no cap
  * @param paced false if the operator asked for copying that ignores foreground latency
+ * @param streamsLeft how many this node has yet to move within {@code millisLeft}; both are 0 if there is no deadline
  */
-public record Job(long id, Kind kind, long capBytesPerSecond, boolean paced) {
+public record Job(long id, Kind kind, long capBytesPerSecond, boolean paced, long streamsLeft, long millisLeft) {
+    public Job(long id, Kind kind, long capBytesPerSecond, boolean paced) {
+        this(id, kind, capBytesPerSecond, paced, 0, 0);
+    }
+
     /** What the streams of a job need, most urgent first. */
     public enum Kind {
         /** They have a member that is retired or long down. */

@@ -83,6 +83,12 @@ public sealed interface NodeRequest extends RegistryRequest {
      * Asks for the node's next streams in a job, in name order after {@code after}. Answered {@code Work}.
      *
      * @param avoid nodes that it cannot reach or has found too slow; they get new copies only if no others can
+     * @param only if not empty, asks about these streams instead, and there is no next page
      */
-    record FindWork(int node, long job, @Nullable StreamName after, int limit, NodeList avoid) implements NodeRequest {}
+    record FindWork(int node, long job, @Nullable StreamName after, int limit, NodeList avoid, List<StreamName> only)
+            implements NodeRequest {
+        public FindWork(int node, long job, @Nullable StreamName after, int limit, NodeList avoid) {
+            this(node, job, after, limit, avoid, List.of());
+        }
+    }
 }

@@ -37,13 +37,20 @@ final class NodeRequestCodec {
         codec.add(
                 5,
                 FindWork.class,
-                in -> new FindWork(in.varint(), in.fixed64(), Optionals.readName(in), in.varint(), NodeList.read(in)),
+                in -> new FindWork(
+                        in.varint(),
+                        in.fixed64(),
+                        Optionals.readName(in),
+                        in.varint(),
+                        NodeList.read(in),
+                        in.list(StreamName::read)),
                 (find, out) -> {
                     out.varint(find.node());
                     out.fixed64(find.job());
                     Optionals.writeName(find.after(), out);
                     out.varint(find.limit());
                     find.avoid().write(out);
+                    out.list(find.only(), StreamName::write);
                 });
     }
 

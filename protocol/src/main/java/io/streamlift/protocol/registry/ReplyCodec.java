@@ -139,7 +139,7 @@ final class ReplyCodec {
     }
 
     private static Job readJob(WireReader in) {
-        return new Job(in.fixed64(), in.oneOf(Job.Kind.values()), in.varlong(), in.bool());
+        return new Job(in.fixed64(), in.oneOf(Job.Kind.values()), in.varlong(), in.bool(), in.varlong(), in.varlong());
     }
 
     private static void writeJob(Job job, WireWriter out) {
@@ -147,6 +147,8 @@ final class ReplyCodec {
         out.u8(job.kind().ordinal());
         out.varint(job.capBytesPerSecond());
         out.bool(job.paced());
+        out.varint(job.streamsLeft());
+        out.varint(job.millisLeft());
     }
 
     private static WorkItem readItem(WireReader in) {

@@ -11,24 +11,48 @@ import java.util.List;
  * @param onto the names of the only nodes that the streams may end up on, or empty for any
  * @param capBytesPerSecond the most that each node may copy for it, or 0 for no cap
  * @param paced false to copy with no regard for foreground latency
+ * @param finishInMillis how long after its start it should end, even if appends notice that, or 0 to leave it to the pacing
  */
-public record WaveSpec(Selection selection, int factor, List<String> onto, long capBytesPerSecond, boolean paced) {
+public record WaveSpec(
+        Selection selection,
+        int factor,
+        List<String> onto,
+        long capBytesPerSecond,
+        boolean paced,
+        long finishInMillis) {
+    private static final int PACED = 1;
+    private static final int HAS_DEADLINE = 2;
+
+    public WaveSpec(Selection selection, int factor, List<String> onto, long capBytesPerSecond, boolean paced) {
+        this(selection, factor, onto, capBytesPerSecond, paced, 0);
+    }
+
     /** A paced wave with no cap, onto any nodes. */
     public static WaveSpec of(Selection selection, int factor) {
         return new WaveSpec(selection, factor, List.of(), 0, true);
     }
 
     public WaveSpec withOnto(List<String> nodes) {
-        return new WaveSpec(selection, factor, List.copyOf(nodes), capBytesPerSecond, paced);
+        return new WaveSpec(selection, factor, List.copyOf(nodes), capBytesPerSecond, paced, finishInMillis);
     }
 
     public WaveSpec withCap(long bytesPerSecond) {
-        return new WaveSpec(selection, factor, onto, bytesPerSecond, paced);
+        return new WaveSpec(selection, factor, onto, bytesPerSecond, paced, finishInMillis);
+    }
+
+    public WaveSpec withFinishIn(long millis) {
+        return new WaveSpec(selection, factor, onto, capBytesPerSecond, paced, millis);
     }
 
     // An operator's numbers travel at fixed width, so that a negative one reaches the registry and gets its sentence.
     public static WaveSpec read(WireReader in) {
-        return new WaveSpec(Selection.read(in), in.fixed32(), in.list(WireReader::string), in.fixed64(), in.bool());
+        Selection selection = Selection.read(in);
+        int factor = in.fixed32();
+        List<String> onto = in.list(WireReader::string);
+        long cap = in.fixed64();
+        int flags = in.u8();
+        return new WaveSpec(
+                selection, factor, onto, cap, (flags & PACED) != 0, (flags & HAS_DEADLINE) != 0 ? in.fixed64() : 0);
     }
 
     public void write(WireWriter out) {
@@ -36,6 +60,9 @@ public record WaveSpec(Selection selection, int factor, List<String> onto, long 
         out.fixed32(factor);
         out.list(onto, (name, to) -> to.string(name));
         out.fixed64(capBytesPerSecond);
-        out.bool(paced);
+        out.u8((paced ? PACED : 0) | (finishInMillis != 0 ? HAS_DEADLINE : 0));
+        if (finishInMillis != 0) {
+            out.fixed64(finishInMillis);
+        }
     }
 }

@@ -32,6 +32,8 @@ import java.util.function.Supplier;
 
 /** An operator's requests about waves, checked and carried out. */
 final class WaveCommands {
+    private static final long LONGEST_DEADLINE_MILLIS = 365 * 86_400_000L;
+
     private final Tables tables;
     private final NodeTable nodes;
     private final Waves waves;
@@ -169,6 +171,9 @@ final class WaveCommands {
 
     private void validate(WaveSpec spec) {
         requireCap(spec.capBytesPerSecond());
+        require(
+                spec.finishInMillis() >= 0 && spec.finishInMillis() <= LONGEST_DEADLINE_MILLIS,
+                "the time to finish in must be at most a year, or 0 for none");
         Selection selection = spec.selection();
         require(!NameRange.of(selection).isEmpty(), "no name can be in that range");
         if (selection.node() != null) {

@@ -6,7 +6,9 @@ import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Which jobs each node has, worked out from the counts by shape. Not stored, and never more than a second old. */
@@ -22,7 +24,24 @@ public final class JobBoard {
 
     private static final int MAX_AGE_TICKS = 5;
 
-    private record Posting(Job job, BitSet nodes) {}
+    /** {@code streams} has each node's share, if the job has a deadline. */
+    private record Posting(Job job, BitSet nodes, Map<Integer, Long> streams) {
+        Posting(Job job, BitSet nodes) {
+            this(job, nodes, Map.of());
+        }
+
+        Job jobOf(int node) {
+            return streams.isEmpty()
+                    ? job
+                    : new Job(
+                            job.id(),
+                            job.kind(),
+                            job.capBytesPerSecond(),
+                            job.paced(),
+                            streams.getOrDefault(node, 0L),
+                            job.millisLeft());
+        }
+    }
 
     private final Tables tables;
     private final Waves waves;
@@ -52,7 +71,7 @@ public final class JobBoard {
         }
         return postings.stream()
                 .filter(posting -> posting.nodes().get(node))
-                .map(Posting::job)
+                .map(posting -> posting.jobOf(node))
                 .toList();
     }
 
@@ -78,13 +97,21 @@ public final class JobBoard {
         List<Posting> all = new ArrayList<>(List.of(repair, drop, finish));
         for (Wave wave : running) {
             BitSet workers = new BitSet();
-            waves.forEachPending(wave, (shape, _) -> {
+            long millisLeft = wave.millisLeft(tables.globals.wallMillis);
+            Map<Integer, Long> streams = new HashMap<>();
+            waves.forEachPending(wave, (shape, count) -> {
                 if (shape.isMoving() || targets.canAdvance(wave, shape.quorum())) {
-                    workers.set(targets.worker(shape.quorum()));
+                    int worker = targets.worker(shape.quorum());
+                    workers.set(worker);
+                    if (millisLeft > 0) {
+                        streams.merge(worker, count, Long::sum);
+                    }
                 }
             });
             all.add(new Posting(
-                    new Job(wave.id, Job.Kind.WAVE, wave.spec.capBytesPerSecond(), wave.spec.paced()), workers));
+                    new Job(wave.id, Job.Kind.WAVE, wave.spec.capBytesPerSecond(), wave.spec.paced(), 0, millisLeft),
+                    workers,
+                    streams));
         }
         return all;
     }

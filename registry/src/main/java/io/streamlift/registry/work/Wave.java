@@ -151,6 +151,15 @@ public final class Wave {
         return slots.rows().get(slot);
     }
 
+    /**
+     * The time within which nodes should move what is left, or 0 if there is no deadline. It leaves a fifth in hand, and never falls
+     * so low that a wave which was paused past its deadline floods the cluster.
+     */
+    long millisLeft(long wallMillis) {
+        long whole = spec.finishInMillis();
+        return whole == 0 ? 0 : Math.clamp(startedMillis + whole * 4 / 5 - wallMillis, Math.ceilDiv(whole, 20), whole);
+    }
+
     boolean hasSwept(StreamName stream) {
         return counted || (sweptTo != null && stream.compareTo(sweptTo) <= 0);
     }

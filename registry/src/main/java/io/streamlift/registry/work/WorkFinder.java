@@ -8,6 +8,7 @@ import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.protocol.registry.WorkItem;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.table.NameRange;
+import io.streamlift.registry.table.RecordTable;
 import io.streamlift.registry.table.Row;
 import io.streamlift.registry.table.Tables;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ public final class WorkFinder {
     private static final int MAX_ITEMS = 4096;
 
     /** Each of these costs a random read. */
-    private static final int MAX_DROPS = 1024;
+    private static final int MAX_READS = 1024;
 
     private interface Choice {
         NodeList target(Targets among, StreamName stream, NodeList quorum);
@@ -65,19 +66,28 @@ public final class WorkFinder {
         int limit = Math.clamp(request.limit(), 1, MAX_ITEMS);
         List<WorkItem> items = new ArrayList<>();
         IntPredicate isAway = first -> !tables.nodes.isUp(first);
-        StreamName last =
-                tables.records.scanNode(request.node(), isAway, range.after(request.after()), (stream, row) -> {
-                    StreamRecord record = row.record();
-                    if (targets.worker(record.quorum()) == request.node() && inJob.test(stream, row)) {
-                        NodeList target =
-                                record.isMoving() ? retreatOf(record) : choose(choice, stream, record.quorum());
-                        if (record.isMoving() || !target.isEmpty()) {
-                            items.add(new WorkItem(stream, record, target));
-                        }
-                    }
-                    return items.size() < limit;
-                });
-        return new Work(items, last);
+        RecordTable.Visitor visitor = (stream, row) -> {
+            StreamRecord record = row.record();
+            if (targets.worker(record.quorum()) == request.node() && inJob.test(stream, row)) {
+                NodeList target = record.isMoving() ? retreatOf(record) : choose(choice, stream, record.quorum());
+                if (record.isMoving() || !target.isEmpty()) {
+                    items.add(new WorkItem(stream, record, target));
+                }
+            }
+            return items.size() < limit;
+        };
+        if (request.only().isEmpty()) {
+            return new Work(
+                    items, tables.records.scanNode(request.node(), isAway, range.after(request.after()), visitor));
+        }
+        for (StreamName stream :
+                request.only().subList(0, Math.min(MAX_READS, request.only().size()))) {
+            Row row = tables.records.stored(stream);
+            if (row.record().exists()) {
+                visitor.visit(stream, row);
+            }
+        }
+        return new Work(items, null);
     }
 
     /** A slow node is better than none. */
@@ -103,7 +113,7 @@ public final class WorkFinder {
     }
 
     private Work drops() {
-        int limit = Math.clamp(request.limit(), 1, MAX_DROPS);
+        int limit = Math.clamp(request.limit(), 1, MAX_READS);
         List<StreamName> streams = tables.drops.list(request.node(), request.after(), limit);
         List<WorkItem> items = streams.stream()
                 .map(stream ->

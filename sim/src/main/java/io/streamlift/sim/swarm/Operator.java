@@ -115,7 +115,14 @@ final class Operator {
             List<String> onto = dice.chance(0.6) ? dice.some(dice.between(factor, targets.size()), targets) : List.of();
             long cap = dice.chance(0.15) ? dice.spread(1_000, 1_000_000) : 0;
             start(new AdminRequest.StartWave(
-                    dice.uuid(), new WaveSpec(selection(), factor, onto, cap, dice.chance(0.8))));
+                    dice.uuid(),
+                    new WaveSpec(
+                            selection(),
+                            factor,
+                            onto,
+                            cap,
+                            dice.chance(0.8),
+                            dice.chance(0.2) ? dice.spread(1_000, 60_000) : 0)));
         }
     }
 

@@ -28,6 +28,7 @@ public final class Desk {
     private final Display display;
     private final boolean paced;
     private final long capBytesPerSecond;
+    private final long finishInMillis;
     private volatile String obstacle = "";
     private volatile boolean closed;
 
@@ -36,7 +37,9 @@ public final class Desk {
             @Nullable LocalCluster cluster,
             Display display,
             boolean paced,
-            long capBytesPerSecond) {
+            long capBytesPerSecond,
+            long finishInMillis) {
+        this.finishInMillis = finishInMillis;
         this.client = client;
         this.cluster = cluster;
         this.display = display;
@@ -88,7 +91,7 @@ public final class Desk {
     }
 
     WaveSpec spec(Selection selection, int factor, List<String> onto) {
-        return new WaveSpec(selection, factor, onto, capBytesPerSecond, paced);
+        return new WaveSpec(selection, factor, onto, capBytesPerSecond, paced, finishInMillis);
     }
 
     ClusterView view() {

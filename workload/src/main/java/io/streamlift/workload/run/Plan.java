@@ -20,8 +20,8 @@ public record Plan(
         long capBytesPerSecond,
         boolean holdPhases,
         double sampledShare,
-        Clients clients) {
-
+        Clients clients,
+        long finishInMillis) {
     static final double FORMAT_SAMPLE = 0.01;
 
     public Plan(
@@ -31,7 +31,7 @@ public record Plan(
             long capBytesPerSecond,
             boolean holdPhases,
             double sampledShare) {
-        this(workload, scaling, paced, capBytesPerSecond, holdPhases, sampledShare, Clients.USUAL);
+        this(workload, scaling, paced, capBytesPerSecond, holdPhases, sampledShare, Clients.USUAL, 0);
     }
 
     /** A file, run as the format says. */
@@ -40,6 +40,10 @@ public record Plan(
     }
 
     public Plan with(Clients others) {
-        return new Plan(workload, scaling, paced, capBytesPerSecond, holdPhases, sampledShare, others);
+        return new Plan(workload, scaling, paced, capBytesPerSecond, holdPhases, sampledShare, others, finishInMillis);
+    }
+
+    public Plan withWavesFinishingIn(long millis) {
+        return new Plan(workload, scaling, paced, capBytesPerSecond, holdPhases, sampledShare, clients, millis);
     }
 }

@@ -144,7 +144,13 @@ public final class Runner implements AutoCloseable {
         int nodes = confirmPreload(remarks);
         RunClock clock = new RunClock();
         LocalCluster cluster = own == null ? null : own.processes();
-        Desk desk = new Desk(connections.operator(), cluster, display, plan.paced(), plan.capBytesPerSecond());
+        Desk desk = new Desk(
+                connections.operator(),
+                cluster,
+                display,
+                plan.paced(),
+                plan.capBytesPerSecond(),
+                plan.finishInMillis());
         try (Recorder recorder = Recorder.start()) {
             recorder.factors().set(0, 0, population.size(), workload.factor());
             Stage stage = new Stage(workload, population, share, clock, recorder, checker, violations, remarks);
