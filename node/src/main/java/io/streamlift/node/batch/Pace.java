@@ -22,7 +22,11 @@ public final class Pace {
     /** The rate is steady when this many appends in a thousand are slower than they should be. */
     private static final double TOLERATED_PERMILLE = 14;
 
-    private static final double GAIN_PER_TICK = 0.025;
+    /** A full disk shows only seconds later, in spills and merges. With more gain the rate overshoots, and then falls to the floor. */
+    private static final double GAIN_PER_TICK = 0.01;
+
+    private static final double HEADROOM = 1.5;
+    private static final double DECAY_PER_TICK = 0.025;
     private static final double SMOOTHING = 0.1;
     private static final int IDLE_TICKS = 20;
     private static final int LASTING_TICKS = 40;
@@ -64,7 +68,7 @@ public final class Pace {
         double permille = strain.tick(elapsedMillis, idle || flooredTicks >= LASTING_TICKS);
         double factor = StrictMath.exp(GAIN_PER_TICK * (1 - permille / TOLERATED_PERMILLE));
         // The rate never stays far ahead of what is used, or a cut would take many ticks to bite.
-        double ceiling = Math.max(Math.max(FIRST, 2 * usedRate), rate * (1 - GAIN_PER_TICK));
+        double ceiling = Math.max(Math.max(FIRST, HEADROOM * usedRate), rate * (1 - DECAY_PER_TICK));
         double floor = Math.max(LEAST, FLOOR / Math.max(1, senders));
         double before = rate;
         rate = Math.clamp(rate * (idle ? Math.max(1, factor) : factor), floor, ceiling);

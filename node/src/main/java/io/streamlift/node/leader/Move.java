@@ -349,6 +349,8 @@ final class Move {
 
     /** A move away from a member that is down restores safety, and so goes ahead of waves. */
     private boolean isRepair() {
-        return !plan.quorum().all(shard.peers::isAlive);
+        return !plan.quorum()
+                .all(node ->
+                        shard.peers.isAlive(node) && !shard.membership.view().isRetired(node));
     }
 }
