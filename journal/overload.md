@@ -48,11 +48,13 @@ The first attempt met two of the eight targets. We then logged every factor-3 op
 | The client refused calls for a healthy node that was taking over a slow node's streams. | A queue must be long as well as standing, and a slow node excuses the others' queues as a lost one does. | 90 refusals, then none |
 | A suspect node that came back was sent all its appends again. | The client takes up the attempt that is still on the connection. | Append around a power loss: 2.8 s, then 1.3 s, together with the first change |
 
-Calls that wait for the registry used to fill the window. The node now says that they are `Deferred`. We considered having the client infer that from answers that overtake them, as TCP's RACK does,
+Calls that wait for the registry used to fill the window. The node now says that they are `Deferred`. The test that had been dropped is back, with a scripted node that says so, beside one with a real client and node. With a node that stays silent it still fails. We considered having the client infer that from answers that overtake them, as TCP's RACK does,
 but a node has several loops, and a prompt one would have hidden an overloaded one.
 
 **Refusing on arrival did not lower the p99 of a refusal** (545 ms, against 317 to 1,737). Nearly all refusals now take no time. But the queue is left alone for its first second, and at twice the load the calls caught in it are
 over 1% of a minute's refusals. We kept that second: a shorter one would refuse the bursts that follow every failover.
+
+Excusing the other nodes for 30 s after one became slow was too long. One run of `overload` began within that time, and had a p99 of 3.3 s. It is now 10 s.
 
 **The restart on a quarter of a core is not the compiler's fault**, or not only. That was our wrong guess from the first attempt. With the optimizing compiler switched off, compiling ended after 8 s, and the node still took
 over 20 s. Its loop gets a quarter of the core, which at best serves 8,000 appends a second against 5,000 arriving, and the backlog is 15 s long when it starts. Cheaper appends are the cure.

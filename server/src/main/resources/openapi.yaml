@@ -219,6 +219,7 @@ paths:
                 factor: { $ref: "#/components/schemas/Factor" }
                 onto: { $ref: "#/components/schemas/Names", description: The only nodes that the streams may end up on. }
                 cap_bytes_per_second: { $ref: "#/components/schemas/Count", description: For each node; 0 is no cap. }
+                finish_in_seconds: { $ref: "#/components/schemas/Count", description: Go fast enough to end within this even if appends notice; 0 is no deadline. }
       responses: &wave
         "200":
           description: The wave as it now is.

@@ -105,11 +105,6 @@ final class StreamCheck {
     }
 
     /** That a whole copy comes back whole needs no check here, since nothing that follows is excused. */
-    /** Known once {@link #violations} has run. */
-    int storedTwice() {
-        return storedTwice;
-    }
-
     private void checkRecovery(Recovery recovery, Sequence sequence) {
         if (!run.excusesLoss(recovery.quorum(), recovery.start())) {
             findings.add(Promise.LOSS, "a stream whose quorum is " + recovery.quorum() + " was lost", recovery);
@@ -223,6 +218,11 @@ final class StreamCheck {
         // An HTTP or gRPC request goes to one node, which may be the very one that is down.
         boolean toOneNode = call.via().startsWith("http") || call.via().startsWith(Entry.GRPC);
         return !toOneNode || (nodesAreUp && run.extended());
+    }
+
+    /** Known once {@link #violations} has run. */
+    int storedTwice() {
+        return storedTwice;
     }
 
     private void checkEnding() {

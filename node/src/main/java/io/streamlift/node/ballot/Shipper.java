@@ -121,6 +121,7 @@ final class Shipper {
 
     private void fetch(boolean paced) {
         if (term.isOver()) {
+            settle();
             return;
         }
         Point from = sent;
@@ -144,9 +145,13 @@ final class Shipper {
     private void spend(Piece piece) {
         grantedBytes -= piece.sizeBytes();
         if (grantedBytes < History.PIECE_BYTES / 2 || piece.end().position() >= backlogEnd) {
-            shard.pacer.charge(copy(), -grantedBytes);
-            grantedBytes = 0;
+            settle();
         }
+    }
+
+    private void settle() {
+        shard.pacer.charge(copy(), -grantedBytes);
+        grantedBytes = 0;
     }
 
     private Pacer.Copy copy() {
@@ -155,7 +160,11 @@ final class Shipper {
         double left = (double) (end - sent.position())
                 / Math.max(1, end - replica.log().floor());
         return new Pacer.Copy(
-                member.node, totalBytes, (long) (totalBytes * Math.min(1, left)), term.isUrgent(member.node));
+                member.node,
+                totalBytes,
+                (long) (totalBytes * Math.min(1, left)),
+                term.isUrgent(member.node),
+                replica.moveHasDeadline());
     }
 
     void probe() {

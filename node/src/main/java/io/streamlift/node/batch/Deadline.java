@@ -15,6 +15,10 @@ final class Deadline {
 
     /** With no time left, there is no deadline. */
     void set(double streamsPerSecond, long millisLeft) {
+        if (millisLeft == 0) {
+            streams = 1;
+            cost = Pacer.START_COST;
+        }
         this.streamsPerSecond = streamsPerSecond;
         this.millisLeft = millisLeft;
     }

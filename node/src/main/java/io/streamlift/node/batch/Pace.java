@@ -19,8 +19,13 @@ public final class Pace {
 
     private static final double LEAST = 64 << 10;
 
-    /** The rate is steady when this many appends in a thousand are slower than they should be. */
-    private static final double TOLERATED_PERMILLE = 14;
+    /** The rate is steady when the work makes this many more appends in a thousand slower than they should be. */
+    private static final double TOLERATED_PERMILLE = 6;
+
+    /** The baseline is a 99th percentile, so more noise than this only means that it is still being learnt. */
+    private static final double MOST_NOISE_PERMILLE = 10;
+
+    private static final double NOISE_SMOOTHING = 0.005;
 
     /** A full disk shows only seconds later, in spills and merges. With more gain the rate overshoots, and then falls to the floor. */
     private static final double GAIN_PER_TICK = 0.01;
@@ -36,6 +41,7 @@ public final class Pace {
     private double rate = FIRST;
     private double usedRate;
     private double senders;
+    private double noisePermille;
     private int idleTicks = IDLE_TICKS;
     private int flooredTicks;
 
@@ -65,8 +71,12 @@ public final class Pace {
         inflows.clear();
         idleTicks = used > 0 ? 0 : Math.min(IDLE_TICKS, idleTicks + 1);
         boolean idle = idleTicks == IDLE_TICKS;
-        double permille = strain.tick(elapsedMillis, idle || flooredTicks >= LASTING_TICKS);
-        double factor = StrictMath.exp(GAIN_PER_TICK * (1 - permille / TOLERATED_PERMILLE));
+        boolean undisturbed = idle || flooredTicks >= LASTING_TICKS;
+        double permille = strain.tick(elapsedMillis, undisturbed);
+        if (undisturbed) {
+            noisePermille = Math.min(MOST_NOISE_PERMILLE, noisePermille + NOISE_SMOOTHING * (permille - noisePermille));
+        }
+        double factor = StrictMath.exp(GAIN_PER_TICK * (1 - permille / (noisePermille + TOLERATED_PERMILLE)));
         // The rate never stays far ahead of what is used, or a cut would take many ticks to bite.
         double ceiling = Math.max(Math.max(FIRST, HEADROOM * usedRate), rate * (1 - DECAY_PER_TICK));
         double floor = Math.max(LEAST, FLOOR / Math.max(1, senders));

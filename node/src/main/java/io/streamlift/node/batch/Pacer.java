@@ -10,9 +10,11 @@ import io.streamlift.protocol.registry.Fitness;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admission control for one shard's background work: copying, and starting moves or other elections. Work needs room in the
@@ -61,8 +63,8 @@ public final class Pacer {
         SHORT
     }
 
-    /** A copy of {@code totalBytes} in all, of which about {@code leftBytes} remain. Urgent ones restore a replica. */
-    public record Copy(int node, long totalBytes, long leftBytes, boolean urgent) {
+    /** A copy of {@code totalBytes} in all, of which about {@code leftBytes} remain. Urgent ones restore a replica, and due ones have a deadline. */
+    public record Copy(int node, long totalBytes, long leftBytes, boolean urgent, boolean due) {
         private Kind kind() {
             return urgent ? Kind.URGENT : totalBytes >= LONG_BYTES ? Kind.LONG : Kind.SHORT;
         }
@@ -71,6 +73,8 @@ public final class Pacer {
     private record Grant(Copy copy, IntConsumer step) {}
 
     private record Start(long order, Runnable step) {}
+
+    private record Route(NodeList nodes, boolean due) {}
 
     /** The budget for one other node, and the copies that wait for it. */
     private static final class Lane {
@@ -99,7 +103,7 @@ public final class Pacer {
     /** The one that was served longest ago is first. */
     private final LinkedHashMap<Integer, Lane> lanes = new LinkedHashMap<>();
 
-    private final Map<NodeList, ArrayDeque<Start>> starts = new LinkedHashMap<>();
+    private final Map<Route, ArrayDeque<Start>> starts = new LinkedHashMap<>();
     private final ArrayDeque<Runnable> urgentStarts = new ArrayDeque<>();
     private final int[] waitingCopies = new int[Kind.values().length];
 
@@ -130,9 +134,10 @@ public final class Pacer {
         schedule();
     }
 
-    /** Runs a step that sets off elections for one stream on those other nodes. Of those with budget, the lowest order goes first. */
-    public void admitStart(NodeList nodes, long order, Runnable step) {
-        starts.computeIfAbsent(nodes, _ -> new ArrayDeque<>()).add(new Start(order, step));
+    /** Runs a step that sets off elections for one stream on those other nodes. Of those with budget, the lowest order goes first.
+     * Only one that is {@code due} may draw on a deadline's floor. */
+    public void admitStart(NodeList nodes, boolean due, long order, Runnable step) {
+        starts.computeIfAbsent(new Route(nodes, due), _ -> new ArrayDeque<>()).add(new Start(order, step));
         waitingStarts++;
         schedule();
     }
@@ -157,7 +162,10 @@ public final class Pacer {
             return;
         }
         cap.spend((double) bytes);
-        deadline.spent(copy.totalBytes() < Deadline.GIANT_BYTES ? bytes : 0);
+        if (copy.due()) {
+            deadlineFloor.spend((double) bytes);
+            deadline.spent(copy.totalBytes() < Deadline.GIANT_BYTES ? bytes : 0);
+        }
     }
 
     /** Whether one of the nodes takes work much more slowly than this shard could send it. */
@@ -204,7 +212,7 @@ public final class Pacer {
                 : lanes.values().stream()
                         .flatMap(lane -> lane.copies(Kind.LONG).stream())
                         .map(Grant::copy)
-                        .filter(copy -> copy.totalBytes() >= Deadline.GIANT_BYTES)
+                        .filter(copy -> copy.due() && copy.totalBytes() >= Deadline.GIANT_BYTES)
                         .mapToDouble(Copy::leftBytes)
                         .sum();
     }
@@ -269,11 +277,12 @@ public final class Pacer {
             return false;
         }
         for (Lane lane : lanes.values()) {
-            if (!lane.copies(kind).isEmpty() && (hasRoom(lane) || (kind == Kind.URGENT && urgentFloor.isOpen()))) {
-                Grant grant = lane.copies(kind).remove();
+            Grant grant = takeCopy(lane, kind);
+            if (grant != null) {
                 waitingCopies[kind.ordinal()]--;
                 lanes.putLast(grant.copy().node(), lane);
-                double rate = Math.min(Math.max(Math.min(ownRate(), rateOf(lane)), deadlineRate), capRate());
+                double rate = Math.min(
+                        Math.max(Math.min(ownRate(), rateOf(lane)), grant.copy().due() ? deadlineRate : 0), capRate());
                 int bytes = (int) Math.min(
                         grant.copy().leftBytes(), Math.clamp(rate * GRANT_SECONDS, LEAST_GRANT, LARGEST_GRANT));
                 charge(grant.copy(), bytes);
@@ -284,16 +293,36 @@ public final class Pacer {
         return false;
     }
 
+    private @Nullable Grant takeCopy(Lane lane, Kind kind) {
+        ArrayDeque<Grant> waiting = lane.copies(kind);
+        if (hasRoom(lane, false) || (kind == Kind.URGENT && urgentFloor.isOpen())) {
+            return waiting.poll();
+        }
+        if (hasRoom(lane, true)) {
+            for (Iterator<Grant> each = waiting.iterator(); each.hasNext(); ) {
+                Grant grant = each.next();
+                if (grant.copy().due()) {
+                    each.remove();
+                    return grant;
+                }
+            }
+        }
+        return null;
+    }
+
     private boolean runStart() {
         if (!own.isOpen() && !isBehindDeadline()) {
             return false;
         }
-        NodeList best = null;
+        Route best = null;
         long bestOrder = Long.MAX_VALUE;
-        for (Map.Entry<NodeList, ArrayDeque<Start>> each : starts.entrySet()) {
+        for (Map.Entry<Route, ArrayDeque<Start>> each : starts.entrySet()) {
+            Route route = each.getKey();
             long order = each.getValue().element().order();
-            if (order < bestOrder && each.getKey().all(node -> hasRoom(lane(node)))) {
-                best = each.getKey();
+            if (order < bestOrder
+                    && (own.isOpen() || route.due())
+                    && route.nodes().all(node -> hasRoom(lane(node), route.due()))) {
+                best = route;
                 bestOrder = order;
             }
         }
@@ -306,17 +335,20 @@ public final class Pacer {
             starts.remove(best);
         }
         waitingStarts--;
-        best.stream().forEach(node -> lane(node).budget.spend(START_COST / 2.0));
+        best.nodes().stream().forEach(node -> lane(node).budget.spend(START_COST / 2.0));
         spend(START_COST, false);
         cap.spend(START_BYTES);
-        deadline.started();
-        deadline.spent(START_COST);
+        if (best.due()) {
+            deadlineFloor.spend(START_COST);
+            deadline.started();
+            deadline.spent(START_COST);
+        }
         start.step().run();
         return true;
     }
 
-    private boolean hasRoom(Lane lane) {
-        return (own.isOpen() && lane.budget.isOpen()) || (isBehindDeadline() && !lane.slow);
+    private boolean hasRoom(Lane lane, boolean due) {
+        return (own.isOpen() && lane.budget.isOpen()) || (due && isBehindDeadline() && !lane.slow);
     }
 
     /** A deadline overrides feedback, but nothing is gained by flooding a node that is slow. */
@@ -326,7 +358,6 @@ public final class Pacer {
 
     private void spend(double cost, boolean isLong) {
         own.spend(cost);
-        deadlineFloor.spend(cost);
         spent += cost;
         longLead = Math.clamp(longLead + (isLong ? cost : -cost), -2.0 * LARGEST_GRANT, 2.0 * LARGEST_GRANT);
     }

@@ -25,7 +25,7 @@ final class HandBack {
         if (!awaitingPacer) {
             // A node that returns is owed a third of its peers' streams, and is at its slowest.
             awaitingPacer = true;
-            shard.pacer.admitStart(NodeList.of(preferred()), 0, this::handOver);
+            shard.pacer.admitStart(NodeList.of(preferred()), false, 0, this::handOver);
         }
         return false;
     }

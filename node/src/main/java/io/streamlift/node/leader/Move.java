@@ -39,7 +39,7 @@ final class Move {
     /** The same in all, for a long stream. An abort would throw its copy away, since none may be kept across plans. */
     private static final long LONG_CLIENT_STALL_MILLIS = 1_000;
 
-    /** A long stream goes joint only once its sync nodes have kept up for this long. */
+    /** A long stream goes joint no sooner than this after its sync nodes first caught up, by when they have stored what they were sent. */
     private static final long LONG_STEADY_MILLIS = 1_000;
 
     /** How long a joint ballot may take when nobody is waiting. */
@@ -88,7 +88,7 @@ final class Move {
     private boolean asking;
     private long askAgainMillis = Long.MIN_VALUE;
     private long jointSinceMillis;
-    private long syncedSinceMillis = Long.MAX_VALUE;
+    private long firstSyncedMillis = Long.MAX_VALUE;
     private @Nullable Term syncingIn;
     private @Nullable RecordChange verdict;
 
@@ -216,8 +216,8 @@ final class Move {
     private boolean isSteady(Term term) {
         long now = shard.nowMillis();
         boolean synced = plan.next().all(node -> term.members().isSynced(node) && shard.peers.isAlive(node));
-        syncedSinceMillis = synced ? Math.min(syncedSinceMillis, now) : Long.MAX_VALUE;
-        return synced && (!isLong() || now - syncedSinceMillis >= LONG_STEADY_MILLIS);
+        firstSyncedMillis = synced ? Math.min(firstSyncedMillis, now) : firstSyncedMillis;
+        return synced && (!isLong() || now - firstSyncedMillis >= LONG_STEADY_MILLIS);
     }
 
     /** After a setback the sync nodes must show that they work before appends depend on them. */

@@ -12,6 +12,7 @@ public final class Replica {
 
     private final ReplicaState state;
     private @Nullable Role role;
+    private boolean moveHasDeadline;
 
     /** The journal batch with its latest change, or -1. */
     long lastBatch = -1;
@@ -57,6 +58,15 @@ public final class Replica {
     /** Whether nothing has asked for it in the last few seconds. */
     boolean isCold(long nowMillis) {
         return nowMillis - usedAtMillis > COLD_MILLIS;
+    }
+
+    /** Whether the last job to drive it has a deadline. */
+    public boolean moveHasDeadline() {
+        return moveHasDeadline;
+    }
+
+    public void setMoveHasDeadline(boolean hasDeadline) {
+        moveHasDeadline = hasDeadline;
     }
 
     public StreamLog log() {

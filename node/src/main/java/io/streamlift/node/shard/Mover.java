@@ -37,10 +37,18 @@ public final class Mover {
     /** Once this many wait for a node that lags, later ones are left for the next pass, and make room for other nodes' streams. */
     private static final int MAX_BEHIND_LAGGARD = 256;
 
-    private record Task(WorkItem item, boolean urgent, long job, long order, Runnable done) {}
+    private record Task(WorkItem item, Job job, long order, Runnable done) {
+        boolean urgent() {
+            return job.kind() == Job.Kind.REPAIR;
+        }
+
+        boolean due() {
+            return job.millisLeft() > 0;
+        }
+    }
 
     /** The streams that wait for the same other nodes. Those that are left for the next pass still take their turn, which bounds a pass's pace. */
-    private record Route(NodeList nodes, boolean urgent, boolean leftForLater) {}
+    private record Route(NodeList nodes, boolean urgent, boolean due, boolean leftForLater) {}
 
     private record Open(Task task, long sinceMillis) {}
 
@@ -69,7 +77,7 @@ public final class Mover {
             if (job.kind() == Job.Kind.DROP) {
                 drop(item, one);
             } else {
-                enqueue(new Task(item, job.kind() == Job.Kind.REPAIR, job.id(), ahead ? 0 : ++taken, one), ahead);
+                enqueue(new Task(item, job, ahead ? 0 : ++taken, one), ahead);
             }
         }
     }
@@ -97,10 +105,14 @@ public final class Mover {
 
     private void enqueue(Task task, boolean ahead) {
         NodeList nodes = task.item().target().filter(node -> node != shard.self() && !task.urgent());
-        Route route = new Route(nodes, task.urgent(), false);
+        Route route = new Route(nodes, task.urgent(), task.due(), false);
         ArrayDeque<Task> same = queues.get(route);
-        if (!ahead && same != null && same.size() >= MAX_BEHIND_LAGGARD && shard.pacer.hasLaggard(nodes)) {
-            route = new Route(NodeList.EMPTY, false, true);
+        if (!ahead
+                && !task.due()
+                && same != null
+                && same.size() >= MAX_BEHIND_LAGGARD
+                && shard.pacer.hasLaggard(nodes)) {
+            route = new Route(NodeList.EMPTY, false, false, true);
         }
         ArrayDeque<Task> queue = queues.computeIfAbsent(route, _ -> new ArrayDeque<>());
         if (ahead) {
@@ -108,13 +120,16 @@ public final class Mover {
         } else {
             queue.addLast(task);
         }
-        waitingByJob.merge(task.job(), 1, Integer::sum);
+        waitingByJob.merge(task.job().id(), 1, Integer::sum);
         requestStart(route);
     }
 
     private void dequeued(Task task) {
-        Integer waiting = waitingByJob.merge(task.job(), -1, (count, less) -> count + less == 0 ? null : count + less);
-        Runnable ready = waiting == null || waiting < HUNGRY_BELOW ? hungry.remove(task.job()) : null;
+        Integer waiting =
+                waitingByJob.merge(task.job().id(), -1, (count, less) -> count + less == 0 ? null : count + less);
+        Runnable ready = waiting == null || waiting < HUNGRY_BELOW
+                ? hungry.remove(task.job().id())
+                : null;
         if (ready != null) {
             ready.run();
         }
@@ -152,7 +167,7 @@ public final class Mover {
         if (route.urgent()) {
             shard.pacer.admitUrgentStart(() -> startNext(route));
         } else {
-            shard.pacer.admitStart(route.nodes(), queue.element().order(), () -> startNext(route));
+            shard.pacer.admitStart(route.nodes(), route.due(), queue.element().order(), () -> startNext(route));
         }
     }
 
@@ -224,6 +239,7 @@ public final class Mover {
             return;
         }
         shard.cache.with(task.item().stream(), replica -> {
+            replica.setMoveHasDeadline(task.due());
             shard.replicas.learn(replica, record);
             leaders.attend(replica, false);
             if (!replica.record().isMoving()) {

@@ -82,12 +82,14 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         long factor = 0;
         List<String> onto = List.of();
         long cap = 0;
+        long finishInSeconds = 0;
         in.beginObject("the body");
         for (String field = in.nextField(); field != null; field = in.nextField()) {
             switch (field) {
                 case "prefix" -> prefix = in.string();
                 case "factor" -> factor = in.number(1, Limits.MAX_FACTOR);
                 case "onto" -> onto = in.isNull() ? onto : in.list(JsonInput::string);
+                case "finish_in_seconds" -> finishInSeconds = in.isNull() ? 0 : in.number(0, Integer.MAX_VALUE);
                 case "cap_bytes_per_second" -> cap = in.isNull() ? 0 : in.number(0, Long.MAX_VALUE);
                 default -> throw in.unknownField();
             }
@@ -97,7 +99,8 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         }
         return WaveSpec.of(Selection.ofPrefix(prefix), (int) factor)
                 .withOnto(onto)
-                .withCap(cap);
+                .withCap(cap)
+                .withFinishIn(finishInSeconds * 1_000);
     }
 
     private static Reply toReply(WaveStatus wave) {

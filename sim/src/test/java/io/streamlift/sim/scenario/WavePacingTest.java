@@ -21,9 +21,7 @@ class WavePacingTest {
     @Test
     void aLongStreamThatIsBeingWrittenGoesFirstWhateverItsName() {
         List<SimStream> others = streamsOnA("first/", 2_000);
-        SimStream giant = streamsOnA("last/", 1).getFirst();
-        String large = "x".repeat(500_000);
-        IntStream.range(0, 40).forEach(_ -> giant.appendAndAwaitAck(large));
+        SimStream giant = giant("last/", 20);
 
         cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 3).withCap(2 << 20));
         cluster.runUntil(giant::isMoving);
@@ -34,9 +32,7 @@ class WavePacingTest {
 
     @Test
     void aLongCopyIsNotThrownAwayForAStallOfHalfASecond() {
-        SimStream giant = streamsOnA("giant/", 1).getFirst();
-        String large = "x".repeat(500_000);
-        IntStream.range(0, 40).forEach(_ -> giant.appendAndAwaitAck(large));
+        SimStream giant = giant("giant/", 20);
         var traffic = new Traffic(cluster, giant, ofMillis(20));
         giant.moveTo("a", "b");
         cluster.runUntil(() -> count("moves_joint_total") > 0);
@@ -70,14 +66,113 @@ class WavePacingTest {
     @Test
     void aDeadlineIsKeptOnAStrainedNode() {
         streamsOnA("idle/", 4_000);
-        var _ = new Traffic(cluster, cluster.createStreamOn("a"), ofMillis(10));
-        cluster.runFor(ofSeconds(5));
-        cluster.node("a").disk().slowTo(ofMillis(15));
+        strainA();
 
         long wave = cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 3).withFinishIn(4_000));
         cluster.runFor(ofSeconds(4));
 
         assertThat(cluster.wave(wave).upgraded()).isGreaterThan(3_900);
+    }
+
+    @Test
+    void aLongStreamWrittenInLargeBatchesIsMoved() {
+        SimStream stream = giant("giant/", 20);
+        long wave = cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 3));
+        String half = "y".repeat(300_000);
+        for (int i = 0; i < 80 && !cluster.wave(wave).hasEnded(); i++) {
+            stream.appendAndAwaitAck(half, half);
+            cluster.runFor(ofMillis(500));
+        }
+        assertThat(cluster.wave(wave).hasEnded())
+                .as("joint %s aborted %s", count("moves_joint_total"), count("moves_aborted_total"))
+                .isTrue();
+    }
+
+    @Test
+    void aDeadlineIsKeptBesideAWaveWithNone() {
+        streamsOnA("idle/", 4_000);
+        streamsOnA("due/", 20);
+        strainA();
+        cluster.startWave(prefix("idle/"));
+        cluster.runFor(ofSeconds(1));
+        long wave = cluster.startWave(prefix("due/").withFinishIn(3_000));
+        cluster.runFor(ofSeconds(3));
+        assertThat(cluster.wave(wave).upgraded()).isEqualTo(20);
+    }
+
+    @Test
+    void withoutItsDeadlineTheStrainedWaveIsLate() {
+        streamsOnA("idle/", 4_000);
+        strainA();
+        long wave = cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 3));
+        cluster.runFor(ofSeconds(4));
+        assertThat(cluster.wave(wave).upgraded()).isLessThan(3_900);
+    }
+
+    @Test
+    void aDeadlineIsKeptForMiddlingStreams() {
+        String large = "x".repeat(500_000);
+        streamsOnA("mid/", 10).forEach(each -> IntStream.range(0, 16).forEach(_ -> each.appendAndAwaitAck(large)));
+        strainA();
+        long wave = cluster.startWave(prefix("mid/").withFinishIn(6_000));
+        cluster.runFor(ofSeconds(6));
+        assertThat(cluster.wave(wave).upgraded()).isEqualTo(10);
+    }
+
+    @Test
+    void aStalledTargetHoldsNoAppendOfALongStreamForTwoSeconds() {
+        SimStream giant = giant("giant/", 20);
+        var traffic = new Traffic(cluster, giant, ofMillis(20));
+        giant.moveTo("a", "b");
+        cluster.runUntil(() -> count("moves_joint_total") > 0);
+        cluster.node("b").disk().stall();
+        cluster.runFor(ofSeconds(4));
+        cluster.node("b").disk().recover();
+        traffic.finishWithNothingLost();
+        assertThat(traffic.slowest()).isLessThan(ofSeconds(2));
+    }
+
+    @Test
+    void aSmallWavesDeadlineDoesNotUnpaceAnotherWavesGiant() {
+        long alone = new WavePacingTest().giantBytesCopied(false);
+        assertThat(giantBytesCopied(true)).isLessThan(2 * alone);
+    }
+
+    private long giantBytesCopied(boolean beside) {
+        SimStream giant = giant("giant/", 80);
+        streamsOnA("due/", 20);
+        strainA();
+        cluster.startWave(prefix("giant/"));
+        cluster.runFor(ofSeconds(1));
+        long before = count("copied_bytes_total");
+        cluster.startWave(prefix("due/").withFinishIn(beside ? 2_000 : 0));
+        cluster.runFor(ofSeconds(2));
+        return count("copied_bytes_total") - before;
+    }
+
+    @Test
+    void aCapBeatsADeadline() {
+        SimStream giant = giant("giant/", 20);
+        cluster.startWave(prefix("giant/").withFinishIn(2_000).withCap(1 << 20));
+        cluster.runFor(ofSeconds(10));
+        assertThat(count("copied_bytes_total")).isBetween(1L, 11L << 20);
+    }
+
+    private static WaveSpec prefix(String prefix) {
+        return WaveSpec.of(new Selection(prefix, null, null, null), 3);
+    }
+
+    private SimStream giant(String prefix, int megabytes) {
+        SimStream giant = streamsOnA(prefix, 1).getFirst();
+        String large = "x".repeat(500_000);
+        IntStream.range(0, 2 * megabytes).forEach(_ -> giant.appendAndAwaitAck(large));
+        return giant;
+    }
+
+    private void strainA() {
+        var _ = new Traffic(cluster, cluster.createStreamOn("a"), ofMillis(10));
+        cluster.runFor(ofSeconds(5));
+        cluster.node("a").disk().slowTo(ofMillis(15));
     }
 
     private static WaveSpec onto(String prefix, String node) {
