@@ -191,6 +191,10 @@ class OverloadTest {
 
     @Test
     void streamsThatWaitForTheRegistryDoNotHoldUpALightLoad() {
+        requireALightLoadServedBesideCreations();
+    }
+
+    private void requireALightLoadServedBesideCreations() {
         cluster.node(1).script = request -> {
             if (((Request.Append) request).stream().equals(ScriptedCluster.STREAM)) {
                 return List.of(new Response.Appended(request.id(), 0, 1));
@@ -211,7 +215,7 @@ class OverloadTest {
     void streamsThatWaitForTheRegistryDoNotHoldUpALightLoadUnderTheLeastWindow() {
         cluster.node(1).grants(Response.Window.LEAST, false);
         defers = true;
-        streamsThatWaitForTheRegistryDoNotHoldUpALightLoad();
+        requireALightLoadServedBesideCreations();
     }
 
     @Test

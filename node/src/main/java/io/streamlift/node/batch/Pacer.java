@@ -164,7 +164,7 @@ public final class Pacer {
         cap.spend((double) bytes);
         if (copy.due()) {
             deadlineFloor.spend((double) bytes);
-            deadline.spent(copy.totalBytes() < Deadline.GIANT_BYTES ? bytes : 0);
+            deadline.spent(copy.totalBytes() < Deadline.GIANT_BYTES ? (double) bytes : 0);
         }
     }
 
@@ -284,7 +284,8 @@ public final class Pacer {
                 double rate = Math.min(
                         Math.max(Math.min(ownRate(), rateOf(lane)), grant.copy().due() ? deadlineRate : 0), capRate());
                 int bytes = (int) Math.min(
-                        grant.copy().leftBytes(), Math.clamp(rate * GRANT_SECONDS, LEAST_GRANT, LARGEST_GRANT));
+                        (double) grant.copy().leftBytes(),
+                        Math.clamp(rate * GRANT_SECONDS, LEAST_GRANT, LARGEST_GRANT));
                 charge(grant.copy(), bytes);
                 grant.step().accept(bytes);
                 return true;
