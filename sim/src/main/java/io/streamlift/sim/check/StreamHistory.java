@@ -210,6 +210,11 @@ public final class StreamHistory {
         checkedBelow = Math.min(checkedBelow, end);
     }
 
+    /** A recovered copy may differ from what clients saw from here on, even among events that are gone, and so may where its appends end. */
+    public void divergesFrom(long position) {
+        whole.lostFrom(position);
+    }
+
     public boolean isForgiven() {
         return checkedBelow != Long.MAX_VALUE;
     }

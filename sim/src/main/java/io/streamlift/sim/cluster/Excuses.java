@@ -160,7 +160,9 @@ final class Excuses {
         Autopsy copy = machine.disk().autopsy();
         Durability.requireWholeAppends(stream, machine.id(), copy);
         long firstKept = stream.history().keeping().firstRecorded();
-        long committed = Math.max(Math.min(certainEnd, copy.committedEnd(stream.name())), firstKept);
+        long agreedEnd = Math.min(certainEnd, copy.committedEnd(stream.name()));
+        long committed = Math.max(agreedEnd, firstKept);
+        stream.history().divergesFrom(agreedEnd);
         // A copy that does not reach what is kept is of no use, and is given up whole.
         long idsFrom = copy.end(stream.name()) < firstKept ? firstKept : Math.min(firstKept, copy.floor(stream.name()));
         stream.history().forgiveLossFrom(committed);

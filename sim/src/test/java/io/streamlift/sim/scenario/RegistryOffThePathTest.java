@@ -162,7 +162,7 @@ class RegistryOffThePathTest {
         var cluster = SimulatedCluster.of(1, "a");
         cluster.client().keepToTheLeastWindow();
         SimStream settled = cluster.createStreamOn("a");
-        cluster.registry().slowBy(ofMillis(1_000));
+        cluster.registry().slowBy(ofSeconds(1));
 
         for (int round = 0; round < 200; round++) {
             for (int number = 0; number < 12; number++) {
