@@ -14,8 +14,11 @@ public final class Pace {
     /** What is assumed of a node until it has been heard from, in bytes a second. */
     static final double FIRST = 8 << 20;
 
-    /** It ends every wave, however busy the node. All who send to the shard share it. */
-    static final double FLOOR = 2 << 20;
+    /** It ends every wave, however busy the node. */
+    static final double FLOOR = 4 << 20;
+
+    /** The floors of all who send to the shard come to no more than this. */
+    static final double SHARED_FLOOR = 16 << 20;
 
     private static final double LEAST = 64 << 10;
 
@@ -79,7 +82,7 @@ public final class Pace {
         double factor = StrictMath.exp(GAIN_PER_TICK * (1 - permille / (noisePermille + TOLERATED_PERMILLE)));
         // The rate never stays far ahead of what is used, or a cut would take many ticks to bite.
         double ceiling = Math.max(Math.max(FIRST, HEADROOM * usedRate), rate * (1 - DECAY_PER_TICK));
-        double floor = Math.max(LEAST, FLOOR / Math.max(1, senders));
+        double floor = Math.clamp(SHARED_FLOOR / Math.max(1, senders), LEAST, FLOOR);
         double before = rate;
         rate = Math.clamp(rate * (idle ? Math.max(1, factor) : factor), floor, ceiling);
         flooredTicks = Math.clamp(flooredTicks + (rate < 1.5 * FLOOR ? 1 : -1), 0, LASTING_TICKS);

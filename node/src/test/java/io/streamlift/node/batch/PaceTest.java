@@ -27,9 +27,7 @@ class PaceTest {
         DoubleUnaryOperator noise = _ -> 2 * Math.exp(0.8 * random.nextGaussian());
         run(60, false, noise);
 
-        assertThat(run(120, true, noise))
-                .filteredOn(rate -> rate < 4 * Pace.FLOOR)
-                .hasSizeLessThan(120);
+        assertThat(run(120, true, noise)).filteredOn(rate -> rate < 8 * MIB).hasSizeLessThan(120);
     }
 
     @Test
@@ -38,7 +36,7 @@ class PaceTest {
         DoubleUnaryOperator slower = _ -> 7 + 2 * random.nextDouble();
         run(40, true, slower);
 
-        assertThat(run(30, true, slower)).allMatch(rate -> rate > 4 * Pace.FLOOR);
+        assertThat(run(30, true, slower)).allMatch(rate -> rate > 8 * MIB);
     }
 
     @Test
@@ -59,7 +57,7 @@ class PaceTest {
             pace.tick(TICK_MILLIS, 0);
         }
 
-        assertThat(16 * pace.rate()).isCloseTo(Pace.FLOOR, withinPercentage(10));
+        assertThat(16 * pace.rate()).isCloseTo(Pace.SHARED_FLOOR, withinPercentage(10));
     }
 
     /** Returns the rate after each tick. {@code flushMillis} is given the rate of work. */

@@ -210,9 +210,11 @@ public final class StreamHistory {
         checkedBelow = Math.min(checkedBelow, end);
     }
 
-    /** A recovered copy may differ from what clients saw from here on, even among events that are gone, and so may where its appends end. */
+    /** A recovered copy may differ from what clients saw from here on, even among events that are gone. */
     public void divergesFrom(long position) {
         whole.lostFrom(position);
+        sequence.keySet().removeIf(each -> each >= position);
+        times.keySet().removeIf(each -> each >= position);
     }
 
     public boolean isForgiven() {
