@@ -52,7 +52,7 @@ class WavePacingTest {
         streamsOnA("to-c/", 1_500);
         cluster.node("b").disk().slowTo(ofMillis(200));
         var _ = new Traffic(cluster, cluster.createStreamOn("b"), ofMillis(20));
-        cluster.runUntil(() -> cluster.node("b").stats().get("fitness") == Fitness.SLOW.ordinal());
+        cluster.runUntil(() -> cluster.node("b").stats().getOrDefault("fitness", 0L) == Fitness.SLOW.ordinal());
 
         long held = cluster.startWave(onto("to-b/", "b"));
         long free = cluster.startWave(onto("to-c/", "c"));
