@@ -1,5 +1,7 @@
 # Pacing a wave
 
+These designs have been [replaced](pacing-by-grants.md).
+
 **Problem.** A wave must not be noticed by those who post, and must end. This entry is unfinished in the sense that matters: not all the targets
 are met. [docs/performance.md](../docs/performance.md) has the figures; here is how they came about.
 
