@@ -34,6 +34,7 @@ and it changed from minute to minute. Durations can be compared; the p99s hardly
 | The same, tolerating 6 | C | 78 | 16; 23; 40 | |
 | Tolerating 6 more than the noise at rest; full | D | 96 | 8.6; 19; 20 | `945ac35` |
 | Old, full | D | 111 | 22; 30; 16 | `d088b4f` |
+| As kept, with the floor raised again; full | D | 66 | 17; 27; 22 | `534ea63` |
 
 
 With the higher gain, budgets swung between 8 and 250 MiB/s. A capped disk gives no warning until spills and merges reach the cap, seconds after the copying that caused them. We kept the lower gain and the lower tolerance, since the p99 comes first.

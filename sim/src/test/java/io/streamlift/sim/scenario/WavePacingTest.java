@@ -139,7 +139,7 @@ class WavePacingTest {
     }
 
     private long giantBytesCopied(boolean beside) {
-        SimStream giant = giant("giant/", 80);
+        var _ = giant("giant/", 80);
         streamsOnA("due/", 20);
         strainA();
         cluster.startWave(prefix("giant/"));
@@ -152,7 +152,7 @@ class WavePacingTest {
 
     @Test
     void aCapBeatsADeadline() {
-        SimStream giant = giant("giant/", 20);
+        var _ = giant("giant/", 20);
         cluster.startWave(prefix("giant/").withFinishIn(2_000).withCap(1 << 20));
         cluster.runFor(ofSeconds(10));
         assertThat(count("copied_bytes_total")).isBetween(1L, 11L << 20);
