@@ -87,7 +87,22 @@ public final class Main {
         return root.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(110)
+                .setExecutionStrategy(Main::executeIfDecoded)
                 .setExecutionExceptionHandler(Main::explain);
+    }
+
+    /** The JVM puts U+FFFD in place of bytes that are not text in the locale, so that different names would become one. */
+    private static int executeIfDecoded(CommandLine.ParseResult parsed) {
+        List<String> arguments = parsed.originalArgs();
+        for (int i = 0; i < arguments.size(); i++) {
+            if (arguments.get(i).indexOf('\uFFFD') >= 0) {
+                throw new CommandLine.ParameterException(
+                        parsed.asCommandLineList().getLast(),
+                        "Argument " + (i + 1) + " is not valid " + System.getProperty("native.encoding")
+                                + " text, or holds U+FFFD. Use a UTF-8 locale, and give other bytes on standard input.");
+            }
+        }
+        return new CommandLine.RunLast().execute(parsed);
     }
 
     private static int explain(Exception failure, CommandLine command, CommandLine.ParseResult parsed) {

@@ -47,6 +47,7 @@ public final class AppendCommand implements Callable<Integer> {
 
     @Option(
             names = "--expect",
+            converter = PositionConverter.class,
             paramLabel = "POSITION",
             description = "Store only if the first event gets this position; 0 expects an empty stream.")
     long expected = StreamliftClient.ANY_POSITION;

@@ -24,7 +24,11 @@ public final class ReadCommand implements Runnable {
     @Parameters(paramLabel = "STREAM")
     String stream;
 
-    @Option(names = "--from", paramLabel = "POSITION", description = "Default: 0, or the end when reading backward.")
+    @Option(
+            names = "--from",
+            converter = PositionConverter.class,
+            paramLabel = "POSITION",
+            description = "Default: 0, or the end when reading backward.")
     @Nullable
     Long from;
 

@@ -34,7 +34,11 @@ final class RetentionCommands {
         @Parameters(paramLabel = "STREAM")
         String stream;
 
-        @Option(names = "--expect", paramLabel = "POSITION", description = "Only if this is its next position.")
+        @Option(
+                names = "--expect",
+                converter = PositionConverter.class,
+                paramLabel = "POSITION",
+                description = "Only if this is its next position.")
         long expected = StreamliftClient.ANY_POSITION;
 
         @Mixin

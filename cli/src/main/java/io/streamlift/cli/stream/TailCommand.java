@@ -22,7 +22,11 @@ public final class TailCommand implements Callable<Integer> {
     @Parameters(paramLabel = "STREAM")
     String stream;
 
-    @Option(names = "--from", paramLabel = "POSITION", description = "Begin in history. Default: only new events.")
+    @Option(
+            names = "--from",
+            converter = PositionConverter.class,
+            paramLabel = "POSITION",
+            description = "Begin in history. Default: only new events.")
     long from = StreamliftClient.END;
 
     @Option(names = "--limit", paramLabel = "N", description = "Stop after this many. Default: never.")
