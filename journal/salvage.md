@@ -15,5 +15,5 @@ The copy is kept under a tombstone of the lost epoch, so no new rule was needed:
 and any other drops it. `SalvageTest` runs it on real processes, for an old disk and for one with a damaged identity.
 The simulator salvages in about one seed in eight. The model does not include it.
 
-**Limits.** What follows a hole in a stream's history is left behind, since it could not keep its positions. Each part costs
+**Limits.** Each part costs
 one registry read and one flush, shared among 64 streams at a time; its speed on a large disk has not been measured.

@@ -62,3 +62,10 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A conflict was answered while its stream was still closed](answered-while-closed.md)
 - [With no UTF-8 locale, the command line altered names and text](arguments-altered-by-the-locale.md)
 - [`--expect -1` dropped the condition](expect-minus-one.md)
+- [A recovery took a damaged journal for a short one](recovery-stops-at-journal-damage.md)
+- [A recovery took a damaged state for no copy](recovery-takes-a-damaged-state-for-no-copy.md)
+- [A recovery gave up the intact events after a hole](recovery-gives-up-events-after-a-hole.md)
+- [A recovery chose a damaged survivor over a sound copy](recovery-chooses-a-damaged-survivor.md)
+- [Two recoveries at once, or one late part, cut the recovered stream](two-recoveries-at-once.md)
+- [A recovery onto a dead node deleted the last copy](recovery-onto-a-dead-node.md)
+- [An admin of one prefix could stop every node with one Restore](restore-with-a-negative-rank.md)

@@ -181,13 +181,27 @@ public final class StreamliftClient implements AutoCloseable {
                 }));
     }
 
+    /** Reads what the node of that id holds of a stream, for an operator's recovery. See {@link Request.ReadCopy}. */
+    public CompletableFuture<Response.CopyPart> readCopy(int node, StreamName stream, long from) {
+        return viewThat(view -> view.node(node) != null)
+                .thenCompose(view -> call(
+                        (core, timeout, to) -> core.readCopy(node, stream, from, timeout, to),
+                        answer -> Answers.expect(Response.CopyPart.class, answer)));
+    }
+
     /** Gives the node of that id part of a lost stream, for an operator's recovery. See {@link Request.Restore}. */
     public CompletableFuture<Response.Inspected> restore(
-            int node, StreamName stream, int epoch, byte[] rank, long firstPosition, EventBlock events) {
+            int node,
+            StreamName stream,
+            int epoch,
+            byte[] rank,
+            long copyStart,
+            long firstPosition,
+            EventBlock events) {
         return viewThat(view -> view.node(node) != null)
                 .thenCompose(view -> call(
                         (core, timeout, to) ->
-                                core.restore(node, stream, epoch, rank, firstPosition, events, timeout, to),
+                                core.restore(node, stream, epoch, rank, copyStart, firstPosition, events, timeout, to),
                         answer -> Answers.expect(Response.Inspected.class, answer)));
     }
 

@@ -74,6 +74,9 @@ public interface ShardStorage {
      */
     void verifyHistory(StreamName stream, long from, long toExclusive, LongConsumer intactEnd);
 
+    /** Gives the next position worth reading after one that is damaged, or {@link Long#MAX_VALUE} if there is none. */
+    void nextChunkBoundary(StreamName stream, long position, Consumer<Long> next);
+
     /**
      * Starts checking all shards' sealed data, slowly and for good; one shard calls this, once. Damaged history is
      * reported again and again, ever more seldom, until it is mended or deleted. A damaged state stops the node.

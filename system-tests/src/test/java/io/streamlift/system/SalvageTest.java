@@ -8,6 +8,7 @@ import io.streamlift.client.AppendResult;
 import io.streamlift.client.Events;
 import io.streamlift.local.LocalProcess;
 import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.StoredEvent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -148,11 +149,38 @@ class SalvageTest {
                     .succeeded();
 
             assertThat(cluster.readAll("events")).hasSize(1);
-            assertThat(cluster.readAll("positions")).isEmpty();
+            assertThat(cluster.blocking.read("positions", 0, 10))
+                    .map(StoredEvent::position)
+                    .containsExactly(2L);
             assertThat(cluster.blocking.append("events", 1, TestCluster.oneEvent()))
                     .isInstanceOf(AppendResult.Appended.class);
             assertThat(cluster.blocking.append("positions", 3, TestCluster.oneEvent()))
                     .isInstanceOf(AppendResult.Appended.class);
+        }
+    }
+
+    @Test
+    void damageInAJournalIsReportedAndWhatFollowsItIsKept() throws Exception {
+        try (TestCluster cluster = new TestCluster("salvage-journal", 1)) {
+            LocalProcess node = cluster.local.process("node-1");
+            cluster.appendToEach(List.of("last", "whole"));
+            cluster.blocking.append("last", List.of(Events.json("text", "\"secondsecond\"")));
+            cluster.appendToEach(List.of("whole"));
+            List<String> whole = contents(cluster, List.of("whole"));
+            node.kill();
+            Files.writeString(node.dataDir().resolve("node/identity"), "rot");
+            replaceInFiles(node.dataDir(), "secondsecond", "rottenrotten");
+            node.start();
+            eventually("both are lost", () -> cluster.status().lost() == 2);
+            String options = " --accept-data-loss --from-dir " + node.dataDir().resolve("set-aside-1");
+
+            // On a slow machine the event has been sealed too, and is then a hole before a known end.
+            cluster.cli("stream recover --all" + options).failedSaying("see --on-damage");
+            assertThat(cluster.blocking.append("last", TestCluster.oneEvent())).isInstanceOf(AppendResult.Lost.class);
+            cluster.cli("stream recover --all --on-damage keep_events" + options)
+                    .succeeded();
+
+            assertThat(contents(cluster, List.of("whole"))).hasSize(2).isEqualTo(whole);
         }
     }
 

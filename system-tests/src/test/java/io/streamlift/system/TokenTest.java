@@ -28,6 +28,7 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.tls.Tls;
 import java.net.Socket;
@@ -134,6 +135,10 @@ class TokenTest {
                     .contains(own)
                     .doesNotContain(foreign);
             assertThat(secured.status("GET /v1/waves/" + own, token)).isEqualTo(200);
+            StreamName inPrefix = StreamName.of("chat/1");
+            assertDenied(() -> BlockingClient.await(client.readCopy(1, inPrefix, 0)));
+            assertDenied(
+                    () -> BlockingClient.await(client.restore(1, inPrefix, 1, new byte[25], 0, 0, EventBlock.EMPTY)));
             for (AdminRequest request : List.of(
                     new AdminRequest.StartWave(UUID.randomUUID(), wave("chat")),
                     new AdminRequest.DryRun(wave(""), null),

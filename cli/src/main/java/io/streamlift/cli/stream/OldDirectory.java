@@ -1,6 +1,5 @@
 package io.streamlift.cli.stream;
 
-import io.streamlift.node.log.Point;
 import io.streamlift.node.log.RecoveryPlan;
 import io.streamlift.node.log.Salvage;
 import io.streamlift.protocol.stream.StreamName;
@@ -8,6 +7,7 @@ import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Identity;
 import io.streamlift.storage.disk.SetAsideDirectory;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 
@@ -25,13 +25,13 @@ final class OldDirectory implements AutoCloseable {
         }
         this.path = path;
         files = SetAsideDirectory.open(path);
-        salvage = new Salvage(files.states()::load, files::readHistory);
+        salvage = new Salvage(files.states()::load, files::readHistory, files::nextChunkBoundary);
         try {
             requireCluster(cluster, warnings);
-            String damage = files.replay(salvage::replay);
-            if (damage != null) {
-                warnings.accept("The journal in " + path + " is used only up to its damage: " + damage);
-            }
+            files.replay(salvage::replay, damage -> {
+                salvage.journalIsBroken();
+                warnings.accept("The journal in " + path + " has damage: " + damage + ".");
+            });
         } catch (RuntimeException e) {
             files.close();
             throw e;
@@ -42,16 +42,8 @@ final class OldDirectory implements AutoCloseable {
         return path;
     }
 
-    <T> RecoveryPlan.Copy<T> copyOf(StreamName stream, T holder) {
-        return salvage.copyOf(stream, holder);
-    }
-
-    /** Fails unless the copy can still be read as far as when the recovery was planned. */
-    void read(StreamName stream, Point intact, Salvage.Reader reader) {
-        if (!salvage.read(stream, Salvage.PART_BYTES, reader).equals(intact)) {
-            throw new IllegalStateException(
-                    "the copy of " + stream + " in " + path + " changed while it was read; run the command again");
-        }
+    <T> List<RecoveryPlan.Copy<T>> copiesOf(StreamName stream, T holder) {
+        return salvage.copiesOf(stream, holder, Salvage.PART_BYTES);
     }
 
     @Override

@@ -4,20 +4,20 @@ import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
 import io.streamlift.client.BlockingClient;
+import io.streamlift.client.Kept;
 import io.streamlift.client.StreamliftException;
-import io.streamlift.node.log.Point;
+import io.streamlift.node.log.LiveCopy;
 import io.streamlift.node.log.RecoveryPlan;
 import io.streamlift.node.log.RecoveryPlan.Copy;
-import io.streamlift.node.log.Salvage;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.StreamCondition;
 import io.streamlift.protocol.registry.StreamEntry;
-import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.server.inspect.ReplicaReport;
 import java.nio.file.Path;
@@ -28,6 +28,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -48,6 +50,8 @@ import picocli.CommandLine.Parameters;
 final class RecoverCommand implements Callable<Integer> {
     /** Recovered at once, so that they share flushes. */
     private static final int PAGE_STREAMS = 64;
+
+    private static final String BROKE_OFF = "this run broke off: ";
 
     @Parameters(paramLabel = "STREAM", arity = "0..1")
     @Nullable
@@ -76,8 +80,9 @@ final class RecoverCommand implements Callable<Integer> {
     @Option(
             names = "--on-damage",
             paramLabel = "CHOICE",
-            description = "If the best copy has a hole: KEEP_EVENTS keeps those before it, and uses the later positions"
-                    + " again; KEEP_POSITIONS keeps no event, and goes on at the end. Default: the stream stays lost.")
+            description = "If damage hides events that no other copy has: KEEP_EVENTS keeps those before the hole, and"
+                    + " uses the later positions again; KEEP_POSITIONS keeps those after it, and goes on at the end;"
+                    + " KEEP_LATEST does the same even if that end is not known. Default: the stream stays lost.")
     @Nullable
     OnDamage onDamage;
 
@@ -87,18 +92,20 @@ final class RecoverCommand implements Callable<Integer> {
     @Mixin
     Output output;
 
-    /** {@code node} is null if the stream cannot be recovered, and then the note says why. */
+    /** {@code node} is null if the stream stays lost, and then the note says why. It is recovered only once it serves. */
     record Recovery(
             String stream,
             boolean recovered,
             @Nullable String node,
             long end,
+            long events,
             String note,
             List<ReplicaReport> replicas) {}
 
     enum OnDamage {
         KEEP_EVENTS,
-        KEEP_POSITIONS
+        KEEP_POSITIONS,
+        KEEP_LATEST
     }
 
     /** Where a copy is. */
@@ -109,7 +116,6 @@ final class RecoverCommand implements Callable<Integer> {
     private record InDirectory(OldDirectory directory) implements Holder {}
 
     private final List<OldDirectory> directories = new ArrayList<>();
-    private volatile boolean allServe = true;
 
     @Override
     public Integer call() {
@@ -122,7 +128,7 @@ final class RecoverCommand implements Callable<Integer> {
                 directories.add(new OldDirectory(path, status.cluster(), output::warn));
             }
             boolean recovered = name == null ? recoverAll(session, status) : recoverOne(session, status, name);
-            return recovered && allServe ? 0 : 1;
+            return recovered ? 0 : 1;
         } finally {
             directories.forEach(OldDirectory::close);
         }
@@ -151,8 +157,7 @@ final class RecoverCommand implements Callable<Integer> {
                         RegistryReply.Streams.class);
                 List<CompletableFuture<Recovery>> begun = page.streams().stream()
                         .map(stream -> CompletableFuture.supplyAsync(() -> recover(session, status, stream), threads)
-                                .exceptionally(
-                                        failure -> failed(stream, String.valueOf(failure.getCause()), List.of())))
+                                .exceptionally(failure -> brokeOff(stream, failure)))
                         .toList();
                 for (CompletableFuture<Recovery> each : begun) {
                     Recovery recovery = each.join();
@@ -177,38 +182,58 @@ final class RecoverCommand implements Callable<Integer> {
                         replicas);
             }
         }
-        RecoveryPlan<Holder> plan = plan(stream, replicas);
-        if (plan.reusesPositions() && onDamage == null) {
-            return failed(
-                    stream,
-                    "it ended at " + plan.knownEnd()
-                            + (plan.end() < plan.knownEnd()
-                                    ? ", but its copies can be read only up to " + plan.end()
-                                    : ", but its best copy is damaged, and the next best may hold other events")
-                            + "; see --on-damage",
-                    replicas);
+        NodeList survivors = stream.record()
+                .nodes()
+                .filter(id -> ReplicaReport.infoOf(status, id).state() != NodeInfo.State.RETIRED);
+        RecoveryPlan<Holder> plan = plan(session, status, stream, survivors);
+        if (plan.isDamaged() && onDamage == null) {
+            return failed(stream, damageOf(plan) + "; see --on-damage", replicas);
+        }
+        if (plan.isEndHidden() && onDamage == OnDamage.KEEP_POSITIONS) {
+            return failed(stream, damageOf(plan) + "; only --on-damage keep_events or keep_latest can go on", replicas);
         }
         boolean keepsEvents = onDamage == OnDamage.KEEP_EVENTS && plan.keepsEvents();
-        return carryOut(session, status, stream, keepsEvents ? plan : plan.keepingPositions(), replicas);
+        return carryOut(session, status, stream, keepsEvents ? plan : plan.keepingPositions(), survivors, replicas);
     }
 
-    private RecoveryPlan<Holder> plan(StreamEntry stream, List<ReplicaReport> replicas) {
+    /** Reads all that those nodes and the directories hold of the stream. */
+    private RecoveryPlan<Holder> plan(Session session, ClusterStatus status, StreamEntry stream, NodeList survivors) {
         List<Copy<Holder>> copies = new ArrayList<>();
-        for (ReplicaReport replica : replicas) {
-            if (replica.rank() != null && replica.epoch() != null) {
-                copies.add(Copy.live(new OnNode(replica.node()), replica.epoch(), replica.rank()));
+        survivors.stream()
+                .forEach(id -> copies.add(LiveCopy.examine(
+                        new OnNode(ReplicaReport.infoOf(status, id).name()),
+                        id,
+                        from -> BlockingClient.await(session.client().readCopy(id, stream.stream(), from)))));
+        for (OldDirectory directory : directories) {
+            copies.addAll(directory.copiesOf(stream.stream(), new InDirectory(directory)));
+        }
+        RecoveryPlan<Holder> plan = RecoveryPlan.of(stream.record(), copies);
+        for (Copy<Holder> copy : copies) {
+            String about = "The copy of " + stream.stream() + " " + where(copy.holder());
+            if (plan.abandoned().contains(copy)) {
+                output.warn(about + " is not used: it holds a history that an earlier recovery gave up.");
+            } else if (copy.hidden() == RecoveryPlan.Hidden.STATE
+                    || !copy.intact().equals(copy.last())) {
+                output.warn(about + " is damaged.");
             }
         }
-        directories.stream()
-                .map(directory -> directory.<Holder>copyOf(stream.stream(), new InDirectory(directory)))
-                .filter(copy -> !copy.last().equals(Point.START))
-                .forEach(copies::add);
-        RecoveryPlan<Holder> plan = RecoveryPlan.of(stream.record(), copies);
-        for (Copy<Holder> copy : plan.abandoned()) {
-            output.warn("The copy of " + stream.stream() + " " + where(copy.holder())
-                    + " is not used: it holds a history that an earlier recovery gave up.");
-        }
         return plan;
+    }
+
+    private static String damageOf(RecoveryPlan<Holder> plan) {
+        List<String> facts = new ArrayList<>();
+        if (plan.isEndHidden()) {
+            facts.add("damage hides whether it went on beyond position " + plan.knownEnd());
+        }
+        if (plan.skipsDamage() || plan.reusesPositions()) {
+            facts.add("it had reached " + plan.knownEnd() + ", but damage leaves " + keptBy(plan)
+                    + " with keep_events, and " + keptBy(plan.keepingPositions()) + " with keep_positions");
+        }
+        return String.join("; ", facts);
+    }
+
+    private static String keptBy(RecoveryPlan<Holder> plan) {
+        return plan.keepsEvents() ? "events " + plan.firstPosition() + " to " + (plan.end() - 1) : "no event";
     }
 
     private Recovery carryOut(
@@ -216,38 +241,41 @@ final class RecoverCommand implements Callable<Integer> {
             ClusterStatus status,
             StreamEntry stream,
             RecoveryPlan<Holder> plan,
+            NodeList survivors,
             List<ReplicaReport> replicas) {
-        Holder holder = plan.best() == null ? null : plan.best().holder();
-        String node;
-        if (holder instanceof OnNode(String survivor)) {
-            node = survivor;
-        } else if (holder == null && emptyOn == null) {
+        Copy<Holder> best = plan.best();
+        Copy<Holder> survivor = plan.survivor();
+        AdminRequest.Recover request;
+        if (survivor != null && survivor.holder() instanceof OnNode(String node)) {
+            request = plan.request(stream.stream(), node);
+        } else if (best == null && emptyOn == null) {
             return failed(stream, "no copy survives; see --from-dir and --empty-on", replicas);
         } else {
-            NodeInfo heir = holder == null ? upNode(status, emptyOn) : heirOf(status, stream);
+            NodeInfo heir = best == null ? upNode(status, emptyOn) : heirOf(status, stream, survivors);
             if (heir == null) {
                 return failed(
                         stream,
-                        holder == null
+                        best == null
                                 ? emptyOn + " is not up"
-                                : "no node is up that could take the copy " + where(holder),
+                                : "no other node is up that could take the copy " + where(best.holder()) + "; add one",
                         replicas);
             }
-            node = heir.name();
-            if (accepted) {
-                restore(session, stream, plan, heir);
-            }
+            int boot = accepted ? restore(session, stream, plan, heir) : 0;
+            request = plan.request(stream.stream(), heir.name(), heir.id(), boot);
         }
         List<String> notes = new ArrayList<>();
+        boolean serves = false;
         if (accepted) {
-            session.ask(plan.request(stream.stream(), node), RegistryReply.Records.class);
-            awaitLeader(session, stream).ifPresent(reason -> {
-                notes.add(reason);
-                allServe = false;
-            });
+            session.ask(request, RegistryReply.Records.class);
+            Optional<String> obstacle = awaitLeader(session, stream, plan);
+            obstacle.ifPresent(notes::add);
+            serves = obstacle.isEmpty();
         }
-        if (holder instanceof InDirectory(OldDirectory directory)) {
-            notes.add("from " + directory.path());
+        if (survivor == null && best != null) {
+            Stream.concat(plan.shares().stream().map(RecoveryPlan.Share::copy), Stream.of(best))
+                    .map(copy -> "from " + nameOf(copy.holder()))
+                    .distinct()
+                    .forEach(notes::add);
         }
         if (plan.firstPosition() > 0) {
             notes.add("those before position " + plan.firstPosition() + " are gone");
@@ -258,17 +286,30 @@ final class RecoverCommand implements Callable<Integer> {
                             ? "without the " + (plan.knownEnd() - plan.end()) + " from the damage on"
                             : "its best copy is damaged, so its last events may not be those that were acknowledged");
         }
-        return new Recovery(stream.stream().toString(), accepted, node, plan.end(), String.join("; ", notes), replicas);
+        if (plan.isEndHidden()) {
+            notes.add("damage may hide later events, whose positions are used again");
+        }
+        return new Recovery(
+                stream.stream().toString(),
+                serves,
+                request.node(),
+                plan.end(),
+                plan.end() - plan.firstPosition(),
+                String.join("; ", notes),
+                replicas);
     }
 
     /**
      * Has the new owner elect itself, which writes the recovery to its log. Until then a stream that kept no event leaves
-     * nothing on that disk for a second recovery to find. Returns the reason if the stream does not serve.
+     * nothing on that disk for a second recovery to find. Returns the reason if the stream does not serve as planned.
      */
-    private static Optional<String> awaitLeader(Session session, StreamEntry stream) {
+    private static Optional<String> awaitLeader(Session session, StreamEntry stream, RecoveryPlan<Holder> plan) {
         try {
-            BlockingClient.await(
+            Kept kept = BlockingClient.await(
                     session.client().retention(stream.stream().toString()).get());
+            if (kept.nextPosition() < plan.end()) {
+                return Optional.of("it ends at " + kept.nextPosition() + " instead, so keep its old copies");
+            }
         } catch (StreamliftException e) {
             if (e.code() != ErrorCode.DELETED && e.code() != ErrorCode.NO_SUCH_STREAM) {
                 return Optional.of("it does not serve yet, so keep its old copies: " + e.getMessage());
@@ -277,22 +318,25 @@ final class RecoverCommand implements Callable<Integer> {
         return Optional.empty();
     }
 
-    /** Gives the heir the events to keep. If there are none, it must still drop what an earlier attempt left there. */
-    private static void restore(Session session, StreamEntry stream, RecoveryPlan<Holder> plan, NodeInfo heir) {
-        Salvage.Reader send = (first, events) -> BlockingClient.await(session.client()
-                .restore(heir.id(), stream.stream(), stream.record().epoch(), plan.rank(), first, events));
-        if (plan.keepsEvents() && plan.best() != null && plan.best().holder() instanceof InDirectory from) {
-            from.directory().read(stream.stream(), plan.best().intact(), send);
-        } else {
-            send.take(0, EventBlock.EMPTY);
-        }
+    /** Gives the heir the events to keep, in place of what an earlier attempt left there. Returns the boot that has all. */
+    private static int restore(Session session, StreamEntry stream, RecoveryPlan<Holder> plan, NodeInfo heir) {
+        AtomicInteger boot = new AtomicInteger();
+        int epoch = stream.record().epoch();
+        plan.read((first, events) -> boot.set(BlockingClient.await(session.client()
+                        .restore(heir.id(), stream.stream(), epoch, plan.rank(), plan.start(), first, events))
+                .boot()));
+        return boot.get();
+    }
+
+    private static String nameOf(Holder holder) {
+        return switch (holder) {
+            case OnNode(String node) -> node;
+            case InDirectory(OldDirectory directory) -> directory.path().toString();
+        };
     }
 
     private static String where(Holder holder) {
-        return switch (holder) {
-            case OnNode(String node) -> "on " + node;
-            case InDirectory(OldDirectory directory) -> "in " + directory.path();
-        };
+        return (holder instanceof OnNode ? "on " : "in ") + nameOf(holder);
     }
 
     private static @Nullable NodeInfo upNode(ClusterStatus status, @Nullable String name) {
@@ -303,13 +347,15 @@ final class RecoverCommand implements Callable<Integer> {
                 .orElse(null);
     }
 
-    /** The machine that had the stream if possible, under its new id, since clients look there. */
-    private static @Nullable NodeInfo heirOf(ClusterStatus status, StreamEntry stream) {
+    /**
+     * The machine that had the stream if possible, under its new id, since clients look there. Never a survivor, since
+     * the heir drops what it holds.
+     */
+    private static @Nullable NodeInfo heirOf(ClusterStatus status, StreamEntry stream, NodeList survivors) {
         List<NodeInfo> able = status.nodes().stream()
                 .filter(node -> !node.draining())
                 .map(ClusterStatus.NodeStatus::info)
-                .filter(node ->
-                        node.state() == NodeInfo.State.UP && !stream.record().lists(node.id()))
+                .filter(node -> node.state() == NodeInfo.State.UP && !survivors.contains(node.id()))
                 .toList();
         List<String> former = ReplicaReport.names(status, stream.record().quorum());
         return able.isEmpty()
@@ -320,17 +366,26 @@ final class RecoverCommand implements Callable<Integer> {
                         .orElse(able.get(stream.stream().slot() % able.size()));
     }
 
-    private static Recovery failed(StreamEntry stream, String reason, List<ReplicaReport> replicas) {
-        return new Recovery(stream.stream().toString(), false, null, 0, reason, replicas);
+    /** The registry may have taken this recovery after all, or that of another run. */
+    private static Recovery brokeOff(StreamEntry stream, Throwable failure) {
+        String reason = String.valueOf(failure.getCause());
+        return new Recovery(stream.stream().toString(), false, null, 0, 0, BROKE_OFF + reason, List.of());
     }
 
-    private static String line(Recovery recovery) {
+    private static Recovery failed(StreamEntry stream, String reason, List<ReplicaReport> replicas) {
+        return new Recovery(stream.stream().toString(), false, null, 0, 0, reason, replicas);
+    }
+
+    private String line(Recovery recovery) {
         if (recovery.node() == null) {
-            return recovery.stream() + " stays lost: " + recovery.note();
+            return recovery.stream()
+                    + (recovery.note().startsWith(BROKE_OFF) ? " may still be lost: " : " stays lost: ")
+                    + recovery.note();
         }
-        return recovery.stream()
-                + (recovery.recovered() ? " is recovered" : " would, with --accept-data-loss, be recovered") + " on "
-                + recovery.node() + " with " + recovery.end() + " events"
+        String unserved =
+                accepted ? " is no longer lost, but has yet to serve" : " would, with --accept-data-loss, be recovered";
+        return recovery.stream() + (recovery.recovered() ? " is recovered" : unserved) + " on " + recovery.node()
+                + " with " + recovery.events() + " events"
                 + (recovery.note().isEmpty() ? "" : " (" + recovery.note() + ")");
     }
 }

@@ -95,19 +95,26 @@ public final class ClientCore {
         dispatcher.dispatch(new NodeCall(node, id -> new Request.Inspect(id, stream), deadline(timeoutMillis), to));
     }
 
+    /** Answers that node's {@code CopyPart}, or {@code Failure}. */
+    public void readCopy(int node, StreamName stream, long from, long timeoutMillis, Consumer<Response> to) {
+        dispatcher.dispatch(
+                new NodeCall(node, id -> new Request.ReadCopy(id, stream, from), deadline(timeoutMillis), to));
+    }
+
     /** Answers that node's {@code Inspected}, or {@code Failure}. See {@link Request.Restore}. */
     public void restore(
             int node,
             StreamName stream,
             int epoch,
             byte[] rank,
+            long copyStart,
             long firstPosition,
             EventBlock events,
             long timeoutMillis,
             Consumer<Response> to) {
         dispatcher.dispatch(new NodeCall(
                 node,
-                id -> new Request.Restore(id, stream, epoch, rank, firstPosition, events),
+                id -> new Request.Restore(id, stream, epoch, rank, copyStart, firstPosition, events),
                 deadline(timeoutMillis),
                 to));
     }

@@ -105,6 +105,8 @@ final class Salvage {
         }
         Set<Integer> living = stage.operator.nodes().stream().map(NodeInfo::id).collect(Collectors.toSet());
         List<String> command = new ArrayList<>(List.of("stream", "recover", "--all", "--accept-data-loss"));
+        // Of a damaged disk, the operator takes what can be read. That excuses no loss where a sound copy is on offer.
+        command.addAll(List.of("--on-damage", "keep_events"));
         copies.forEach(copy -> command.addAll(List.of("--from-dir", copy.toString())));
         stage.say("recover " + lost.size() + " lost streams, with " + copies.size() + " directories to look in");
         long start = stage.recorder.now();
@@ -115,8 +117,7 @@ final class Salvage {
             if (quorum != null) {
                 // Each acknowledged event is on a majority, and so on at least one of any half of the quorum.
                 boolean whole = 2 * quorum.count(id -> living.contains(id) || sound.contains(id)) >= quorum.size();
-                long length =
-                        result.get("recovered").asBoolean() ? result.get("end").asLong() : Entry.NOWHERE;
+                long length = result.hasNonNull("node") ? result.get("end").asLong() : Entry.NOWHERE;
                 List<Integer> ids = quorum.stream().boxed().toList();
                 String note = result.get("note").asString();
                 stage.recorder.add(new Entry.Recovery(stream, start, stage.recorder.now(), ids, whole, length, note));

@@ -1,5 +1,6 @@
 package io.streamlift.node.log;
 
+import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 
@@ -19,7 +20,12 @@ public record Point(Ballot ballot, long position) implements Comparable<Point> {
     /** The point whose {@link #rank} that is. */
     public static Point ofRank(byte[] rank) {
         WireReader in = new WireReader(rank);
-        return new Point(new Ballot(in.fixed32(), in.bool(), in.fixed32(), in.fixed32(), in.fixed32()), in.fixed64());
+        Ballot ballot = new Ballot(in.fixed32(), in.bool(), in.fixed32(), in.fixed32(), in.fixed32());
+        long position = in.fixed64();
+        if ((ballot.epoch() | ballot.term() | ballot.node() | ballot.boot()) < 0 || position < 0) {
+            throw new MalformedException("a rank with a negative number");
+        }
+        return new Point(ballot, position);
     }
 
     public void write(WireWriter out, Ballot previous) {

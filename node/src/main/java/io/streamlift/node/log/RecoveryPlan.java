@@ -3,9 +3,12 @@ package io.streamlift.node.log;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,83 +16,374 @@ import org.jspecify.annotations.Nullable;
  * simulator both use it.
  *
  * <p>Copies rank as in an election, by the ballot of the last entry and then by length. A longer log of a lower ballot
- * has only a deposed leader's tail to add, which was never acknowledged.
+ * has only a deposed leader's tail to add, which was never acknowledged. A hole in one copy is filled from any other
+ * that is known to have the same events there: one that ends in the same ballot, or has them as committed.
  *
- * @param best the copy to go on with, or null if there is none
- * @param firstPosition the events below it are gone, by the record or by any copy
- * @param knownEnd where the stream is known to have ended. It is beyond {@link #end} only if a copy is damaged
- * @param reusesPositions whether events that a copy knows of cannot be read, so that their positions may go to others:
- *     to new events, or to the tail of a deposed leader that a worse copy holds
- * @param abandoned the copies that are left out because they are from before an earlier forced recovery
  * @param <T> what holds a copy
  */
-public record RecoveryPlan<T>(
-        StreamRecord record,
-        @Nullable Copy<T> best,
-        long firstPosition,
-        long knownEnd,
-        boolean reusesPositions,
-        List<Copy<T>> abandoned) {
+public final class RecoveryPlan<T> {
+    /** Reads one copy. */
+    public interface Source {
+        /**
+         * The events from a position on, up to the end of an append. If that position cannot be read, a run with no
+         * events at the next one that is worth trying.
+         */
+        Run read(long from);
+
+        /** Reads all of a log that ends at that point, and says which parts could be read. */
+        default List<Stretch> stretches(long floor, Point last) {
+            List<Stretch> readable = new ArrayList<>();
+            for (long position = floor; position < last.position(); ) {
+                Run run = read(position);
+                if (run.events().count() > 0) {
+                    boolean continues =
+                            !readable.isEmpty() && readable.getLast().end.position() == position;
+                    long from = continues ? readable.removeLast().from : position;
+                    readable.add(new Stretch(from, run.endPosition() < last.position() ? run.end() : last));
+                }
+                position = Math.max(position + 1, run.endPosition());
+            }
+            return readable;
+        }
+    }
+
+    /** Consecutive events that can be read. */
+    public record Stretch(long from, Point end) {
+        boolean holds(long position) {
+            return from <= position && position < end.position();
+        }
+    }
+
+    /** What damage hides of a copy, besides holes in its history. Either way it may have had later events. */
+    public enum Hidden {
+        NOTHING,
+        /** Part of the journal is broken, and nothing after that shows that the stream had no change there. */
+        LAST_CHANGES,
+        /** The sealed state is damaged. It held the end of the log, and the record. */
+        STATE
+    }
+
     /**
      * What one node or one directory holds of the stream.
      *
      * @param epoch that of the record which it is stored with
      * @param floor it has let go of the events below this
-     * @param intact the point up to which it can be read: {@code last}, unless its history is damaged
+     * @param readable all from the floor to {@code last}, unless it is damaged
      */
-    public record Copy<T>(T holder, int epoch, long floor, Point last, Point intact) {
-        /** A running node's copy, which needs no reading. */
-        public static <T> Copy<T> live(T holder, int epoch, byte[] rank) {
-            Point last = Point.ofRank(rank);
-            return new Copy<>(holder, epoch, 0, last, last);
+    public record Copy<T>(
+            T holder,
+            int epoch,
+            long floor,
+            Point last,
+            Point committed,
+            List<Stretch> readable,
+            Hidden hidden,
+            Source source) {
+        /** The point up to which it has no hole, or the start if no event precedes its first hole. */
+        public Point intact() {
+            if (floor >= last.position()) {
+                return last;
+            }
+            return readable.isEmpty() || readable.getFirst().from > floor ? Point.START : readable.getFirst().end;
+        }
+
+        public boolean isLive() {
+            return source instanceof LiveCopy;
+        }
+
+        public <U> Copy<U> heldBy(U other) {
+            return new Copy<>(other, epoch, floor, last, committed, readable, hidden, source);
+        }
+
+        private List<Stretch> readableUpTo(Point point) {
+            return readable.stream()
+                    .filter(stretch -> stretch.from < point.position())
+                    .map(stretch ->
+                            stretch.end.position() < point.position() ? stretch : new Stretch(stretch.from, point))
+                    .toList();
         }
     }
 
-    /** Of copies that rank the same, the first is chosen, so those of running nodes should come first. */
-    public static <T> RecoveryPlan<T> of(StreamRecord record, List<Copy<T>> copies) {
-        List<Copy<T>> abandoned = new ArrayList<>();
-        Copy<T> best = null;
-        Point last = Point.START;
+    /** The events that one copy supplies. */
+    public record Share<T>(Copy<T> copy, Stretch stretch) {}
+
+    private final StreamRecord record;
+    private final List<Copy<T>> copies;
+    private final List<Copy<T>> abandoned;
+    private final @Nullable Copy<T> top;
+
+    /** The events below it are gone, by the record or by any copy. */
+    private final long firstKept;
+
+    private final boolean endHidden;
+    private final long firstPosition;
+
+    /** Consecutive, and empty if no event is kept. The first may begin with events that are gone, for their ids. */
+    private final List<Share<T>> shares;
+
+    private RecoveryPlan(StreamRecord record, List<Copy<T>> offered) {
+        this.record = record;
+        copies = new ArrayList<>();
+        abandoned = new ArrayList<>();
+        Copy<T> highest = null;
         long floor = 0;
-        for (Copy<T> copy : copies) {
-            // Every copy that cannot be read at all would pass for the empty one that a recovery may have chosen.
-            Point identity = copy.intact.equals(Point.START) ? copy.last : copy.intact;
-            if (copy.last.equals(Point.START) || record.recovery().continues(copy.epoch, identity.rank())) {
-                best = best == null || copy.intact.isAfter(best.intact) ? copy : best;
-                last = last.max(copy.last);
+        for (Copy<T> each : offered) {
+            Copy<T> copy = sinceLastRecovery(each);
+            if (copy == null) {
+                abandoned.add(each);
+            } else if (copy.isLive() || !copy.last.equals(Point.START)) {
+                copies.add(copy);
+                highest = highest == null || copy.last.isAfter(highest.last) ? copy : highest;
                 floor = Math.max(floor, copy.floor);
-            } else {
-                abandoned.add(copy);
             }
         }
-        long first = Math.max(floor, record.retention().firstKept(last.position()));
-        boolean hidden = best != null && last.isAfter(best.intact) && last.position() > first;
-        return new RecoveryPlan<>(record, best, first, Math.max(first, last.position()), hidden, abandoned);
+        top = highest;
+        Point last = last();
+        firstKept = Math.max(floor, record.retention().firstKept(last.position()));
+        endHidden = !record.retention().deleted()
+                && offered.stream()
+                        .anyMatch(copy -> copy.hidden == Hidden.STATE
+                                || (copy.hidden == Hidden.LAST_CHANGES
+                                        && !abandoned.contains(copy)
+                                        && !last.isAfter(copy.last)));
+        shares = last.position() > firstKept ? earliestRun() : List.of();
+        firstPosition = shares.isEmpty() ? firstKept : Math.max(firstKept, start());
+    }
+
+    private RecoveryPlan(RecoveryPlan<T> plan, List<Share<T>> shares, long firstPosition) {
+        record = plan.record;
+        copies = plan.copies;
+        abandoned = plan.abandoned;
+        top = plan.top;
+        firstKept = plan.firstKept;
+        endHidden = plan.endHidden;
+        this.shares = shares;
+        this.firstPosition = firstPosition;
+    }
+
+    /**
+     * The plan that keeps the earliest events that can be read, up to the first hole after them that no copy fills. Of
+     * copies that are as good, the first is chosen, so those of running nodes should come first.
+     */
+    public static <T> RecoveryPlan<T> of(StreamRecord record, List<Copy<T>> copies) {
+        return new RecoveryPlan<>(record, copies);
+    }
+
+    /** The plan that uses no known position again. A stream has no gaps, so it keeps only what follows the last hole. */
+    public RecoveryPlan<T> keepingPositions() {
+        if (top == null || !reusesPositions()) {
+            return this;
+        }
+        List<List<Share<T>>> runs = runsAlong(top);
+        return runs.isEmpty() || !endOf(runs.getLast()).equals(top.last)
+                ? new RecoveryPlan<>(this, List.of(), knownEnd())
+                : new RecoveryPlan<>(this, runs.getLast(), Math.max(firstKept, startOf(runs.getLast())));
+    }
+
+    /** The copy that the stream's last events come from, or null if there is none. */
+    public @Nullable Copy<T> best() {
+        return shares.isEmpty() ? top : shares.getLast().copy;
+    }
+
+    /** The running node's copy that can go on as it is. If there is none, a node outside the record must be given one. */
+    public @Nullable Copy<T> survivor() {
+        Copy<T> best = best();
+        return best != null && best.isLive() && shares.size() <= 1 && best.last.equals(endPoint()) ? best : null;
+    }
+
+    public List<Share<T>> shares() {
+        return shares;
+    }
+
+    /** The copies that are left out because they are from before an earlier forced recovery. */
+    public List<Copy<T>> abandoned() {
+        return abandoned;
+    }
+
+    /** The events below it are recorded as gone. */
+    public long firstPosition() {
+        return firstPosition;
     }
 
     /** The position that the next event will get. */
     public long end() {
-        return Math.max(firstPosition, best == null ? 0 : best.intact.position());
+        return Math.max(firstPosition, endPoint().position());
+    }
+
+    /** Where the stream is known to have ended. It is beyond {@link #end} only if a copy is damaged. */
+    public long knownEnd() {
+        return Math.max(firstKept, last().position());
     }
 
     public boolean keepsEvents() {
-        return end() > firstPosition;
+        return !shares.isEmpty();
     }
 
-    /** The plan that uses no known position again. A stream has no gaps, so it gives up the events before a hole too. */
-    public RecoveryPlan<T> keepingPositions() {
-        long next = Math.max(knownEnd, end());
-        return reusesPositions ? new RecoveryPlan<>(record, best, next, next, false, abandoned) : this;
+    /**
+     * Whether events that a copy knows of cannot be read, so that their positions may go to others: to new events, or to
+     * the tail of a deposed leader that a worse copy holds.
+     */
+    public boolean reusesPositions() {
+        return last().position() > firstPosition && !endPoint().equals(last());
+    }
+
+    /** Whether it gives up the stream's first events, because they are damaged or lie before a hole. */
+    public boolean skipsDamage() {
+        return firstPosition > firstKept;
+    }
+
+    /** Whether damage may hide events beyond {@link #knownEnd}, whose positions any plan would use again. */
+    public boolean isEndHidden() {
+        return endHidden;
+    }
+
+    /** Whether damage makes it lose something, so that the operator must be asked. */
+    public boolean isDamaged() {
+        return endHidden || skipsDamage() || reusesPositions();
     }
 
     /** The rank of the copy that the stream goes on with. */
     public byte[] rank() {
-        return (best == null ? Point.START : best.intact).rank();
+        return endPoint().rank();
     }
 
-    /** The registry's part, once that node has the copy. */
+    /** Where the copy that {@link #read} gives begins. */
+    public long start() {
+        return shares.isEmpty() ? endPoint().position() : startOf(shares);
+    }
+
+    /** Gives the events to keep, in consecutive parts, and last a part with none. Fails if one cannot be read any more. */
+    public void read(Salvage.Reader reader) {
+        for (Share<T> share : shares) {
+            long end = share.stretch.end.position();
+            for (long position = share.stretch.from; position < end; ) {
+                Run run = share.copy.source.read(position);
+                if (run.events().count() == 0) {
+                    throw new IllegalStateException("a copy changed while it was read; run the command again");
+                }
+                reader.take(position, run.between(position, end));
+                position = run.endPosition();
+            }
+        }
+        reader.take(endPoint().position(), EventBlock.EMPTY);
+    }
+
+    /** The registry's part of a recovery onto the {@link #survivor}, which has that name. */
     public AdminRequest.Recover request(StreamName stream, String node) {
+        Copy<T> survivor = survivor();
+        return survivor != null && survivor.source instanceof LiveCopy live
+                ? request(stream, node, live.node(), live.boot())
+                : request(stream, node, 0, 0);
+    }
+
+    /** The registry's part, once the node with that name and id has been given the whole copy in that boot. */
+    public AdminRequest.Recover request(StreamName stream, String node, int nodeId, int boot) {
         return new AdminRequest.Recover(
-                stream, record.epoch(), node, ForcedRecovery.fingerprint(rank()), firstPosition);
+                stream, record.epoch(), node, ForcedRecovery.fingerprint(rank()), firstPosition, nodeId, boot);
+    }
+
+    private Point last() {
+        return top == null ? Point.START : top.last;
+    }
+
+    private Point endPoint() {
+        if (shares.isEmpty()) {
+            return last().position() <= firstPosition ? last() : Point.START;
+        }
+        return endOf(shares);
+    }
+
+    /** As much of the copy as the last forced recovery went on with, or null if that went on with another. */
+    private @Nullable Copy<T> sinceLastRecovery(Copy<T> copy) {
+        if (copy.last.equals(Point.START) || record.recovery().continues(copy.epoch, copy.last.rank())) {
+            return copy;
+        }
+        return Stream.concat(copy.readable.stream().map(Stretch::end), Stream.of(copy.committed))
+                .filter(point -> point.position() > 0 && record.recovery().continues(copy.epoch, point.rank()))
+                .findFirst()
+                .map(chosen -> new Copy<>(
+                        copy.holder,
+                        copy.epoch,
+                        copy.floor,
+                        copy.last,
+                        copy.committed.min(chosen),
+                        copy.readableUpTo(chosen),
+                        copy.hidden,
+                        copy.source))
+                .orElse(null);
+    }
+
+    /** The best log if it has no hole. Otherwise a worse one may reach further before its first. */
+    private List<Share<T>> earliestRun() {
+        return copies.stream()
+                .flatMap(copy -> runsAlong(copy).stream().limit(1))
+                .min(Comparator.<List<Share<T>>>comparingLong(run -> Math.max(firstKept, startOf(run)))
+                        .thenComparing(RecoveryPlan::endOf, Comparator.reverseOrder())
+                        .thenComparingInt(List::size))
+                .orElse(List.of());
+    }
+
+    /** The gap-free runs, in rising order, that all copies together have of what is kept of one log. */
+    private List<List<Share<T>>> runsAlong(Copy<T> log) {
+        List<Share<T>> offers = new ArrayList<>();
+        for (Copy<T> copy : copies) {
+            copy.readableUpTo(agreement(copy, log)).forEach(stretch -> offers.add(new Share<>(copy, stretch)));
+        }
+        List<List<Share<T>>> runs = new ArrayList<>();
+        List<Share<T>> run = new ArrayList<>();
+        for (long position = firstKept; position < log.last.position(); ) {
+            Share<T> longest = null;
+            long next = Long.MAX_VALUE;
+            for (Share<T> offer : offers) {
+                if (offer.stretch.holds(position) && (longest == null || isBetter(offer, longest))) {
+                    longest = offer;
+                } else if (offer.stretch.from > position) {
+                    next = Math.min(next, offer.stretch.from);
+                }
+            }
+            if (longest == null) {
+                run = new ArrayList<>();
+                position = next;
+                continue;
+            }
+            if (run.isEmpty()) {
+                runs.add(run);
+                run.add(longest);
+            } else {
+                run.add(new Share<>(longest.copy, new Stretch(position, longest.stretch.end)));
+            }
+            position = longest.stretch.end.position();
+        }
+        return runs;
+    }
+
+    /**
+     * How far two logs are known to have the same events. Whoever led the last ballot of one had all that was committed
+     * in that ballot or before, but not what was committed later.
+     */
+    private static <T> Point agreement(Copy<T> copy, Copy<T> log) {
+        if (copy.last.ballot().equals(log.last.ballot())) {
+            return copy.last.min(log.last);
+        }
+        Point bound = copy.committed.ballot().isAbove(log.last.ballot()) ? log.committed : log.last;
+        return copy.committed.position() < bound.position() ? copy.committed : bound;
+    }
+
+    /** Of two that reach as far, a copy that ends there can go on as it is. */
+    private static <T> boolean isBetter(Share<T> one, Share<T> other) {
+        int byReach = Long.compare(one.stretch.end.position(), other.stretch.end.position());
+        return byReach != 0 ? byReach > 0 : endsItsCopy(one) && !endsItsCopy(other);
+    }
+
+    private static <T> boolean endsItsCopy(Share<T> share) {
+        return share.stretch.end.equals(share.copy.last);
+    }
+
+    private static <T> long startOf(List<Share<T>> run) {
+        return run.getFirst().stretch.from;
+    }
+
+    private static <T> Point endOf(List<Share<T>> run) {
+        return run.getLast().stretch.end;
     }
 }

@@ -55,6 +55,16 @@ public final class Runs {
         return merged;
     }
 
+    /** Joins the first of these committed runs with as many of the next as stay within {@code maxBytes}. */
+    public static Run joinFirst(List<Run> runs, int maxBytes) {
+        int size = runs.getFirst().events().sizeBytes();
+        int end = 1;
+        while (end < runs.size() && size + runs.get(end).events().sizeBytes() <= maxBytes) {
+            size += runs.get(end++).events().sizeBytes();
+        }
+        return join(runs.subList(0, end));
+    }
+
     private static Run join(List<Run> runs) {
         if (runs.size() == 1) {
             return runs.get(0);

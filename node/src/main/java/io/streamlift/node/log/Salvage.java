@@ -1,5 +1,7 @@
 package io.streamlift.node.log;
 
+import io.streamlift.node.log.RecoveryPlan.Copy;
+import io.streamlift.node.log.RecoveryPlan.Hidden;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
@@ -11,9 +13,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** As {@link Recovery}, for a disk that is not trusted: it writes nothing, and keeps what it can instead of failing. */
+/**
+ * As {@link Recovery}, for a disk that is not trusted: it writes nothing, keeps what it can instead of failing, and says
+ * what damage hides. Where a replica misses a change, its log so far and the writes that follow are separate copies,
+ * unless those are seen to continue it. {@link RecoveryPlan} joins them as it would the copies of two disks.
+ */
 public final class Salvage {
     /** Half of what one request may carry. */
     public static final int PART_BYTES = 512 << 10;
@@ -23,99 +30,205 @@ public final class Salvage {
         List<Chunk> read(StreamName stream, long from, long toExclusive, int maxBytes);
     }
 
-    /** Is given consecutive parts of a stream, from the first event that the copy kept. */
+    /** Is given consecutive parts of a stream. */
     public interface Reader {
         void take(long firstPosition, EventBlock events);
     }
 
+    /**
+     * One unbroken log.
+     *
+     * @param hasHistory whether the sealed chunks are known to be this log's
+     * @param isCertain whether its commit point is true; see {@link ReplicaState#certainlyCommitted}
+     */
+    private record Remnant(int epoch, StreamLog log, boolean hasHistory, boolean isCertain) {}
+
     private final Function<StreamName, byte @Nullable []> sealed;
     private final History history;
-    private final Map<StreamName, ReplicaState> replayed = new HashMap<>();
+    private final ToLongBiFunction<StreamName, Long> nextBoundary;
+    private final Map<StreamName, Trail> replayed = new HashMap<>();
+    private int journalBreaks;
 
-    /** {@code sealed} gives a stream's sealed state, and may throw {@link DamagedException}. */
-    public Salvage(Function<StreamName, byte @Nullable []> sealed, History history) {
+    /**
+     * @param sealed gives a stream's sealed state, and may throw {@link DamagedException}
+     * @param nextBoundary gives the next position worth reading after a damaged one, or {@link Long#MAX_VALUE}
+     */
+    public Salvage(
+            Function<StreamName, byte @Nullable []> sealed,
+            History history,
+            ToLongBiFunction<StreamName, Long> nextBoundary) {
         this.sealed = sealed;
         this.history = history;
+        this.nextBoundary = nextBoundary;
     }
 
-    /** Takes the journal's next batch. A replica that misses a change stays as it was before that. */
+    /** Takes the journal's next batch. */
     public void replay(byte[] batch) {
         WireReader in = new WireReader(batch);
         while (in.hasMore()) {
-            ReplicaState state = replayed.computeIfAbsent(StreamName.read(in), this::load);
-            long version = in.varlong();
-            Change change = Change.read(in);
-            if (version == state.version() + 1) {
-                state.apply(change);
-            }
+            replayed.computeIfAbsent(StreamName.read(in), Trail::new).take(in.varlong(), Change.read(in));
         }
     }
 
-    /** What the disk holds of the stream, which may be nothing. Once replay is over, any thread may ask. */
-    public <T> RecoveryPlan.Copy<T> copyOf(StreamName stream, T holder) {
-        ReplicaState state = stateOf(stream);
-        Point intact = read(stream, PART_BYTES, (_, _) -> {});
-        return new RecoveryPlan.Copy<>(
-                holder, state.record().epoch(), state.log().floor(), state.log().last(), intact);
-    }
-
-    public long committedEnd(StreamName stream) {
-        return stateOf(stream).log().committed().position();
+    /** Notes that batches may be missing here. */
+    public void journalIsBroken() {
+        journalBreaks++;
     }
 
     /**
-     * Reads a stream up to its first hole, in parts that end where appends do. What follows a hole could not keep its
-     * positions.
-     *
-     * @return the end of the log if it has no hole; else the point before the hole, or the start if no event precedes it
+     * What the disk holds of the stream, oldest first: one copy unless it is damaged, and none if it certainly has
+     * nothing. It reads all the events. Once replay is over, any thread may ask.
      */
-    public Point read(StreamName stream, int partBytes, Reader reader) {
-        StreamLog log = stateOf(stream).log();
-        Point reached = Point.START;
-        long position = log.floor();
-        while (position < log.memoryStart()) {
-            List<Run> runs = runs(history.read(stream, position, log.memoryStart(), partBytes), position, partBytes);
-            if (runs.isEmpty() || runs.getLast().endPosition() <= position) {
-                return reached;
+    public <T> List<Copy<T>> copiesOf(StreamName stream, T holder, int partBytes) {
+        Trail trail = replayed.containsKey(stream) ? replayed.get(stream) : new Trail(stream);
+        List<Remnant> remnants = trail.remnants();
+        List<Copy<T>> copies = new ArrayList<>();
+        for (int i = 0; i < remnants.size(); i++) {
+            Remnant remnant = remnants.get(i);
+            StreamLog log = remnant.log;
+            Hidden hidden = i == remnants.size() - 1 ? trail.hidden() : Hidden.NOTHING;
+            if (hidden != Hidden.NOTHING || !log.last().equals(Point.START)) {
+                RecoveryPlan.Source source = from -> read(stream, remnant, from, partBytes);
+                copies.add(new Copy<>(
+                        holder,
+                        remnant.epoch,
+                        log.floor(),
+                        log.last(),
+                        remnant.isCertain ? log.committed() : Point.START,
+                        source.stretches(log.floor(), log.last()),
+                        hidden,
+                        source));
             }
-            reader.take(
-                    position, EventBlock.concat(runs.stream().map(Run::events).toList()));
-            reached = runs.getLast().end();
-            position = reached.position();
         }
-        while (position < log.last().position()) {
-            EventBlock part = log.wholeAppends(position, partBytes);
-            reader.take(position, part);
-            position += part.count();
-        }
-        return log.last();
+        return copies;
     }
 
-    private static List<Run> runs(List<Chunk> chunks, long from, int maxBytes) {
-        List<Run> runs = new ArrayList<>();
-        int bytes = 0;
-        for (Chunk chunk : chunks) {
-            Run run = Run.of(chunk).from(from);
-            if (bytes > 0 && bytes + run.events().sizeBytes() > maxBytes) {
-                break;
+    private Run read(StreamName stream, Remnant remnant, long from, int partBytes) {
+        long sealedEnd = remnant.log.memoryStart();
+        if (from >= sealedEnd) {
+            return remnant.log.wholeAppends(from, partBytes);
+        }
+        return remnant.hasHistory ? readHistory(stream, from, sealedEnd, partBytes) : Run.mark(Ballot.NONE, sealedEnd);
+    }
+
+    private Run readHistory(StreamName stream, long from, long toExclusive, int partBytes) {
+        List<Run> runs = history.read(stream, from, toExclusive, partBytes).stream()
+                .filter(chunk -> chunk.endPosition() > from)
+                .map(chunk -> Run.of(chunk).from(from))
+                .toList();
+        return runs.isEmpty()
+                ? Run.mark(Ballot.NONE, Math.min(toExclusive, nextBoundary.applyAsLong(stream, from)))
+                : Runs.joinFirst(runs, partBytes);
+    }
+
+    /** Follows one replica through the journal. */
+    private final class Trail {
+        private final StreamName stream;
+
+        /** Null once a change is missing. From then on only the log is followed, in the remnants. */
+        private @Nullable ReplicaState state;
+
+        private final List<Remnant> remnants = new ArrayList<>(0);
+        private Hidden hidden = Hidden.NOTHING;
+        private long version;
+        private int epoch;
+        private int breaksBeforeLastChange;
+
+        Trail(StreamName stream) {
+            this.stream = stream;
+            try {
+                state = ReplicaState.of(stream, sealed.apply(stream));
+            } catch (DamagedException | MalformedException e) {
+                hidden = Hidden.STATE;
+                remnants.add(rebuiltFromChunks());
             }
-            runs.add(run);
-            bytes += run.events().sizeBytes();
         }
-        return runs;
-    }
 
-    private ReplicaState stateOf(StreamName stream) {
-        ReplicaState state = replayed.get(stream);
-        return state == null ? load(stream) : state;
-    }
+        List<Remnant> remnants() {
+            return state == null ? remnants : List.of(remnantOf(state));
+        }
 
-    private ReplicaState load(StreamName stream) {
-        try {
-            return ReplicaState.of(stream, sealed.apply(stream));
-        } catch (DamagedException | MalformedException e) {
-            // The journal may still hold the replica from its first change on.
-            return ReplicaState.of(stream, null);
+        Hidden hidden() {
+            return hidden == Hidden.NOTHING && breaksBeforeLastChange < journalBreaks ? Hidden.LAST_CHANGES : hidden;
+        }
+
+        void take(long changeVersion, Change change) {
+            breaksBeforeLastChange = journalBreaks;
+            if (state == null && changeVersion == 1) {
+                // The journal holds the replica from its first change on.
+                state = ReplicaState.of(stream, null);
+                hidden = Hidden.NOTHING;
+                remnants.clear();
+            }
+            if (state != null) {
+                if (changeVersion == state.version() + 1) {
+                    state.apply(change);
+                }
+                if (changeVersion <= state.version()) {
+                    return;
+                }
+                remnants.add(remnantOf(state));
+                epoch = state.record().epoch();
+                state = null;
+            }
+            if (changeVersion != version + 1 && hidden == Hidden.NOTHING) {
+                hidden = Hidden.LAST_CHANGES;
+            }
+            version = changeVersion;
+            follow(change);
+        }
+
+        /** A change that sets the log's end shows where that was, whatever came before. */
+        private void follow(Change change) {
+            StreamLog log = remnants.getLast().log;
+            if (change instanceof Change.Learn(var record)) {
+                // The log so far keeps its epoch: the missing change may have dropped it.
+                epoch = Math.max(epoch, record.epoch());
+            } else if (change instanceof Change.Drop drop) {
+                epoch = Math.max(epoch, drop.record().epoch());
+                remnants.clear();
+                add(new StreamLog(), false, false);
+            } else if (change instanceof Change.Skip(var end, var lastTimeMillis)) {
+                add(log.skippedTo(end, lastTimeMillis), true, true);
+            } else if (change instanceof Change.Write(var piece)) {
+                write(log, piece);
+            }
+        }
+
+        private void write(StreamLog log, Piece piece) {
+            if (piece.gap() > 0) {
+                add(log.restartedWith(piece), false, true);
+            } else if (!log.committed().isAfter(piece.after()) && log.holds(piece.after())) {
+                Remnant continued = remnants.removeLast();
+                log.write(piece);
+                add(log, continued.hasHistory, continued.isCertain);
+            } else {
+                StreamLog later = log.floor() <= piece.after().position() ? log : new StreamLog();
+                later = later.skippedTo(piece.after(), 0);
+                later.write(piece);
+                add(later, false, true);
+            }
+        }
+
+        private void add(StreamLog log, boolean hasHistory, boolean isCertain) {
+            remnants.add(new Remnant(Math.max(epoch, log.last().ballot().epoch()), log, hasHistory, isCertain));
+            hidden = Hidden.NOTHING;
+        }
+
+        /** Chunks hold only committed events, and name their ballots, so the last that is intact is the end of a log. */
+        private Remnant rebuiltFromChunks() {
+            Point end = Point.START;
+            for (long position = 0; position < Long.MAX_VALUE; ) {
+                Run run = readHistory(stream, position, Long.MAX_VALUE, PART_BYTES);
+                end = run.events().count() > 0 ? run.end() : end;
+                position = run.endPosition();
+            }
+            return new Remnant(end.ballot().epoch(), new StreamLog().skippedTo(end, 0), true, true);
+        }
+
+        private static Remnant remnantOf(ReplicaState state) {
+            boolean isCertain = state.certainlyCommitted().equals(state.log().committed());
+            return new Remnant(state.record().epoch(), state.log(), true, isCertain);
         }
     }
 }

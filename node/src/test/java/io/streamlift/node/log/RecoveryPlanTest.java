@@ -3,6 +3,7 @@ package io.streamlift.node.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.node.log.RecoveryPlan.Copy;
+import io.streamlift.node.log.RecoveryPlan.Stretch;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
@@ -14,12 +15,14 @@ class RecoveryPlanTest {
     private static final StreamRecord RECORD = new StreamRecord(3, NodeList.of(1, 2, 3), NodeList.EMPTY);
     private static final Ballot DEPOSED = new Ballot(3, false, 1, 1, 1);
     private static final Ballot LATEST = new Ballot(3, false, 2, 2, 1);
+    private static final Point END = new Point(LATEST, 100);
 
     /** Both have the first 40 events. Those from there to 50 were acknowledged, and the deposed leader's never were. */
     @Test
     void damageDoesNotLetTheTailOfADeposedLeaderReplaceAcknowledgedEventsUnasked() {
-        Copy<String> stale = new Copy<>("stale", 3, 0, new Point(DEPOSED, 60), new Point(DEPOSED, 60));
-        Copy<String> damaged = new Copy<>("damaged", 3, 0, new Point(LATEST, 50), new Point(DEPOSED, 20));
+        Copy<String> stale = copy("stale", 3, 0, new Point(DEPOSED, 60), Point.START, stretch(0, DEPOSED, 60));
+        Copy<String> damaged =
+                copy("damaged", 3, 0, new Point(LATEST, 50), new Point(LATEST, 50), stretch(0, DEPOSED, 20));
 
         RecoveryPlan<String> plan = RecoveryPlan.of(RECORD, List.of(stale, damaged));
 
@@ -34,13 +37,87 @@ class RecoveryPlanTest {
         ForcedRecovery empty = new ForcedRecovery(4, ForcedRecovery.fingerprint(Point.START.rank()));
         StreamRecord record = new StreamRecord(4, NodeList.of(4), NodeList.EMPTY, Retention.EVERYTHING, empty);
         Point end = new Point(new Ballot(4, false, 1, 4, 1), 5);
-        Copy<String> present = new Copy<>("present", 4, 0, end, end);
-        Copy<String> old = new Copy<>("old", 3, 1_000, new Point(LATEST, 1_200), Point.START);
+        Copy<String> present = copy("present", 4, 0, end, end, new Stretch(0, end));
+        Copy<String> old = copy("old", 3, 1_000, new Point(LATEST, 1_200), new Point(LATEST, 1_200));
 
         RecoveryPlan<String> plan = RecoveryPlan.of(record, List.of(present, old));
 
         assertThat(plan.firstPosition()).isZero();
         assertThat(plan.end()).isEqualTo(5);
         assertThat(plan.abandoned()).containsExactly(old);
+    }
+
+    @Test
+    void theEventsAfterAHoleKeepTheirPositions() {
+        Copy<String> damaged = copy("damaged", 3, 0, END, END, stretch(0, LATEST, 5), stretch(8, LATEST, 100));
+
+        RecoveryPlan<String> plan = RecoveryPlan.of(RECORD, List.of(damaged));
+
+        assertThat(plan.isDamaged()).isTrue();
+        assertThat(shares(plan)).containsExactly("damaged 0-5");
+        assertThat(shares(plan.keepingPositions())).containsExactly("damaged 8-100");
+        assertThat(plan.keepingPositions().firstPosition()).isEqualTo(8);
+        assertThat(plan.keepingPositions().reusesPositions()).isFalse();
+    }
+
+    @Test
+    void aHoleIsFilledFromACopyThatHasThoseEventsAsCommitted() {
+        Copy<String> damaged = copy("damaged", 3, 0, END, END, stretch(0, DEPOSED, 5), stretch(8, LATEST, 100));
+        Copy<String> backup =
+                copy("backup", 3, 0, new Point(DEPOSED, 60), new Point(DEPOSED, 40), stretch(3, DEPOSED, 60));
+
+        RecoveryPlan<String> plan = RecoveryPlan.of(RECORD, List.of(damaged, backup));
+
+        assertThat(plan.isDamaged()).isFalse();
+        assertThat(shares(plan)).containsExactly("damaged 0-5", "backup 5-40", "damaged 40-100");
+        assertThat(plan.rank()).isEqualTo(END.rank());
+    }
+
+    @Test
+    void theTailOfADeposedLeaderIsNeverMixedWithWhatReplacedIt() {
+        Copy<String> damaged = copy("damaged", 3, 0, END, END, stretch(0, DEPOSED, 40), stretch(45, LATEST, 100));
+        Copy<String> stale =
+                copy("stale", 3, 0, new Point(DEPOSED, 60), new Point(DEPOSED, 40), stretch(0, DEPOSED, 50));
+
+        RecoveryPlan<String> plan = RecoveryPlan.of(RECORD, List.of(damaged, stale));
+
+        assertThat(plan.reusesPositions()).isTrue();
+        assertThat(shares(plan)).containsExactly("stale 0-50");
+        assertThat(shares(plan.keepingPositions())).containsExactly("damaged 45-100");
+    }
+
+    @Test
+    void whatAnEarlierRecoveryGaveUpAfterAHoleFillsNoLaterHole() {
+        ForcedRecovery upToTheHole = new ForcedRecovery(4, ForcedRecovery.fingerprint(new Point(LATEST, 5).rank()));
+        StreamRecord record = new StreamRecord(4, NodeList.of(4), NodeList.EMPTY, Retention.EVERYTHING, upToTheHole);
+        Point end = new Point(new Ballot(4, false, 1, 4, 1), 30);
+        Copy<String> old = copy("old", 3, 0, END, END, stretch(0, LATEST, 5), stretch(8, LATEST, 100));
+        Copy<String> present = copy("present", 4, 0, end, end, stretch(0, end.ballot(), 10), new Stretch(20, end));
+
+        assertThat(shares(RecoveryPlan.of(record, List.of(old, present)))).containsExactly("present 0-10");
+    }
+
+    private static List<String> shares(RecoveryPlan<String> plan) {
+        return plan.shares().stream()
+                .map(share -> share.copy().holder() + " " + share.stretch().from() + "-"
+                        + share.stretch().end().position())
+                .toList();
+    }
+
+    private static Stretch stretch(long from, Ballot ballot, long end) {
+        return new Stretch(from, new Point(ballot, end));
+    }
+
+    private static Copy<String> copy(
+            String holder, int epoch, long floor, Point last, Point committed, Stretch... readable) {
+        return new Copy<>(
+                holder,
+                epoch,
+                floor,
+                last,
+                committed,
+                List.of(readable),
+                RecoveryPlan.Hidden.NOTHING,
+                from -> Run.mark(Ballot.NONE, from));
     }
 }

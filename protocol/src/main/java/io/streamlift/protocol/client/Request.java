@@ -115,16 +115,21 @@ public sealed interface Request {
     /** Asks what this very node holds of the stream. */
     record Inspect(long id, StreamName stream) implements ForStream {}
 
+    /** Reads this very node's copy from a position on, committed or not, for a recovery. Answered by {@code CopyPart}. */
+    record ReadCopy(long id, StreamName stream, long from) implements ForStream {}
+
     /**
      * Gives this very node part of a lost stream, with the events' own times, ahead of a recovery onto that node. The
-     * part must not begin beyond what the node has been given so far, and what it has already is skipped. Whatever it
-     * was given of a copy with another ballot is dropped first. Answered by {@code Inspected} once it is durable.
+     * part must not begin beyond what the node has been given of this copy in this boot, and what it has already is
+     * skipped. A copy's first part drops any other copy that is unfinished. Answered by {@code Inspected} once durable.
      *
      * @param epoch that of the lost record
      * @param rank that of the whole copy, as in {@link Response.Inspected}
-     * @param events empty to have the node drop all that it holds of the stream
+     * @param copyStart the position of the copy's first event. With the rank, it says exactly which events those are
+     * @param events empty, at the copy's end, to finish it. The node then takes no other in this epoch and this boot
      */
-    record Restore(long id, StreamName stream, int epoch, byte[] rank, long firstPosition, EventBlock events)
+    record Restore(
+            long id, StreamName stream, int epoch, byte[] rank, long copyStart, long firstPosition, EventBlock events)
             implements ForStream {}
 
     /** Answered by {@code Pong}; shows that the node is alive. */

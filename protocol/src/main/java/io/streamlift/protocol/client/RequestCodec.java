@@ -25,6 +25,7 @@ final class RequestCodec {
     private static final int ADMINISTER = 9;
     private static final int RESTORE = 10;
     private static final int RETAIN = 11;
+    private static final int READ_COPY = 12;
 
     private static final int INSIST = 1;
     private static final int HAS_POSITION = 2;
@@ -73,8 +74,12 @@ final class RequestCodec {
             writeHead(RESTORE, request, out);
             out.varint(restore.epoch());
             out.bytes(restore.rank());
+            out.varint(restore.copyStart());
             out.varint(restore.firstPosition());
             restore.events().write(out);
+        } else if (request instanceof Request.ReadCopy read) {
+            writeHead(READ_COPY, request, out);
+            out.varint(read.from());
         } else if (request instanceof Request.Credit credit) {
             writeHead(CREDIT, credit, out);
             out.varint(credit.bytes());
@@ -101,6 +106,11 @@ final class RequestCodec {
             case UNSUBSCRIBE -> new Request.Unsubscribe(id, name(id, in.bytes()));
             case INSPECT -> new Request.Inspect(id, name(id, in.bytes()));
             case RESTORE -> readRestore(id, in);
+            case READ_COPY -> {
+                byte[] name = in.bytes();
+                long from = in.varlong();
+                yield new Request.ReadCopy(id, name(id, name), from);
+            }
             case PING -> new Request.Ping(id);
             case FETCH_VIEW -> new Request.FetchView(id);
             case ADMINISTER -> readAdminister(id, in);
@@ -121,9 +131,10 @@ final class RequestCodec {
         byte[] name = in.bytes();
         int epoch = in.varint();
         byte[] rank = in.bytes();
+        long copyStart = in.varlong();
         long firstPosition = in.varlong();
         EventBlock events = EventBlock.read(in);
-        return new Request.Restore(id, name(id, name), epoch, rank, firstPosition, events);
+        return new Request.Restore(id, name(id, name), epoch, rank, copyStart, firstPosition, events);
     }
 
     private static void writeHead(int kind, Request request, WireWriter out) {

@@ -60,6 +60,7 @@ public sealed interface Response {
      * @param rank orders copies: the best has the highest, compared as unsigned bytes
      * @param waitsFor the members that must vouch for this copy before its vote counts; empty once it is proven
      * @param setback why the last move that this node drove was given up, if that was lately; otherwise empty
+     * @param boot the number of the node's present boot
      */
     record Inspected(
             long id,
@@ -69,7 +70,19 @@ public sealed interface Response {
             long end,
             byte[] rank,
             NodeList waitsFor,
-            String setback)
+            String setback,
+            int boot)
+            implements Response {}
+
+    /**
+     * Some events of one node's copy, and what that copy is. The three points are ranks, as in {@link Inspected}.
+     *
+     * @param epoch that of the record which the copy is stored with
+     * @param floor it has let go of the events below this
+     * @param reached where the events end. If there are none, since they are damaged or gone, where to ask next
+     */
+    record CopyPart(
+            long id, int boot, int epoch, long floor, byte[] last, byte[] committed, byte[] reached, EventBlock events)
             implements Response {}
 
     /**

@@ -25,6 +25,7 @@ final class ResponseCodec {
     private static final int RETAINED = 12;
     private static final int WINDOW = 13;
     private static final int DEFERRED = 14;
+    private static final int COPY_PART = 15;
 
     private static final ErrorCode[] CODES = ErrorCode.values();
 
@@ -69,6 +70,16 @@ final class ResponseCodec {
             out.bytes(inspected.rank());
             inspected.waitsFor().write(out);
             out.string(inspected.setback());
+            out.varint(inspected.boot());
+        } else if (response instanceof Response.CopyPart part) {
+            writeHead(COPY_PART, response, out);
+            out.varint(part.boot());
+            out.varint(part.epoch());
+            out.varint(part.floor());
+            out.bytes(part.last());
+            out.bytes(part.committed());
+            out.bytes(part.reached());
+            part.events().write(out);
         } else if (response instanceof Response.Retained retained) {
             writeHead(RETAINED, response, out);
             retained.record().write(out);
@@ -114,7 +125,18 @@ final class ResponseCodec {
                         in.varlong(),
                         in.bytes(),
                         NodeList.read(in),
-                        in.string());
+                        in.string(),
+                        in.varint());
+            case COPY_PART ->
+                new Response.CopyPart(
+                        id,
+                        in.varint(),
+                        in.varint(),
+                        in.varlong(),
+                        in.bytes(),
+                        in.bytes(),
+                        in.bytes(),
+                        EventBlock.read(in));
             case RETAINED -> new Response.Retained(id, StreamRecord.read(in), in.varlong(), in.varlong());
             case WINDOW -> new Response.Window(in.varint(), in.varint(), in.bool());
             case DEFERRED -> new Response.Deferred(id, in.bool());

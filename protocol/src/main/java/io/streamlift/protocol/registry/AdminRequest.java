@@ -87,9 +87,16 @@ public sealed interface AdminRequest extends RegistryRequest {
      *
      * @param source the {@link ForcedRecovery#fingerprint} of that copy
      * @param firstPosition the events below it are recorded as gone, so that their positions are not used again
+     * @param nodeId the id that the node had when its copy was inspected
+     * @param boot its boot then. The request is refused unless it is up in that boot; with 0, nothing is checked
      */
-    record Recover(StreamName stream, int epoch, String node, long source, long firstPosition)
-            implements AdminRequest {}
+    record Recover(StreamName stream, int epoch, String node, long source, long firstPosition, int nodeId, int boot)
+            implements AdminRequest {
+        /** A recovery onto whatever that node holds, as older logs have it. */
+        public Recover(StreamName stream, int epoch, String node, long source, long firstPosition) {
+            this(stream, epoch, node, source, firstPosition, 0, 0);
+        }
+    }
 
     /**
      * Lets a registry member of a new name join when it is started. Answered {@code Done}. Replacing a member needs no

@@ -30,9 +30,13 @@ import io.streamlift.protocol.registry.AdminRequest.SetWaveCap;
 import io.streamlift.protocol.registry.AdminRequest.StartWave;
 import io.streamlift.protocol.registry.AdminRequest.Status;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.WireReader;
 
 /** Requests from 32. Numbers travel at fixed width, so that a negative one is rejected with a sentence. */
 final class AdminRequestCodec {
+    /** Set in the epoch of a recovery that names a boot. Those in a log from an earlier version do not. */
+    private static final int HAS_BOOT = Integer.MIN_VALUE;
+
     private AdminRequestCodec() {}
 
     static void addTo(Union<RegistryRequest> codec) {
@@ -116,17 +120,15 @@ final class AdminRequestCodec {
                     Optionals.writeName(list.after(), out);
                     out.fixed32(list.limit());
                 });
-        codec.add(
-                66,
-                Recover.class,
-                in -> new Recover(StreamName.read(in), in.fixed32(), in.string(), in.fixed64(), in.varlong()),
-                (recover, out) -> {
-                    recover.stream().write(out);
-                    out.fixed32(recover.epoch());
-                    out.string(recover.node());
-                    out.fixed64(recover.source());
-                    out.varint(recover.firstPosition());
-                });
+        codec.add(66, Recover.class, AdminRequestCodec::readRecover, (recover, out) -> {
+            recover.stream().write(out);
+            out.fixed32(recover.epoch() | HAS_BOOT);
+            out.string(recover.node());
+            out.fixed64(recover.source());
+            out.varint(recover.firstPosition());
+            out.varint(recover.nodeId());
+            out.varint(recover.boot());
+        });
         codec.add(
                 81,
                 ListPending.class,
@@ -169,5 +171,14 @@ final class AdminRequestCodec {
                 ListTokens.class,
                 in -> new ListTokens(in.fixed64()),
                 (list, out) -> out.fixed64(list.knownVersion()));
+    }
+
+    private static Recover readRecover(WireReader in) {
+        StreamName stream = StreamName.read(in);
+        int epoch = in.fixed32();
+        return (epoch & HAS_BOOT) == 0
+                ? new Recover(stream, epoch, in.string(), in.fixed64(), in.varlong())
+                : new Recover(
+                        stream, epoch & ~HAS_BOOT, in.string(), in.fixed64(), in.varlong(), in.varint(), in.varint());
     }
 }

@@ -103,6 +103,11 @@ final class ClusterCommands {
             require(
                     record.epoch() == request.epoch(),
                     "stream '" + request.stream() + "' is at epoch " + record.epoch() + ", not " + request.epoch());
+            // In another boot it may have lost the copy, or been given another.
+            require(
+                    request.boot() == 0
+                            || (node.isUp() && node.id() == request.nodeId() && node.boot == request.boot()),
+                    "node '" + node.name() + "' is down, or has restarted since its copy was inspected");
             changes.install(request.stream(), row, recovered);
         }
         return new Records(List.of(recovered));

@@ -195,4 +195,20 @@ class RecordsTest {
         assertThat(scene.ask(new Recover(STREAM, epoch, "n3", 7, 0))).isEqualTo(recovered);
         assertThat(scene.status().lost()).isZero();
     }
+
+    @Test
+    void aRecoveryNeedsItsNodeUpInTheBootThatWasInspected() {
+        int epoch = scene.create(1, "s").epoch();
+        scene.retire(1);
+        scene.kill(2);
+        assertThat(scene.rejection(new Recover(STREAM, epoch, "n2", 7, 0, 2, 1)))
+                .contains("is down");
+        int boot = scene.start(scene.node(2)).boot();
+        assertThat(scene.rejection(new Recover(STREAM, epoch, "n2", 7, 0, 2, boot - 1)))
+                .contains("has restarted");
+        assertThat(scene.rejection(new Recover(STREAM, epoch, "n2", 7, 0, 3, boot)))
+                .contains("has restarted");
+
+        assertThat(scene.ask(new Recover(STREAM, epoch, "n2", 7, 0, 2, boot))).isInstanceOf(Records.class);
+    }
 }

@@ -110,7 +110,9 @@ public final class Gate {
             } else if (needed == null) {
                 allowed.add(request);
             } else {
-                StreamName stream = request instanceof Request.ForStream about ? about.stream() : null;
+                // A recovery is for the admin of the whole cluster, which this caller is not.
+                boolean recovers = request instanceof Request.Restore || request instanceof Request.ReadCopy;
+                StreamName stream = request instanceof Request.ForStream about && !recovers ? about.stream() : null;
                 if (stream != null && caller.may(needed, stream)) {
                     boolean mustNotCreate = request instanceof Request.Subscribe && !caller.may(Right.APPEND, stream);
                     allowed.add(mustNotCreate ? ((Request.Subscribe) request).withoutCreating() : request);

@@ -98,11 +98,23 @@ public final class Door {
         });
     }
 
+    CompletableFuture<Response> readCopy(StreamName stream, long from) {
+        CompletableFuture<Response> answer = new CompletableFuture<>();
+        ask(new Request.ReadCopy(ID, stream, from), answer::complete);
+        return answer;
+    }
+
     CompletableFuture<Response> restore(SimStream stream, byte[] rank, OldDisk.Part part) {
         CompletableFuture<Response> answer = new CompletableFuture<>();
         ask(
                 new Request.Restore(
-                        ID, stream.name(), stream.record().epoch(), rank, part.firstPosition(), part.events()),
+                        ID,
+                        stream.name(),
+                        stream.record().epoch(),
+                        rank,
+                        part.copyStart(),
+                        part.firstPosition(),
+                        part.events()),
                 answer::complete);
         return answer;
     }

@@ -1,7 +1,8 @@
 package io.streamlift.sim.cluster;
 
-import io.streamlift.node.log.Point;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.streamlift.node.log.RecoveryPlan;
+import io.streamlift.node.log.Run;
 import io.streamlift.node.log.Salvage;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
@@ -13,7 +14,6 @@ import io.streamlift.storage.memory.MemoryDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** What a node has set aside, and the operator's {@code stream recover --from-dir} on it, with the real reader. */
@@ -24,27 +24,17 @@ public final class OldDisk {
     /**
      * What it holds of one stream.
      *
-     * @param summary what a recovery's choice goes by
-     * @param committedEnd up to here the events must be those that clients were shown
+     * @param remnants what a recovery's choice goes by: one, unless the journal or the state is damaged
+     * @param parts the events of the last of those, up to its first hole
      */
-    public record Copy(RecoveryPlan.Copy<OldDisk> summary, List<Part> parts, long committedEnd) implements CopyHolder {
-        RecoveryPlan.Copy<CopyHolder> candidate() {
-            return new RecoveryPlan.Copy<>(this, summary.epoch(), summary.floor(), summary.last(), summary.intact());
-        }
-
-        long first() {
-            return summary.floor();
-        }
-
-        List<UUID> ids() {
-            List<UUID> ids = new ArrayList<>();
-            parts.forEach(part -> Autopsy.addIds(part.events, ids));
-            return ids;
+    public record Copy(List<RecoveryPlan.Copy<OldDisk>> remnants, List<Part> parts) implements CopyHolder {
+        public RecoveryPlan.Copy<OldDisk> summary() {
+            return remnants.getLast();
         }
     }
 
     /** What goes in one request. */
-    public record Part(long firstPosition, EventBlock events) {}
+    public record Part(long copyStart, long firstPosition, EventBlock events) {}
 
     private final MemoryDisk disk;
     private final Hardware hardware;
@@ -57,7 +47,7 @@ public final class OldDisk {
     /** Null if it has no log of the stream. No fewer events can be read than a node would find, if one could start on the disk. */
     public @Nullable Copy copyOf(SimStream stream, int partBytes) {
         Copy copy = read(stream, partBytes);
-        long end = copy == null ? 0 : copy.first() + copy.ids().size();
+        long end = copy == null ? 0 : copy.remnants.getFirst().intact().position();
         try {
             Autopsy autopsy = new Autopsy(disk.copy(), hardware);
             long floor = autopsy.floor(stream.name());
@@ -72,12 +62,13 @@ public final class OldDisk {
     }
 
     /** Gives a part of the copy of that rank to a node of a healed cluster, as often as that refuses it. */
-    public static void send(SimStream stream, byte[] rank, Part part, SimNode heir) {
+    @CanIgnoreReturnValue
+    public static Response.Inspected send(SimStream stream, byte[] rank, Part part, SimNode heir) {
         Response answer = null;
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
             answer = heir.cluster.await(heir.door().restore(stream, rank, part));
-            if (answer instanceof Response.Inspected) {
-                return;
+            if (answer instanceof Response.Inspected stored) {
+                return stored;
             }
             if (!(answer instanceof Response.Failure failure && failure.code() == ErrorCode.REFUSED)) {
                 break;
@@ -87,16 +78,25 @@ public final class OldDisk {
         throw new Violation("progress", stream + ": " + heir + " answered a salvaged part with " + answer);
     }
 
+    /** The files are in memory, and stay open for whichever plan uses the copy. */
     private @Nullable Copy read(SimStream stream, int partBytes) {
-        try (SetAsideDirectory files =
-                SetAsideDirectory.open(disk.copy().folder(), hardware.engine().geometry())) {
-            Salvage salvage = new Salvage(files.states()::load, files::readHistory);
-            files.replay(salvage::replay);
+        try {
+            SetAsideDirectory files = SetAsideDirectory.open(
+                    disk.copy().folder(), hardware.engine().geometry());
+            Salvage salvage = new Salvage(files.states()::load, files::readHistory, files::nextChunkBoundary);
+            files.replay(salvage::replay, _ -> salvage.journalIsBroken());
+            List<RecoveryPlan.Copy<OldDisk>> remnants = salvage.copiesOf(stream.name(), this, partBytes);
+            if (remnants.isEmpty()) {
+                return null;
+            }
+            RecoveryPlan.Copy<OldDisk> last = remnants.getLast();
             List<Part> parts = new ArrayList<>();
-            Point end = salvage.read(stream.name(), partBytes, (first, events) -> parts.add(new Part(first, events)));
-            RecoveryPlan.Copy<OldDisk> summary = salvage.copyOf(stream.name(), this);
-            long committed = Math.min(end.position(), salvage.committedEnd(stream.name()));
-            return summary.last().equals(Point.START) ? null : new Copy(summary, parts, committed);
+            for (long at = last.floor(); at < last.intact().position(); ) {
+                Run run = last.source().read(at);
+                parts.add(new Part(last.floor(), at, run.events()));
+                at = run.endPosition();
+            }
+            return new Copy(remnants, parts);
         } catch (DamagedException unreadable) {
             return null;
         }

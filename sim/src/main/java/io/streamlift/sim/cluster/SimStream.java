@@ -2,15 +2,17 @@ package io.streamlift.sim.cluster;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.streamlift.client.core.RetentionChange;
+import io.streamlift.node.log.LiveCopy;
 import io.streamlift.node.log.RecoveryPlan;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.stream.Event;
-import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.check.Append;
@@ -22,7 +24,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * One stream, with its history, and the verbs that scenarios tell their stories in. Those that wait run the whole
@@ -97,8 +101,10 @@ public final class SimStream {
     /** A forced recovery onto that machine's copy, whether or not it is the best. No call may be open. */
     public void recoverOn(String node) {
         SimNode machine = cluster.node(node);
-        byte[] rank = machine.disk().autopsy().last(name).rank();
-        recover(RecoveryPlan.of(record, List.of(RecoveryPlan.Copy.live(machine, record.epoch(), rank))), machine);
+        Autopsy copy = machine.disk().autopsy();
+        long first = record.retention().firstKept(copy.end(name));
+        long source = ForcedRecovery.fingerprint(copy.last(name).rank());
+        order(new AdminRequest.Recover(name, record.epoch(), node, source, first), false, Long.MAX_VALUE);
     }
 
     /** The choice of {@code stream recover}, among the copies of the record's nodes and those from old disks. */
@@ -107,11 +113,10 @@ public final class SimStream {
         for (int id : record.nodes().stream().toArray()) {
             if (!cluster.registry().view().isRetired(id)) {
                 SimNode machine = cluster.machineOf(id);
-                Response.Inspected copy = inspectOn(machine.name());
-                copies.add(RecoveryPlan.Copy.live(machine, copy.record().epoch(), copy.rank()));
+                copies.add(LiveCopy.examine(machine, id, from -> readCopyOn(machine, from)));
             }
         }
-        salvaged.forEach(copy -> copies.add(copy.candidate()));
+        salvaged.forEach(copy -> copy.remnants().forEach(remnant -> copies.add(remnant.heldBy(copy))));
         damagedEnd = copies.stream()
                 .filter(copy -> copy.last().isAfter(copy.intact()))
                 .mapToLong(copy -> copy.last().position())
@@ -125,28 +130,51 @@ public final class SimStream {
         recover(planRecovery(List.of(copies)), cluster.node(node));
     }
 
-    /** Carries the plan out. The heir is used unless the best copy is a running node's; the record must not list it. */
-    public void recover(RecoveryPlan<CopyHolder> plan, SimNode heir) {
-        CopyHolder holder = plan.best() == null ? null : plan.best().holder();
-        SimNode target = holder instanceof SimNode survivor ? survivor : heir;
-        long certainEnd = Long.MAX_VALUE;
-        if (holder instanceof OldDisk.Copy copy && plan.keepsEvents()) {
-            copy.parts().forEach(part -> OldDisk.send(this, plan.rank(), part, heir));
-            if (!heir.disk().autopsy().ids(name, copy.first(), Long.MAX_VALUE).equals(copy.ids())) {
-                throw new Violation("P1", name + ": " + heir + " has not durably stored the salvaged copy");
-            }
-            cluster.count("salvages");
-            certainEnd = copy.committedEnd();
-        } else if (!(holder instanceof SimNode)) {
-            OldDisk.send(this, plan.rank(), new OldDisk.Part(0, EventBlock.EMPTY), heir);
+    private Response.CopyPart readCopyOn(SimNode machine, long from) {
+        Response answer = cluster.await(machine.door().readCopy(name, from));
+        if (!(answer instanceof Response.CopyPart part)) {
+            throw new Violation("progress", name + ": " + machine + " answered a read of its copy with " + answer);
         }
-        boolean skipsDamage = plan.best() != null
-                && plan.best().intact().position() < plan.firstPosition()
-                && plan.firstPosition() <= damagedEnd;
-        history.keeping().recovering(plan.firstPosition(), skipsDamage);
+        return part;
+    }
+
+    /** Carries the plan out. The heir is used unless a running node's copy can go on; the record must not list it. */
+    public void recover(RecoveryPlan<CopyHolder> plan, SimNode heir) {
+        RecoveryPlan.Copy<CopyHolder> best = plan.best();
+        boolean skipsDamage =
+                best != null && best.intact().position() < plan.firstPosition() && plan.firstPosition() <= damagedEnd;
+        if (plan.survivor() != null && plan.survivor().holder() instanceof SimNode survivor) {
+            order(plan.request(name, survivor.name()), skipsDamage, Long.MAX_VALUE);
+            return;
+        }
+        List<UUID> ids = new ArrayList<>();
+        AtomicInteger boot = new AtomicInteger();
+        plan.read((first, events) -> {
+            Autopsy.addIds(events, ids);
+            boot.set(OldDisk.send(this, plan.rank(), new OldDisk.Part(plan.start(), first, events), heir)
+                    .boot());
+        });
+        if (!heir.disk().autopsy().ids(name, plan.start(), Long.MAX_VALUE).equals(ids)) {
+            throw new Violation("P1", name + ": " + heir + " has not durably stored the salvaged copy");
+        }
+        if (plan.keepsEvents()) {
+            cluster.count("salvages");
+        }
+        long certainEnd = plan.shares().stream()
+                .mapToLong(share -> Math.min(
+                        share.stretch().end().position(),
+                        share.copy().committed().position()))
+                .max()
+                .orElse(Long.MAX_VALUE);
+        order(plan.request(name, heir.name(), heir.id(), boot.get()), skipsDamage, certainEnd);
+    }
+
+    private void order(AdminRequest.Recover request, boolean skipsDamage, long certainEnd) {
+        SimNode target = cluster.node(request.node());
+        history.keeping().recovering(request.firstPosition(), skipsDamage);
         cluster.excuses().recovering(this, target, certainEnd);
         cluster.count("forced_recoveries");
-        RegistryReply reply = cluster.registry().administer(plan.request(name, target.name()));
+        RegistryReply reply = cluster.registry().administer(request);
         if (!isSettledOn(target.name())) {
             throw new Violation("progress", name + ": a forced recovery was answered " + reply);
         }

@@ -79,7 +79,7 @@ final class Operator {
                 .filter(Objects::nonNull)
                 .toList();
         RecoveryPlan<CopyHolder> plan = stream.planRecovery(copies);
-        List<SimNode> heirs = plan.best() != null && plan.best().holder() instanceof SimNode survivor
+        List<SimNode> heirs = plan.survivor() != null && plan.survivor().holder() instanceof SimNode survivor
                 ? List.of(survivor)
                 : cluster.nodes().stream()
                         .filter(node -> !stream.record().lists(node.id()))

@@ -1,11 +1,15 @@
 package io.streamlift.sim.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.streamlift.client.core.RetentionChange;
+import io.streamlift.node.log.Ballot;
+import io.streamlift.node.log.Point;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.sim.check.Append;
@@ -163,11 +167,110 @@ class SalvageTest {
         stream.appendAndAwaitAck(LONG, "one");
         stream.appendAndAwaitAck(LONG, "two");
         OldDisk.Copy copy = setAside(a);
-        OldDisk.send(stream, copy.summary().intact().rank(), copy.parts().getLast(), b);
+        OldDisk.Part last = copy.parts().getLast();
+        OldDisk.Part alone = new OldDisk.Part(last.firstPosition(), last.firstPosition(), last.events());
+        OldDisk.send(stream, copy.summary().intact().rank(), alone, b);
 
         stream.salvageOnto("b", copy);
 
         assertThat(stream.readAll()).containsExactly(LONG, "one", LONG, "two");
+    }
+
+    @Test
+    void aSalvagedCopyIsDurableBeforeTheRegistryIsToldOfIt() {
+        stream.appendAndAwaitAck("first");
+        OldDisk.Copy copy = setAside(a);
+        b.disk().slowTo(ofMillis(200));
+
+        stream.salvageOnto("b", copy);
+
+        assertThat(stream.readAll()).containsExactly("first");
+    }
+
+    @Test
+    void twoSalvagesAtOnceCannotCutEachOtherShort() {
+        stream.retainAndAwait(new RetentionChange(0, new RetentionChange.Limits(Retention.UNLIMITED, 100), false));
+        stream.appendAndAwaitAck(LONG, "one");
+        stream.appendAndAwaitAck(LONG, "two");
+        OldDisk.Copy copy = setAside(a);
+        Point end = copy.summary().last();
+        byte[] other = new Point(new Ballot(1, false, 99, 1, 1), end.position()).rank();
+        OldDisk.Part first = copy.parts().getFirst();
+        OldDisk.Part last = copy.parts().getLast();
+
+        OldDisk.send(stream, end.rank(), first, b);
+        OldDisk.send(stream, other, first, b);
+        assertThatThrownBy(() -> OldDisk.send(stream, end.rank(), last, b)).hasMessageContaining("has begun");
+
+        var plan = stream.planRecovery(List.of(copy));
+        plan.read((position, events) -> OldDisk.send(stream, plan.rank(), new OldDisk.Part(0, position, events), b));
+        assertThatThrownBy(() -> OldDisk.send(stream, other, first, b)).hasMessageContaining("another copy");
+        stream.recover(plan, b);
+
+        assertThat(stream.readAll()).containsExactly(LONG, "one", LONG, "two");
+    }
+
+    @Test
+    void aDamagedStateHidesOnlyTheEndOfItsStream() {
+        stream.appendAndAwaitAck(LONG, "one");
+        stream.appendAndAwaitAck(LONG, "two");
+        cluster.runFor(ofMinutes(1));
+        a.flipBit(SimDisk.Part.STATE);
+        var plan = stream.planRecovery(List.of(setAside(a)));
+        assertThat(plan.isEndHidden()).isTrue();
+
+        stream.recover(plan, b);
+
+        assertThat(stream.readAll()).containsExactly(LONG, "one", LONG, "two");
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aDirectoryThatIsIntactIsPreferredToADamagedSurvivor() {
+        List<OldDisk.Copy> copies = loseAStreamWithDamageOnB();
+
+        var plan = stream.planRecovery(copies);
+        assertThat(plan.isDamaged()).isFalse();
+        stream.recover(plan, a);
+
+        assertThat(stream.readAll()).hasSize(10);
+    }
+
+    @Test
+    void aDamagedSurvivorCanKeepWhatFollowsItsHole() {
+        loseAStreamWithDamageOnB();
+
+        var plan = stream.planRecovery(List.of());
+        assertThat(plan.isDamaged()).isTrue();
+        stream.recover(plan.keepingPositions(), a);
+
+        assertThat(cluster.await(stream.send(stream.prepare(10, "next")))).isEqualTo(SimClient.Outcome.STORED);
+        assertThat(stream.readAll()).hasSizeGreaterThan(1).endsWith(LONG, "next");
+    }
+
+    @Test
+    void aRankThatNoJournalCouldHoldIsRefused() {
+        stream.appendAndAwaitAck("first");
+        OldDisk.Copy copy = setAside(a);
+        byte[] rank = new Point(new Ballot(1, false, -1, 1, 1), 1).rank();
+
+        assertThatThrownBy(() -> OldDisk.send(stream, rank, copy.parts().getFirst(), b))
+                .hasMessageContaining("not the rank");
+
+        stream.salvageOnto("b", copy);
+        assertThat(stream.readAll()).containsExactly("first");
+    }
+
+    /** Returns the copy that a has set aside. */
+    private List<OldDisk.Copy> loseAStreamWithDamageOnB() {
+        stream.moveAndAwaitSettled("a", "b");
+        for (int i = 0; i < 10; i++) {
+            stream.appendAndAwaitAck(LONG);
+        }
+        cluster.runFor(ofMinutes(1));
+        OldDisk.Copy copy = setAside(a);
+        b.rotHistory();
+        return List.of(copy);
     }
 
     /** Returns the copies of a and b. That of c, which is as good as b's, is gone. */

@@ -7,7 +7,7 @@ import io.streamlift.storage.Identity;
 import io.streamlift.storage.engine.IdentityFile;
 import io.streamlift.storage.file.Folder;
 import io.streamlift.storage.journal.Geometry;
-import io.streamlift.storage.journal.Recovery;
+import io.streamlift.storage.journal.Remains;
 import io.streamlift.storage.sealed.History;
 import io.streamlift.storage.sealed.Progress;
 import io.streamlift.storage.sealed.SealedStore;
@@ -72,16 +72,20 @@ public final class SetAsideDirectory implements AutoCloseable {
         }
     }
 
+    /** As {@link History#nextBoundary}. */
+    public long nextChunkBoundary(StreamName stream, long position) {
+        return new History(store).nextBoundary(stream, position);
+    }
+
     /**
-     * Hands over the unsealed batches, oldest first, as far as the journal is intact.
+     * Hands over the unsealed batches that are intact, oldest first.
      *
-     * @return why it stopped early, or null if it did not
+     * @param damage told, in order with them, of each place where some may be missing
      */
-    public @Nullable String replay(Consumer<byte[]> batches) {
+    public void replay(Consumer<byte[]> batches, Consumer<String> damage) {
         Progress progress = store.progress();
-        Recovery recovery = Recovery.scan(folder, geometry, progress.salt(), progress.replayFrom());
-        recovery.replay(batches);
-        return recovery.damage();
+        new Remains(folder, geometry, progress.salt(), batches, damage)
+                .replay(progress.replayFrom(), progress.journalEnd());
     }
 
     @Override

@@ -135,6 +135,11 @@ final class Shard implements ShardStorage {
     }
 
     @Override
+    public void nextChunkBoundary(StreamName stream, long position, Consumer<Long> next) {
+        read(workers.background(), () -> history.nextBoundary(stream, position), next);
+    }
+
+    @Override
     public void scrub(Consumer<DamagedRange> found) {
         upkeep.scrub(range -> loop.execute(() -> found.accept(range)));
     }

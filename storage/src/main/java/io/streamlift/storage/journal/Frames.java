@@ -3,6 +3,7 @@ package io.streamlift.storage.journal;
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.file.Checksums;
+import java.util.Arrays;
 
 /**
  * The format of a frame, which is what one flush writes.
@@ -55,6 +56,18 @@ final class Frames {
                 && Bytes.getLong(bytes, offset) == salt
                 && Bytes.getLong(bytes, offset + POSITION) == position
                 && Bytes.getInt(bytes, offset + HEADER_CRC) == Checksums.of(bytes, offset, HEADER_CRC);
+    }
+
+    /** As {@link #hasHeader}, but also if the header is damaged: two of its salt, position and checksum are enough. */
+    static boolean wasBegun(byte[] bytes, int offset, long salt, long position) {
+        if (bytes.length - offset < HEADER_BYTES) {
+            return false;
+        }
+        byte[] header = Arrays.copyOfRange(bytes, offset, offset + HEADER_BYTES);
+        boolean named = Bytes.getLong(header, 0) == salt && Bytes.getLong(header, POSITION) == position;
+        Bytes.putLong(header, 0, salt);
+        Bytes.putLong(header, POSITION, position);
+        return named || hasHeader(header, 0, salt, position);
     }
 
     /** The size of the frame here, without its padding, or 0 if there is no whole one. */

@@ -3,10 +3,12 @@ package io.streamlift.storage.sealed;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.Chunk;
+import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.DamagedRange;
 import io.streamlift.storage.SealedIds;
 import io.streamlift.storage.table.Entry;
 import io.streamlift.storage.table.Kind;
+import io.streamlift.storage.table.NameFilter;
 import io.streamlift.storage.table.SortedRun;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +45,32 @@ public final class History {
     /** Checks the next stretch of a range, and returns how far it is intact: to {@code from} if that is damaged. */
     public long verifySome(StreamName stream, long from, long toExclusive) {
         return store.read(layers -> verifySome(layers, stream, from, toExclusive));
+    }
+
+    /**
+     * Where to go on reading after a position that cannot be read: the next at which a stored chunk begins or ends, or
+     * {@link Long#MAX_VALUE} if none does. It reads only indexes, and passes over those that are damaged.
+     */
+    public long nextBoundary(StreamName stream, long position) {
+        return store.read(layers -> {
+            long next = Long.MAX_VALUE;
+            for (SortedRun run : layers.history()) {
+                next = Math.min(next, nextBoundary(run, stream.utf8(), position));
+            }
+            return next;
+        });
+    }
+
+    private static long nextBoundary(SortedRun run, byte[] name, long position) {
+        try {
+            Entry entry = run.mayHold(name, NameFilter.hash(name)) ? run.find(name, Kind.CHUNK, position + 1) : null;
+            if (entry == null) {
+                return Long.MAX_VALUE;
+            }
+            return entry.first() > position ? entry.first() : entry.end();
+        } catch (DamagedException e) {
+            return Long.MAX_VALUE;
+        }
     }
 
     /** Whether the runs hold an intact copy of all of a chunk, so that a damaged one can be left out. */

@@ -192,7 +192,9 @@ class DiskStorageTest {
             assertThat(old.identity()).isEqualTo(Samples.identity(1));
             assertThat(old.states().load(ORDERS)).isEqualTo(ORDERS.utf8());
             assertThat(old.readHistory(ORDERS, 0, 5, 1)).hasSize(1);
-            assertThat(old.replay(replayed::add)).isNull();
+            List<String> damage = new ArrayList<>();
+            old.replay(replayed::add, damage::add);
+            assertThat(damage).isEmpty();
             assertThat(replayed).containsExactly(new byte[] {7});
         }
         assertThat(RealFiles.under(aside)).isEqualTo(files);

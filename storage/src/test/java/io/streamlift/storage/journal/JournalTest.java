@@ -60,6 +60,26 @@ class JournalTest {
     }
 
     @Test
+    void aSalvageReadsPastAnyFlippedBitAndSaysWhereItLostSomething() {
+        Journal journal = resume();
+        List<Integer> sizes = List.of(10, 700, 32, 100, 300, 5);
+        sizes.forEach(size -> append(journal, size));
+        for (long bit = 0; bit < 8 * folder.sizeBytes(); bit++) {
+            MemoryFolder rotten = folder.copy();
+            rotten.flipBit(Segments.name(GEOMETRY.segmentOf(bit / 8)), bit % (8L * GEOMETRY.segmentBytes()));
+            List<Integer> found = new ArrayList<>();
+
+            new Remains(rotten, GEOMETRY, SALT, batch -> found.add(batch.length), _ -> found.add(-1)).replay(0, 0);
+
+            List<Integer> expected = new ArrayList<>(sizes);
+            if (found.contains(-1)) {
+                expected.set(found.indexOf(-1), -1);
+            }
+            assertThat(found).as("bit %d", bit).isEqualTo(expected);
+        }
+    }
+
+    @Test
     void anyMissingOrShortenedSegmentInUseIsDamage() {
         Journal journal = resume();
         append(journal, 1200);

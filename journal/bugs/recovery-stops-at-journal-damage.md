@@ -1,0 +1,14 @@
+# A recovery took a damaged journal for a short one
+
+**How it showed.** One bit flipped in one journal frame. `stream recover` brought every stream back without the events of all later frames, exited 0, and their positions went to new events.
+If the frame was the last, it did not even warn.
+
+**Cause.** The salvage used a restart's replay, which stops at the first bad frame and takes a bad last frame for a torn write. A copy had no way to say that its end was in doubt.
+
+**Fix.** `Remains` reads every intact frame, and reports each break in order. A stream whose next change follows on by version is whole. After a missing change, `Salvage` goes on with the log
+if the next write continues it, and otherwise keeps the two pieces as two copies. A stream with no write after the break has a hidden end, and stays lost until the operator gives `--on-damage`.
+
+**Tests.** `JournalTest.aSalvageReadsPastAnyFlippedBitAndSaysWhereItLostSomething`, the node's `SalvageTest`, and `SalvageTest.damageInAJournalIsReportedAndWhatFollowsItIsKept` on real processes.
+
+**Cost.** Nothing says which streams a broken frame held, so every idle stream of that directory needs `--on-damage keep_events`, also after a power cut that only tore an unacknowledged frame.
+The registry's witnessed position cannot settle that, since a frame may be acknowledged before it is witnessed. A last frame whose whole header is erased still looks like the end of an older disk.
