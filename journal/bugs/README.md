@@ -69,3 +69,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Two recoveries at once, or one late part, cut the recovered stream](two-recoveries-at-once.md)
 - [A recovery onto a dead node deleted the last copy](recovery-onto-a-dead-node.md)
 - [An admin of one prefix could stop every node with one Restore](restore-with-a-negative-rank.md)
+- [One listener's Error closed the whole client](listener-error-closes-the-client.md)

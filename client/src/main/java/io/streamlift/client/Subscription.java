@@ -70,7 +70,8 @@ public final class Subscription implements AutoCloseable {
             } else {
                 end(StreamliftException.of((Response.Failure) response));
             }
-        } catch (RuntimeException | AssertionError e) {
+        } catch (Throwable e) {
+            // An Error too, or a checked exception from another language: this thread serves every other call.
             close();
             StreamliftException error = new StreamliftException(ErrorCode.INVALID, "the listener threw " + e);
             error.initCause(e);
@@ -81,7 +82,7 @@ public final class Subscription implements AutoCloseable {
     private void end(StreamliftException error) {
         try {
             listener.onError(error);
-        } catch (RuntimeException | AssertionError e) {
+        } catch (Throwable e) {
             System.getLogger(Subscription.class.getName())
                     .log(System.Logger.Level.WARNING, "a listener threw while being told of an error", e);
         }

@@ -184,6 +184,31 @@ class SocketsTest {
     }
 
     @Test
+    void aListenerThatThrowsAnErrorEndsOnlyItsOwnSubscription() throws Exception {
+        try (FakeNode node = new FakeNode(() -> new EndlessStream(new AtomicLong()));
+                StreamliftClient client = StreamliftClient.connect(node.address())) {
+            CompletableFuture<StreamliftException> ended = new CompletableFuture<>();
+            client.subscribe("s", 0, new SubscriptionListener() {
+                @Override
+                public void onEvents(EventBatch batch) {
+                    throw new StackOverflowError();
+                }
+
+                @Override
+                public void onError(StreamliftException error) {
+                    ended.complete(error);
+                    throw new NoClassDefFoundError();
+                }
+            });
+
+            assertThat(ended.get()).hasCauseInstanceOf(StackOverflowError.class);
+            try (EventCursor other = client.blocking().subscribe("s", 3)) {
+                assertThat(other.poll(Duration.ofSeconds(30)).get(0).position()).isEqualTo(3);
+            }
+        }
+    }
+
+    @Test
     void badRequestsAreAnsweredWithoutANodeAndAClosedClientRefuses() throws Exception {
         StreamliftClient client = StreamliftClient.connect("127.0.0.1:1");
         CompletableFuture<AppendResult> waiting = client.append("s", ONE_EVENT);
