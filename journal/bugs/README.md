@@ -70,3 +70,6 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A recovery onto a dead node deleted the last copy](recovery-onto-a-dead-node.md)
 - [An admin of one prefix could stop every node with one Restore](restore-with-a-negative-rank.md)
 - [One listener's Error closed the whole client](listener-error-closes-the-client.md)
+- [The command line reported an unknown deletion as a plain failure](command-line-hides-an-unknown-outcome.md)
+- [`read` and `tail` stopped at one valid event, and printed others altered](read-alters-json.md)
+- [`read` printed a gap, and exited 0](read-prints-a-gap.md)

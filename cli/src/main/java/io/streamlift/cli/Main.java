@@ -6,6 +6,7 @@ import io.streamlift.cli.cluster.ClusterCommand;
 import io.streamlift.cli.cluster.NodeCommand;
 import io.streamlift.cli.cluster.RegistryCommand;
 import io.streamlift.cli.cluster.SettingsCommand;
+import io.streamlift.cli.session.Exit;
 import io.streamlift.cli.stream.AppendCommand;
 import io.streamlift.cli.stream.ReadCommand;
 import io.streamlift.cli.stream.StreamCommand;
@@ -17,6 +18,10 @@ import io.streamlift.cli.trial.SimCommand;
 import io.streamlift.cli.trial.WorkloadCommand;
 import io.streamlift.cli.wave.RebalanceCommand;
 import io.streamlift.cli.wave.WaveCommand;
+import io.streamlift.client.StreamliftException;
+import io.streamlift.protocol.client.ErrorCode;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -25,7 +30,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
-/** The root of every command. Exits 0 on success, 1 on failure and 2 on wrong usage. */
+/** The root of every command. Exits 0 on success, 1 on failure, 2 on wrong usage, and otherwise as {@link Exit} says. */
 @Command(
         name = "streamlift",
         description = "An event stream store whose streams start on one node and grow, live, into a replicated quorum.",
@@ -73,7 +78,9 @@ public final class Main {
                 .filter(command -> args.length > 0
                         && command.getAnnotation(Command.class).name().equals(args[0]))
                 .toList();
-        System.exit(commandLine(named.isEmpty() ? COMMANDS : named).execute(args));
+        // In any other encoding, some names and events would be printed as question marks.
+        PrintWriter out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
+        System.exit(commandLine(named.isEmpty() ? COMMANDS : named).setOut(out).execute(args));
     }
 
     /** The parser with every command, for running one in this process. */
@@ -116,7 +123,11 @@ public final class Main {
         } else {
             command.getErr().println("streamlift: " + cause.getMessage());
         }
+        boolean unknown = cause instanceof StreamliftException error && error.code() == ErrorCode.UNKNOWN;
+        if (unknown) {
+            command.getErr().println("The outcome is unknown: any change that was asked for may have been made.");
+        }
         command.getErr().flush();
-        return 1;
+        return unknown ? Exit.UNKNOWN : 1;
     }
 }

@@ -72,9 +72,11 @@ public final class Output {
         command.commandLine().getOut().append(CLEAR_LINE).append(text).flush();
     }
 
-    /** Whether whoever read the output has gone, as {@code head} does. */
-    public boolean isClosed() {
-        return command.commandLine().getOut().checkError() || System.out.checkError();
+    /** Fails if something could not be written: the disk is full, or the reader has gone, as {@code head} does. */
+    public void requireOpen() {
+        if (command.commandLine().getOut().checkError() || System.out.checkError()) {
+            throw new IllegalStateException("the output cannot be written");
+        }
     }
 
     /** Lines the cells up under the headings, which are given separated by commas. */

@@ -1,5 +1,6 @@
 package io.streamlift.cli.stream;
 
+import io.streamlift.cli.session.Exit;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
@@ -30,9 +31,6 @@ import picocli.CommandLine.Parameters;
         exitCodeList = {"0:stored", "1:not stored", "3:wrong position", "4:unknown; repeat it with the same --id"},
         footer = {"%nExample:", "  streamlift append chat/1 '{\"text\":\"hi\"}' --expect 0 --dir /tmp/c"})
 public final class AppendCommand implements Callable<Integer> {
-    private static final int WRONG_POSITION = 3;
-    private static final int UNKNOWN = 4;
-
     @Parameters(index = "0", paramLabel = "STREAM")
     String stream;
 
@@ -80,10 +78,10 @@ public final class AppendCommand implements Callable<Integer> {
                     yield 0;
                 }
                 case AppendResult.WrongPosition(long next) ->
-                    fail(WRONG_POSITION, "wrong_position", "Not stored: the next position is " + next + ".", next);
+                    fail(Exit.WRONG_POSITION, "wrong_position", "Not stored: the next position is " + next + ".", next);
                 case AppendResult.Unknown(String reason) ->
                     fail(
-                            UNKNOWN,
+                            Exit.UNKNOWN,
                             "unknown",
                             "It may be stored: " + reason + ". Repeat it with --id " + idsOf(events),
                             null);

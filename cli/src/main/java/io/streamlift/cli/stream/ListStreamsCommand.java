@@ -126,7 +126,8 @@ final class ListStreamsCommand implements Runnable {
                 action.accept(new Finding(streams.get(i), ReplicaReport.explain(reasons.get(i), replicas), replicas));
             }
             after = page.resumeAfter();
-        } while (after != null && limit > 0 && !output.isClosed());
+            output.requireOpen();
+        } while (after != null && limit > 0);
     }
 
     private void print(ClusterStatus status, Finding found, String condition, List<String> waitsFor) {

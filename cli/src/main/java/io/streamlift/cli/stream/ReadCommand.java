@@ -17,6 +17,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "read",
         header = "Print a stream's events, one a line.",
+        description =
+                "They have no gap: if the next are deleted meanwhile, it stops and exits 1. With --json it gives the exact bytes of data and metadata.",
         footer = {"%nThe last ten:", "  streamlift read chat/1 --backward --limit 10 --dir /tmp/c"})
 public final class ReadCommand implements Runnable {
     private static final int PAGE_EVENTS = 1000;
@@ -57,10 +59,16 @@ public final class ReadCommand implements Runnable {
                 if (page.isEmpty()) {
                     return;
                 }
+                if (left < limit && page.getFirst().position() != next) {
+                    throw new IllegalStateException("the event at position " + next
+                            + " was deleted during the read, which ends here; the next that is kept is at "
+                            + page.getFirst().position());
+                }
                 page.forEach(event -> EventView.print(event, output));
+                output.requireOpen();
                 left -= page.size();
                 next = page.getLast().position() + (backward ? -1 : 1);
-            } while (left > 0 && next >= 0 && !output.isClosed());
+            } while (left > 0 && next >= 0);
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.streamlift.cli.stream;
 
 import io.streamlift.cli.session.Durations;
+import io.streamlift.cli.session.Exit;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
@@ -8,8 +9,11 @@ import io.streamlift.client.BlockingClient;
 import io.streamlift.client.Keeper;
 import io.streamlift.client.Kept;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.StreamliftException;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.Retention;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -30,7 +34,15 @@ final class RetentionCommands {
             boolean deleted) {}
 
     /** Does one thing to a stream, and prints what it keeps afterwards. */
-    abstract static class Base implements Runnable {
+    @Command(
+            exitCodeListHeading = "%nExit codes:%n",
+            exitCodeList = {
+                "0:done",
+                "1:not done",
+                "3:wrong position",
+                "4:unknown; it may have been done, or may yet be"
+            })
+    abstract static class Base implements Callable<Integer> {
         @Parameters(paramLabel = "STREAM")
         String stream;
 
@@ -50,7 +62,7 @@ final class RetentionCommands {
         abstract CompletableFuture<Kept> ask(Keeper keeper);
 
         @Override
-        public void run() {
+        public Integer call() {
             try (Session session = target.connect()) {
                 Kept kept = BlockingClient.await(
                         ask(session.client().retention(stream).expecting(expected)));
@@ -63,7 +75,23 @@ final class RetentionCommands {
                         orNull(retention.maxCount()),
                         retention.deleted());
                 output.print(view, stream + (retention.deleted() ? " is deleted for good." : sentence(view)));
+                return 0;
+            } catch (StreamliftException.WrongPosition e) {
+                return fail(Exit.WRONG_POSITION, "wrong_position", "Not done: " + e.getMessage(), e.nextPosition());
+            } catch (StreamliftException e) {
+                return e.code() == ErrorCode.UNKNOWN
+                        ? fail(
+                                Exit.UNKNOWN,
+                                "unknown",
+                                "The change may have been made, or may yet be: " + e.getMessage(),
+                                null)
+                        : fail(1, Output.word(e.code()), "Not done: " + e.getMessage(), null);
             }
+        }
+
+        private int fail(int exitCode, String error, String message, @Nullable Long nextPosition) {
+            output.print(new AppendCommand.Failure(error, message, nextPosition), message);
+            return exitCode;
         }
 
         private static @Nullable Long orNull(long limit) {

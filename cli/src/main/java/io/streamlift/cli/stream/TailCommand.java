@@ -42,9 +42,18 @@ public final class TailCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         try (Session session = target.connect();
                 EventCursor cursor = session.client().blocking().subscribe(stream, from)) {
-            for (long left = limit; left > 0 && !output.isClosed(); ) {
+            long next = cursor.startPosition();
+            for (long left = limit; left > 0; ) {
                 List<StoredEvent> events = cursor.poll(Duration.ofMinutes(1));
+                if (!events.isEmpty()) {
+                    if (events.getFirst().position() > next) {
+                        output.warn("Events " + next + " to "
+                                + (events.getFirst().position() - 1) + " were deleted before they could be shown.");
+                    }
+                    next = events.getLast().position() + 1;
+                }
                 events.stream().limit(left).forEach(event -> EventView.print(event, output));
+                output.requireOpen();
                 left -= events.size();
             }
         }

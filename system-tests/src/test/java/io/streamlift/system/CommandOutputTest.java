@@ -1,0 +1,115 @@
+package io.streamlift.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.cli.Main;
+import io.streamlift.client.AppendResult;
+import io.streamlift.client.Events;
+import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.stream.Event;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+
+/** What the command line prints is what is stored, and its exit code says truly what happened. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class CommandOutputTest {
+    private final TestCluster cluster = new TestCluster("command-output", 1);
+
+    CommandOutputTest() throws IOException {}
+
+    @AfterAll
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void jsonIsPrintedAsItWasWritten() {
+        String odd = "[-0.0, 1e2,{\"a\":1,\"a\":2},\"x\\uD83D\",1e9999999999]";
+        cluster.blocking.append(
+                "odd",
+                List.of(
+                        new Event(UUID.randomUUID(), "", "{\"user\":7}".getBytes(UTF_8), odd.getBytes(UTF_8), true),
+                        new Event(UUID.randomUUID(), "", new byte[] {'1', 0}, "1\n".getBytes(UTF_8), true),
+                        Events.json("", "1,\"position\":9"),
+                        Events.json("", "[\"a\nb\"]")));
+
+        for (String command : List.of("read odd --json", "tail odd --from 0 --limit 4 --json")) {
+            assertThat(cluster.cli(command).succeeded().out().lines())
+                    .map(line -> line.substring(line.indexOf("Z\",") + 3))
+                    .containsExactly(
+                            "\"metadata\":{\"user\":7},\"data\":" + odd + "}",
+                            "\"metadata_base64\":\"MQA=\",\"data\":1,\"data_base64\":\"MQo=\"}",
+                            "\"data_base64\":\"MSwicG9zaXRpb24iOjk=\"}",
+                            "\"data_base64\":\"WyJhCmIiXQ==\"}");
+        }
+    }
+
+    @Test
+    void aReadEndsWithAnErrorWhereItsNextEventsHaveBeenDeleted() {
+        cluster.blocking.append(
+                "long", Stream.generate(() -> Events.json("", "1")).limit(3_000).toList());
+        StringWriter out = new StringWriter() {
+            private boolean truncated;
+
+            @Override
+            public void flush() {
+                if (!truncated) {
+                    truncated = true;
+                    cluster.client.retention("long").truncateBefore(2_000).join();
+                }
+            }
+        };
+
+        assertThat(read("long", new PrintWriter(out))).isEqualTo(1);
+        assertThat(out.toString()).hasLineCount(1_000);
+    }
+
+    @Test
+    void aReadThatCannotWriteFails() {
+        cluster.appendToEach(List.of("unwritten"));
+        PrintWriter closed = new PrintWriter(new StringWriter());
+        closed.close();
+
+        assertThat(read("unwritten", closed)).isEqualTo(1);
+    }
+
+    @Test
+    void aDeletionTellsAConflictAndAnUnknownOutcomeFromARefusal() {
+        cluster.appendToEach(List.of("doomed"));
+        Cli conflict = cluster.cli("stream delete doomed --for-good --expect 0 --json");
+        assertThat(conflict.exitCode()).isEqualTo(3);
+        assertThat(conflict.jsonLines().getLast().get("next_position").asLong()).isEqualTo(1);
+
+        cluster.local.registry().forEach(LocalProcess::pause);
+        Cli timedOut = Cli.run("stream delete doomed --for-good --json --timeout 2 --dir " + cluster.local.dir());
+        cluster.local.registry().forEach(LocalProcess::resume);
+
+        assertThat(timedOut.jsonLines().getLast().get("error").asString())
+                .isEqualTo(timedOut.exitCode() == 4 ? "unknown" : "refused");
+        if (timedOut.exitCode() != 4) {
+            assertThat(cluster.blocking.append("doomed", TestCluster.oneEvent()))
+                    .isInstanceOf(AppendResult.Appended.class);
+        }
+    }
+
+    private int read(String stream, PrintWriter out) {
+        return Main.commandLine()
+                .setOut(out)
+                .setErr(new PrintWriter(new StringWriter()))
+                .execute(
+                        "read",
+                        stream,
+                        "--timeout",
+                        "90",
+                        "--dir",
+                        cluster.local.dir().toString());
+    }
+}
