@@ -210,6 +210,13 @@ public final class SimNode implements CopyHolder {
         });
     }
 
+    /** As {@link #flipBit}, for several at once: after one that is fatal, the disk could not be examined for the next. */
+    public void flipBits(List<SimDisk.Part> parts) {
+        crash();
+        world.note(this, "has bits flipped in its " + parts);
+        cluster.excuses().harm(this, true, () -> parts.forEach(disk::flipBit));
+    }
+
     /** Flips a bit in the sealed history while the node runs on, none the wiser. */
     public void rotHistory() {
         world.note(this, "has a bit rot in its history");
