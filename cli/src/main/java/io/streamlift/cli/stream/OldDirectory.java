@@ -25,7 +25,8 @@ final class OldDirectory implements AutoCloseable {
         }
         this.path = path;
         files = SetAsideDirectory.open(path);
-        salvage = new Salvage(files.states()::load, files::readHistory, files::nextChunkBoundary);
+        salvage = new Salvage(
+                files.states()::load, files.states()::loadOlder, files::readHistory, files::nextChunkBoundary);
         try {
             requireCluster(cluster, warnings);
             files.replay(salvage::replay, damage -> {

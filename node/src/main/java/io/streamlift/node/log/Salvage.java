@@ -44,6 +44,7 @@ public final class Salvage {
     private record Remnant(int epoch, StreamLog log, boolean hasHistory, boolean isCertain) {}
 
     private final Function<StreamName, byte @Nullable []> sealed;
+    private final Function<StreamName, byte @Nullable []> older;
     private final History history;
     private final ToLongBiFunction<StreamName, Long> nextBoundary;
     private final Map<StreamName, Trail> replayed = new HashMap<>();
@@ -51,13 +52,16 @@ public final class Salvage {
 
     /**
      * @param sealed gives a stream's sealed state, and may throw {@link DamagedException}
+     * @param older gives the newest state that is intact, for when that has happened
      * @param nextBoundary gives the next position worth reading after a damaged one, or {@link Long#MAX_VALUE}
      */
     public Salvage(
             Function<StreamName, byte @Nullable []> sealed,
+            Function<StreamName, byte @Nullable []> older,
             History history,
             ToLongBiFunction<StreamName, Long> nextBoundary) {
         this.sealed = sealed;
+        this.older = older;
         this.history = history;
         this.nextBoundary = nextBoundary;
     }
@@ -140,6 +144,7 @@ public final class Salvage {
                 state = ReplicaState.of(stream, sealed.apply(stream));
             } catch (DamagedException | MalformedException e) {
                 hidden = Hidden.STATE;
+                addOlderState();
                 remnants.add(rebuiltFromChunks());
             }
         }
@@ -215,6 +220,17 @@ public final class Salvage {
             hidden = Hidden.NOTHING;
         }
 
+        /** A small stream has all its events in its state. The chunks may be from after a drop, so they are kept apart. */
+        private void addOlderState() {
+            try {
+                Remnant old = remnantOf(ReplicaState.of(stream, older.apply(stream)));
+                remnants.add(new Remnant(old.epoch, old.log, false, old.isCertain));
+                epoch = old.epoch;
+            } catch (MalformedException e) {
+                // It was the newest after all, which passes its checksum and does not decode.
+            }
+        }
+
         /** Chunks hold only committed events, and name their ballots, so the last that is intact is the end of a log. */
         private Remnant rebuiltFromChunks() {
             Point end = Point.START;
@@ -223,7 +239,7 @@ public final class Salvage {
                 end = run.events().count() > 0 ? run.end() : end;
                 position = run.endPosition();
             }
-            return new Remnant(end.ballot().epoch(), new StreamLog().skippedTo(end, 0), true, true);
+            return new Remnant(Math.max(epoch, end.ballot().epoch()), new StreamLog().skippedTo(end, 0), true, true);
         }
 
         private static Remnant remnantOf(ReplicaState state) {

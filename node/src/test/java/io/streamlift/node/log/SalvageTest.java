@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.storage.DamagedException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -82,6 +83,23 @@ class SalvageTest {
         assertThat(events(plan.keepingPositions())).containsExactly("2@2");
     }
 
+    @Test
+    void anOlderStateStandsInForOneThatIsDamaged() {
+        byte[] older = state.seal(new WireWriter(), List.of()).state();
+        Salvage salvage = new Salvage(
+                _ -> {
+                    throw new DamagedException("it fails its checksum");
+                },
+                _ -> older,
+                (_, _, _, _) -> List.of(),
+                (_, _) -> Long.MAX_VALUE);
+
+        RecoveryPlan<String> plan = RecoveryPlan.of(RECORD, salvage.copiesOf(STREAM, "directory", 1));
+
+        assertThat(plan.isEndHidden()).isTrue();
+        assertThat(events(plan)).containsExactly("1@0", "1@1");
+    }
+
     /** As a leader does: each append says that the one before it is committed. */
     private void append(int term) {
         Point last = state.log().last();
@@ -96,7 +114,7 @@ class SalvageTest {
     }
 
     private RecoveryPlan<String> planWithout(int broken) {
-        Salvage salvage = new Salvage(_ -> null, (_, _, _, _) -> List.of(), (_, _) -> Long.MAX_VALUE);
+        Salvage salvage = new Salvage(_ -> null, _ -> null, (_, _, _, _) -> List.of(), (_, _) -> Long.MAX_VALUE);
         journal.subList(0, broken).forEach(salvage::replay);
         salvage.journalIsBroken();
         journal.subList(broken + 1, journal.size()).forEach(salvage::replay);

@@ -83,7 +83,8 @@ public final class OldDisk {
         try {
             SetAsideDirectory files = SetAsideDirectory.open(
                     disk.copy().folder(), hardware.engine().geometry());
-            Salvage salvage = new Salvage(files.states()::load, files::readHistory, files::nextChunkBoundary);
+            Salvage salvage = new Salvage(
+                    files.states()::load, files.states()::loadOlder, files::readHistory, files::nextChunkBoundary);
             files.replay(salvage::replay, _ -> salvage.journalIsBroken());
             List<RecoveryPlan.Copy<OldDisk>> remnants = salvage.copiesOf(stream.name(), this, partBytes);
             if (remnants.isEmpty()) {

@@ -6,7 +6,10 @@ import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.SealedState;
 import io.streamlift.storage.table.Entry;
+import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.MergedCursor;
+import io.streamlift.storage.table.NameFilter;
+import io.streamlift.storage.table.SortedRun;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,6 +32,28 @@ public final class States {
 
     public byte @Nullable [] load(StreamName stream) {
         return store.<byte @Nullable []>read(layers -> load(layers, stream));
+    }
+
+    /** For a salvage, when the newest state is damaged: the newest in any run that is not. A node must never act on it. */
+    public byte @Nullable [] loadOlder(StreamName stream) {
+        return store.<byte @Nullable []>read(layers -> {
+            for (SortedRun run : layers.states()) {
+                byte[] state = intactIn(run, stream.utf8());
+                if (state != null) {
+                    return state;
+                }
+            }
+            return null;
+        });
+    }
+
+    private static byte @Nullable [] intactIn(SortedRun run, byte[] name) {
+        try {
+            Entry entry = run.mayHold(name, NameFilter.hash(name)) ? run.find(name, Kind.STATE, 0) : null;
+            return entry == null ? null : entry.value();
+        } catch (DamagedException e) {
+            return null;
+        }
     }
 
     public List<byte @Nullable []> load(List<StreamName> streams) {
