@@ -15,7 +15,7 @@ final class Progress {
 
     int boot;
 
-    /** Where its journal was when it last answered. */
+    /** Where its journal was when it last answered, in that boot. A disk that was put back may end earlier in the next. */
     long journalPosition;
 
     /** Whether, in this boot, it has held the mark and all that was committed at that moment. */
@@ -36,6 +36,7 @@ final class Progress {
     /** Forgets all that the member said before it restarted. */
     void rebooted(int newBoot) {
         boot = newBoot;
+        journalPosition = 0;
         held = BEFORE_MARK;
         caughtUp = false;
         proofRound = 0;

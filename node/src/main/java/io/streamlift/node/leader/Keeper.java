@@ -186,9 +186,8 @@ final class Keeper {
         int epoch = replica.record().epoch();
         changesOut++;
         shard.registrar.lookUpFresh(replica.stream(), record -> {
-            if (record != null) {
-                shard.replicas.learn(replica, record);
-            }
+            // By name: if the leader has resigned meanwhile, nothing has kept this replica from being evicted.
+            shard.replicas.learn(replica.stream(), record);
             changesOut--;
             if (record == null) {
                 call.fail(ErrorCode.REFUSED, "the registry did not answer");

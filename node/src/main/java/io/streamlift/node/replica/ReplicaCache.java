@@ -115,6 +115,7 @@ public final class ReplicaCache {
 
     /** Takes note of a replica's present size. */
     public void account(Replica replica) {
+        replica.checkCached();
         Role role = replica.role();
         long size = REPLICA_OVERHEAD_BYTES + replica.log().sizeBytes() + (role == null ? 0 : role.sizeBytes());
         sizeBytes += size - replica.accountedBytes;
@@ -202,6 +203,7 @@ public final class ReplicaCache {
         boolean idle = (role == null || role.tidy(tickMillis, shrink)) && !replica.dirty && replica.pins == 0;
         if (idle && replica.usedAtMillis <= (underPressure ? roundBeganMillis : tickMillis - IDLE_MILLIS)) {
             replicas.remove(replica);
+            replica.evict();
             sizeBytes -= replica.accountedBytes;
             accountIds(replica, 0);
             stats.count(Stat.REPLICAS_EVICTED);

@@ -18,6 +18,9 @@ public interface Role {
      */
     boolean tidy(long nowMillis, boolean shrink);
 
+    /** The replica has been evicted, as {@link #tidy} allowed. Whatever still refers to the role must find it ended. */
+    default void evicted() {}
+
     long sizeBytes();
 
     /** The part of its size that is the ids of recent events. */
