@@ -36,6 +36,9 @@
 #ifndef ROLLBACK          /* the one node that may come back with an old disk, once */
 #define ROLLBACK 0
 #endif
+#ifndef ALSO_OLD          /* a second such node, which shuns nobody; only for runs with no move */
+#define ALSO_OLD 0
+#endif
 #ifndef RESTARTS          /* how many restarts, clean or not, keep the disk */
 #define RESTARTS 0
 #endif
@@ -77,6 +80,7 @@
 #define N 2
 #endif
 #define OLD (((ROLLBACK) >= B) + ((ROLLBACK) >= C) + ((ROLLBACK) >= D) + ((ROLLBACK) >= E))
+#define SECOND (((ALSO_OLD) >= B) + ((ALSO_OLD) >= C) + ((ALSO_OLD) >= D) + ((ALSO_OLD) >= E))
 #if Q2
 #define LAST_EPOCH 5
 #elif Q1

@@ -5,7 +5,7 @@ inline copyDisk(to, from) {
   copyLog(to.log, from.log)
 }
 
-inline forgetReport() { report.pending = false; report.to = 0; report.from = 0; report.epoch = 0; report.promise = 0; report.point = 0 }
+inline forgetReport() { report.pending = false; report.unsure = false; report.to = 0; report.from = 0; report.epoch = 0; report.promise = 0; report.point = 0 }
 
 /* A clean stop reports the disk's position. A boot only checks it, so a backup may be from an earlier boot. */
 #define mayRestart(n) (restarts < RESTARTS && has(RESTARTING, n))
@@ -36,14 +36,16 @@ inline crash(n) {
 inline takeBackup() { copyDisk(saved, disk[OLD]); backup = TAKEN; printf("> %c is backed up\n", name(OLD)) }
 
 /* The known limit: what a quorum of one forgets is lost, and so are the answers given about it.
- * The history that it took over in a promotion, and all that it commits afterwards, must stay. */
+ * The history that it took over in a promotion, and all that it commits afterwards, must stay. So must what it has
+ * committed under a joint ballot of the present plan. */
 inline forgiveQuorumOfOne() {
   carried = quorum[epoch] == (ROLLBACK) && !promotedAt;
   for (i : 0 .. LOG - 1) {
     if :: quorum[epoch] == (ROLLBACK) && disk[OLD].log.at[i] == promotedAt -> carried = true :: else fi
   };
+  top = last(committed) / 8;
   if
-  :: carried ->
+  :: carried && !(isJoint(top) && epochOf(top) == epoch && isMoving(epoch)) ->
      agree(committed, disk[OLD].log); forgiven = LOCAL_READS && shared < committed.length;
      cut(committed, shared); for (i : 0 .. N - 1) { resign(i) }
   :: else
@@ -57,6 +59,16 @@ inline restoreBackup() {
   crash(OLD);
   forgiveQuorumOfOne()
 }
+
+#if ALSO_OLD
+inline takeSecondBackup() { copyDisk(secondSaved, disk[SECOND]); secondBackup = TAKEN; printf("> %c is backed up\n", name(SECOND)) }
+
+inline restoreSecondBackup() {
+  copyDisk(disk[SECOND], secondSaved); secondBackup = RESTORED; printf("> %c is rolled back\n", name(SECOND));
+  secondSaved.promise = 0; secondSaved.epoch = 0; secondSaved.waitsFor = 0; secondSaved.commit = 0; cut(secondSaved.log, 0);
+  crash(SECOND)
+}
+#endif
 
 /* Stopping, flushing and reporting are one step: to have stopped earlier is only to have lost messages. */
 inline shun() { flush(OLD); shunned = SHUN; printf("> %c shuns set %d\n", name(OLD), shunned) }
@@ -87,7 +99,7 @@ inline compare(n) {
 inline ask(n, peer) {
   if
   :: has(boot[n].toCompare, peer) ->
-     report.pending = true; report.to = n; report.from = peer;
+     report.pending = true; report.unsure = isUnsure(peer, n); report.to = n; report.from = peer;
      report.epoch = disk[peer].epoch; report.promise = disk[peer].promise; report.point = last(disk[peer].log);
      for (i : 1 .. BALLOTS) {
        if :: leads(peer, i) && ballot[i].mark && !broken(REPORTS_FLUSHED_ONLY) -> report.point = last(ballot[i].log) :: else fi
@@ -101,9 +113,9 @@ inline ask(n, peer) {
 inline beginProof(b, n) {
   round(b);
   carries(b, broken(PROOF_BY_MAJORITY), false, false);
-  top = (broken(PROOF_BY_MAJORITY) -> 0 : needed[n]);
+  countAmong(ALL);
   if
-  :: carried && covers(set, top | bit(n)) ->
+  :: carried && has((broken(PROOF_BY_MAJORITY) -> set : counted), n) ->
      boot[n].prover = b; boot[n].due = (broken(PROOF_TO_COMMIT_POINT) -> ballot[b].commit : ballot[b].log.length)
   :: else
   fi

@@ -12,6 +12,18 @@ inline settle(promoting) {
   printf("> the registry settles: epoch %d, quorum set %d\n", epoch, quorum[epoch])
 }
 
+/* A sync node that has not heard of the plan has no copy of it. */
+inline abort() {
+  for (i : 0 .. N - 1) {
+    if
+    :: asksSyncNodes && has(needsOf(OLD), i) && disk[i].epoch == epoch && last(disk[i].log) > last(disk[OLD].log) ->
+       printf("> %c takes back the log of %c\n", name(OLD), name(i)); copyLog(disk[OLD].log, disk[i].log)
+    :: else
+    fi
+  };
+  settle(false)
+}
+
 inline promote(b) {
   if :: ROLLBACK && next(epoch) == (ROLLBACK) && backup != RESTORED -> promotedAt = ballot[b].log.at[ballot[b].mark - 1] :: else fi;
   settle(true)

@@ -1,7 +1,8 @@
 /* What must hold in every state. The check that commits never disagree is in `advanceCommit`. */
 
 /* P1, P5: no election that the registry's quorum could hold next, after an abort if need be, would lose anything
- * committed. This finds a loss without spending one of the run's ballots on it. */
+ * committed. This finds a loss without spending one of the run's ballots on it. A lone owner that must
+ * first ask its sync nodes is looked at after its abort. */
 inline nothingCanBeLost() {
   top = 0; carried = false;
   for (i : 0 .. N - 1) {
@@ -13,7 +14,7 @@ inline nothingCanBeLost() {
     fi
   };
   if
-  :: carried ->                   /* `top` is the best log that lacks something, and `set` the voters it would win among */
+  :: carried && !asksSyncNodes -> /* `top` is the best log that lacks something, and `set` the voters it would win among */
      set = 0;
      for (i : 0 .. N - 1) { set = set | (last(disk[i].log) <= top) << i; needed[i] = needsAmong(i, quorum[epoch]) };
      members = quorum[epoch]; carriesQuorum(false);

@@ -3,11 +3,11 @@ mtype = {
   NOTHING,
   ENTRY_WITHOUT_POSITION, ADOPTS_FROM_EMPTY, SOURCE_CHECKS_PROMISE_ONLY, IGNORES_SYNC_LOGS,
   ASKS_BEFORE_PROMISING, COMMITS_INHERITED, READS_PAST_COMMIT,
-  SYNC_NODE_KEEPS_COPY, RESUMES_OLD_PLAN, PLAN_UNWITNESSED,
+  SYNC_NODE_KEEPS_COPY, ABORTS_UNASKED, RESUMES_OLD_PLAN, PLAN_UNWITNESSED,
   NO_JOINT, PROMOTES_EARLY, JOINT_SKIPS_OLD, JOINT_SKIPS_NEW, JOINT_READS_LOCALLY, NO_TOMBSTONE,
   PROMOTES_UNPROVEN_OWNER, PROMOTES_ON_MARK_ALONE, HEIR_RESUMES_OLD_PLAN, NO_BOOT_CHECK, NEXT_UNWITNESSED, OLD_UNWITNESSED,
   VOTES_IGNORE_NEEDS, ACKS_IGNORE_NEEDS, READS_IGNORE_NEEDS,
-  PROOF_BY_MAJORITY, PROOF_TO_COMMIT_POINT,
+  PROOF_BY_MAJORITY, PROOF_TO_COMMIT_POINT, NEEDS_ONE_DEEP, AGREES_WITH_UNSURE_PEER,
   COMPARES_POINTS_ONLY, COMPARES_PROMISES_ONLY, JOINT_COMPARES_EQUAL, REPORTS_FLUSHED_ONLY,
   DOUBT_IN_MEMORY, CLEAN_STOP_ENDS_COMPARISON,
   SHUNS_UNWITNESSED, SHUNS_UNCOMPARED, SHUNS_AND_LISTENS, JOINS_SHUNNED_NEXT, RETIRES_UNWITNESSED,
@@ -22,12 +22,24 @@ mtype = {
   ((disk[n].waitsFor | (boot[n].toCompare & (listed) -> (listed) & ~boot[n].excused : 0)) & (listed) & ~bit(n) & ~retired)
 #define needsOf(n) needsAmong(n, nodes(disk[n].epoch))
 
-/* Whether `set` carries `members`: a majority of them are in it, each with all of them whom it needs. */
-#define countsIn(q, n) (has(set, n) && covers(set, needed[n] & q & ~retired))
+/* Leaves in `counted` the nodes of `set` that have in it all of `among` whom they need, and whom those need in turn. */
+inline countAmong(among) {
+  counted = set;
+  do
+  :: doubtful = 0;
+     for (m : 0 .. N - 1) {
+       doubtful = doubtful | (has(counted, m) && !covers((broken(NEEDS_ONE_DEEP) -> set : counted), needed[m] & (among) & ~retired)) << m
+     };
+     counted = counted & ~doubtful;
+     if :: !doubtful -> break :: else fi
+  od;
+  skip
+}
+
+/* Whether `set` carries `members`: a majority of them are in it, and count. */
 inline carriesQuorum(ignoringNeeds) {
-  counted = 0;
-  for (m : 0 .. N - 1) { counted = counted | (ignoringNeeds -> has(set, m) : countsIn(members, m)) << m };
-  carried = majority(counted, members)
+  countAmong(members);
+  carried = majority((ignoringNeeds -> set : counted), members)
 }
 
 /* Whether `set` carries ballot b: its quorum, and under a joint ballot `next` as well. */
@@ -39,7 +51,7 @@ inline carries(b, trusting, skippingOld, skippingNew) {
 
 /* A report to the registry made after the backup would retire the restored disk, which is as good as a pause.
  * So the model takes only the runs in which no such report gets through. */
-#define heartbeatsCommit(n) (n != OLD || backup != TAKEN)
+#define heartbeatsCommit(n) ((n != OLD || backup != TAKEN) && (n != SECOND || secondBackup != TAKEN))
 
 /* Shunning. A joint ballot commits on `next` without any member of the old quorum having to stay, so a node
  * that shuns a member of `next` keeps out of it. */
@@ -63,6 +75,8 @@ inline carries(b, trusting, skippingOld, skippingNew) {
 #define planOf(b) (epochOf(b) + !isMoving(epochOf(b)))
 #define planWitnessed(n, e) (heartbeatsCommit(n) || saved.epoch >= e || broken(PLAN_UNWITNESSED))
 #define inherited(n, e) (boot[n].foundPlan == e && quorum[e] == bit(n) && !broken(RESUMES_OLD_PLAN))
+/* Before it does, it adopts the best log of the sync nodes that it needs: see `abort`. Its past boot can ask for nothing more. */
+#define asksSyncNodes (ROLLBACK && isMoving(epoch) && inherited(OLD, epoch) && !broken(ABORTS_UNASKED))
 
 /* Taking over. A node may vote again, with fewer needs, and may promise a ballot that it only heard of in a refusal. */
 #define mayLead(n, e, joint) (has(quorum[e], n) && !(isMoving(e) && inherited(n, e)) && (!joint || !isMoving(e) || planWitnessed(n, e)))
@@ -126,8 +140,12 @@ inline carries(b, trusting, skippingOld, skippingNew) {
 #define mayDelete \
   (deletion.asked && epoch == CLOSING_EPOCH && (deletion.witnessed || backup == RESTORED || broken(DELETION_UNWITNESSED)))
 
-/* Comparing. The leader of a joint ballot may have left the record, and so go unasked while it still counts answers. */
+/* Comparing. The leader of a joint ballot may have left the record, and so go unasked while it still counts answers.
+ * To agree with a peer proves nothing while that peer has yet to hear from a third member: both may have forgotten
+ * what only that one knows. Two old disks are a minority only of five. */
+#define isUnsure(peer, asker) (size(nodes(disk[peer].epoch)) > 4 && (inDoubt(peer) & ~bit(asker) & nodes(disk[peer].epoch) & ~retired))
 #define differs(n) \
   ((report.promise > disk[n].promise && !broken(COMPARES_POINTS_ONLY)) \
    || (report.point > last(disk[n].log) && !broken(COMPARES_PROMISES_ONLY)) \
+   || (report.unsure && !broken(AGREES_WITH_UNSURE_PEER)) \
    || (isJointRank(report.promise) && !broken(JOINT_COMPARES_EQUAL)))

@@ -41,7 +41,7 @@ Disk disk[N];
 typedef Boot { byte toCompare, excused, foundPlan, prover, due }
 Boot boot[N];
 
-typedef Report { bool pending; byte to, from, epoch, promise, point }
+typedef Report { bool pending, unsure; byte to, from, epoch, promise, point }
 Report report;
 
 /* The registry, with its past records. Epochs 2 and 4 are the plans, if the run has them. */
@@ -59,6 +59,11 @@ Deletion deletion;
 #define TAKEN 1
 #define RESTORED 2
 byte backup; Disk saved;
+#if ALSO_OLD
+byte secondBackup; Disk secondSaved;
+#else
+#define secondBackup NOT_TAKEN
+#endif
 
 Log committed;                    /* what clients may have been told */
 bool forgiven;                    /* some of it was lost within the known limit at factor 1 */
@@ -67,7 +72,7 @@ byte begun, events, restarts;
 bool ready, pickedJoint, pickedFirst; byte pickedBallot, pickedEpoch, pickedPeer;
 
 /* Scratch, dead between steps. */
-hidden byte i, j, k, m, shared, set, members, counted, carried, top, leftOut, needed[N];
+hidden byte i, j, k, m, shared, set, members, counted, doubtful, carried, top, leftOut, needed[N];
 
 /* Lines that start with "> " tell the story of a failure: see `check --try`. */
 #define name(n) ('A' + (n))

@@ -73,11 +73,15 @@ active proctype world() {
   d_step { begin(); ready = true };
 end:
   do
-  :: d_step { isMoving(epoch) -> settle(false) }  /* abort */
+  :: d_step { isMoving(epoch) -> abort() }
   :: d_step { epoch < LAST_EPOCH && !isMoving(epoch) -> plan() }
   :: d_step { mayDelete -> delete() }
   :: d_step { ROLLBACK && backup == NOT_TAKEN -> takeBackup() }
   :: d_step { backup == TAKEN -> restoreBackup() }
+#if ALSO_OLD
+  :: d_step { secondBackup == NOT_TAKEN -> takeSecondBackup() }
+  :: d_step { secondBackup == TAKEN -> restoreSecondBackup() }
+#endif
   :: d_step { mayShun -> shun() }
   :: d_step { shunned && !retired && heartbeatsCommit(OLD) -> shunned = 0 }
   :: d_step { mayRetire -> retire() }

@@ -25,6 +25,9 @@ public final class Limits {
 
     public static final int MAX_FACTOR = 5;
 
+    /** How long a copy that a record has left out is kept at least, unless its node is to copy the stream afresh. */
+    public static final long LEFT_COPY_MILLIS = 30_000;
+
     /** How far apart the nodes' clocks may be. A time that is further ahead than this came from a wrong clock. */
     public static final long MAX_CLOCK_SKEW_MILLIS = 30_000;
 

@@ -7,10 +7,13 @@ import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * After an unclean stop, proves the node's replicas in bulk: it pages through each peer's summaries of the streams
@@ -77,7 +80,7 @@ final class Comparison {
         cursor.atEnd = answer.resumeAfter() == null;
         cursor.question = new PeerMessage.Compare(home.membership.boot(), answer.resumeAfter());
         ask(peer, cursor);
-        compare(answer.summaries(), () -> {
+        compare(answer.summaries(), new HashSet<>(answer.unsure()), () -> {
             if (cursor.pagesOpen-- == MAX_PAGES_OPEN) {
                 ask(peer, cursor);
             }
@@ -89,13 +92,14 @@ final class Comparison {
     }
 
     /** Replicas whose sealed state agrees, as nearly all do, are never brought into memory. */
-    private void compare(List<Summary> theirs, Runnable done) {
+    private void compare(List<Summary> theirs, Set<StreamName> unsure, Runnable done) {
         home.storage.loadRising(theirs.stream().map(Summary::stream).toList(), states -> {
             List<Summary> differing = new ArrayList<>();
             for (int i = 0; i < theirs.size(); i++) {
                 Summary other = theirs.get(i);
                 Summary sealed = Summary.of(other.stream(), states.get(i));
                 if (other.castsDoubtOn(sealed)
+                        || unsure.contains(other.stream())
                         || other.record().epoch() > sealed.record().epoch()) {
                     differing.add(other);
                 }
@@ -103,7 +107,7 @@ final class Comparison {
             shards.share(
                     differing,
                     Summary::stream,
-                    (shard, share, one) -> shard.auditor().compare(share, one),
+                    (shard, share, one) -> shard.auditor().compare(share, unsure, one),
                     done);
         });
     }

@@ -23,6 +23,9 @@ final class Jobs {
     private static final int PAGE = 512;
     private static final long PAUSE_MILLIS = 300;
 
+    /** Copies that have left are kept for a while, so most passes over them find nothing to do. */
+    private static final long DROP_PAUSE_MILLIS = 1_000;
+
     private final class Puller {
         final Job job;
 
@@ -101,7 +104,7 @@ final class Jobs {
         void pause() {
             asking = true;
             home.host.schedule(
-                    PAUSE_MILLIS,
+                    job.kind() == Job.Kind.DROP ? DROP_PAUSE_MILLIS : PAUSE_MILLIS,
                     () -> gatherAvoided(() -> {
                         asking = false;
                         pull();

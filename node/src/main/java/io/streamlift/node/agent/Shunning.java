@@ -12,7 +12,8 @@ import java.util.Map;
 
 /**
  * Spares a node that crashes from waiting for a peer that was long dead. The node breaks off all dealings with that
- * peer, and has the registry witness this. Whatever its disk then forgets, the peer had no part in it.
+ * peer, and has the registry witness this. Whatever its disk then forgets, it did in dealings with some other
+ * node, which it does wait for. If that one may have forgotten too, it waits for whomever that one needs: see {@link Witnessing}.
  *
  * <pre>
  *   CLOSING (shards stop talking and flush) -> REPORTED (in every heartbeat) -> REOPENING (in none) -> forgotten

@@ -78,13 +78,24 @@ public final class Acceptor {
 
     /** Serves the log that was voted and no other: a disk that was rolled back may promise again with less. */
     public void fetch(Replica replica, int from, StreamMessage.Fetch fetch) {
-        if (fetch.voted().equals(replica.log().last()) && replica.log().holds(fetch.after())) {
+        if (!replica.state().hasLeft()
+                && fetch.voted().equals(replica.log().last())
+                && replica.log().holds(fetch.after())) {
             shard.history.piece(replica, fetch.after(), false, piece -> {
                 if (piece != null && fetch.voted().equals(replica.log().last())) {
                     answer(replica, from, new StreamMessage.Fetched(fetch.ballot(), piece));
                 }
             });
         }
+    }
+
+    /** Answers a {@link SyncNodeSurvey}. A copy that has left is from before the plan. */
+    public void tellLast(Replica replica, int from) {
+        answer(
+                replica,
+                from,
+                new StreamMessage.Last(
+                        replica.state().hasLeft() ? Point.START : replica.log().last()));
     }
 
     /** Promises the ballot if it may, and otherwise tells its owner why not. */
@@ -98,7 +109,7 @@ public final class Acceptor {
             shard.send(from, replica, new StreamMessage.Notice());
             return false;
         }
-        if (!JointRule.admit(shard, replica, ballot)) {
+        if (replica.state().hasLeft() || !JointRule.admit(shard, replica, ballot)) {
             return false;
         }
         shard.replicas.promise(replica, ballot);

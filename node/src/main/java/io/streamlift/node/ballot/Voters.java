@@ -56,7 +56,7 @@ final class Voters {
 
     /** Whether the set has everyone that the member needs. */
     boolean vouchesFor(int set, int node) {
-        return (needs[Integer.numberOfTrailingZeros(bit(node))] & ~set) == 0;
+        return (neededBy(bit(node), ~0) & ~set) == 0;
     }
 
     /** P1 and P5: a majority of the quorum, and under a joint ballot of the next one too, of members that count. */
@@ -79,8 +79,22 @@ final class Voters {
     private boolean carries(int set, int members) {
         int counted = 0;
         for (int rest = set & members; rest != 0; rest &= rest - 1) {
-            counted += (needs[Integer.numberOfTrailingZeros(rest)] & members & ~set) == 0 ? 1 : 0;
+            counted += (neededBy(Integer.lowestOneBit(rest), members) & ~set) == 0 ? 1 : 0;
         }
         return 2 * counted > Integer.bitCount(members);
+    }
+
+    /**
+     * The others among some members whom one needs. The word of an unproven member is worth nothing without those that it
+     * needs itself, since two disks may have forgotten the same thing.
+     */
+    private int neededBy(int member, int among) {
+        int needed = member;
+        for (int open = member; open != 0; ) {
+            int more = needs[Integer.numberOfTrailingZeros(open)] & among & ~needed;
+            open = (open & (open - 1)) | more;
+            needed |= more;
+        }
+        return needed & ~member;
     }
 }

@@ -3,6 +3,7 @@ package io.streamlift.node.host;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.stream.StreamName;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -31,4 +32,7 @@ public interface Host extends Executor {
 
     /** Asks the registry. The callback runs exactly once, on the loop, within a few seconds. */
     void ask(RegistryRequest request, Consumer<RegistryReply> reply);
+
+    /** Is told just before a copy's events are deleted. The simulator then checks that other disks can read them. */
+    default void freeing(StreamName stream) {}
 }

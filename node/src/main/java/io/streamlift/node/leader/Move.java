@@ -1,6 +1,8 @@
 package io.streamlift.node.leader;
 
+import io.streamlift.node.ballot.SyncNodeSurvey;
 import io.streamlift.node.ballot.Term;
+import io.streamlift.node.log.Point;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.Sealer;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  *   WITNESSING  the registry learns that this disk has the plan, so that no rollback can forget it unnoticed
- *   SYNCING     the sync nodes are sent history, then the live tail; with none, a copy that is to stay is verified
+ *   SYNCING     the sync nodes are sent history, then the live tail; a copy that is to stand alone is verified
  *   JOINT       a joint ballot is won, its mark committed, and every member of next catches up with it
  *   PROMOTING   the registry is asked to install next
  *   ABORTING    from any phase: it is asked to keep the old quorum instead
@@ -72,15 +74,17 @@ final class Move {
 
     /**
      * A lone owner's plan from an earlier boot. Its disk may have forgotten events that the sync nodes took as
-     * committed, with nobody to outvote it, so it aborts; the next plan makes them start afresh.
+     * committed, with nobody to outvote it. So it takes back what they hold, and aborts; the next plan makes them start afresh.
      */
     private final boolean inherited;
+
+    private @Nullable SyncNodeSurvey survey;
 
     private final Map<Integer, Chase> chases = new HashMap<>();
 
     private Phase phase = Phase.WITNESSING;
 
-    /** Copying checks every byte. A move that only drops copies must not keep one with damage that nobody has met. */
+    /** A move that only drops copies, or that ends with a single one, must not rely on one with damage that nobody has met. */
     private boolean needsVerifying;
 
     private long verifyAgainMillis = Long.MIN_VALUE;
@@ -99,7 +103,9 @@ final class Move {
         this.plan = replica.record();
         this.changed = changed;
         inherited = plan.factor() == 1 && !replica.isRecordFresh();
-        needsVerifying = plan.next().size() < plan.factor() && plan.next().all(plan.quorum()::contains);
+        needsVerifying = plan.next().all(plan.quorum()::contains)
+                ? plan.next().size() < plan.factor()
+                : plan.next().size() == 1;
     }
 
     /** Enters the phase for a ballot of that kind, and says if it may be taken now. If not, the registry is being asked. */
@@ -140,7 +146,7 @@ final class Move {
                         .forEach(node ->
                                 chases.put(node, new Chase(replica.log().last().position())));
             }
-            askToVerify();
+            askToVerify(term);
             // The lag only decides when to try. Safety comes from the joint ballot.
             return !needsVerifying && isSteady(term);
         }
@@ -166,22 +172,27 @@ final class Move {
     void tick(@Nullable Term term, long clientWaitMillis) {
         long jointMillis = phase == Phase.JOINT ? shard.nowMillis() - jointSinceMillis : 0;
         if (phase == Phase.SYNCING && term != null) {
-            askToVerify();
+            askToVerify(term);
             dismiss(node -> term.members().stalledMillis(node) >= SYNC_STALL_MILLIS, " took nothing for a long time");
             dismiss(node -> isFallingBehind(node, term), " could not keep up with its appends");
             if (isLong() && isSteady(term)) {
                 shard.turn.defer(changed);
             }
         }
-        // No peer can mend it, so the move would never end, and a sync node that crashed meanwhile would never be
-        // proven.
+        // Perhaps no peer can mend it. The move would then never end, and a sync node that crashed meanwhile would
+        // never be proven.
+        // One that does hold the damaged part has been asked for it, and keeps its copy until this one is whole.
         if (phase == Phase.SYNCING
                 && term != null
                 && isFromLoneOwner()
                 && term.members().isHeldUpByDamage()) {
             abort("part of its history is damaged, and it has no other copy");
         }
-        if (phase != Phase.PROMOTING && !plan.next().all(this::isWithinReach)) {
+        // A promotion is asked for again and again while the registry is away, and must not land on nodes that have
+        // died since.
+        if (phase == Phase.PROMOTING
+                ? !plan.next().majority(this::isWithinReach)
+                : !plan.next().all(this::isWithinReach)) {
             abort(shard.membership.names(plan.next().filter(node -> !isWithinReach(node))) + " did not answer");
         }
         long patienceMillis = isLong() ? LONG_CLIENT_STALL_MILLIS : (isFromLoneOwner() ? 1 : 2) * CLIENT_STALL_MILLIS;
@@ -239,15 +250,32 @@ final class Move {
         }
     }
 
-    private void askToVerify() {
-        if (needsVerifying && shard.nowMillis() >= verifyAgainMillis) {
+    /** A sync node is asked once it has the history. */
+    private void askToVerify(Term term) {
+        int keeper = plan.next().get(0);
+        if (needsVerifying
+                && shard.nowMillis() >= verifyAgainMillis
+                && (plan.quorum().contains(keeper) || term.members().isSynced(keeper))) {
             verifyAgainMillis = shard.nowMillis() + VERIFY_AGAIN_MILLIS;
-            int keeper = plan.next().get(0);
             if (keeper == shard.self()) {
-                shard.history.verify(replica, intact -> verified(keeper, intact));
+                shard.history.verify(replica, keeper, intact -> verified(keeper, intact));
             } else {
                 shard.send(keeper, replica, new StreamMessage.Verify());
             }
+        }
+    }
+
+    void surveyed(int node, Point last) {
+        if (survey != null) {
+            survey.heard(node, last);
+            ask();
+        }
+    }
+
+    void fetched(int node, StreamMessage.Fetched answer) {
+        if (survey != null) {
+            survey.fetched(node, answer);
+            ask();
         }
     }
 
@@ -306,10 +334,19 @@ final class Move {
         if (asking || (change == null && phase != Phase.WITNESSING) || shard.nowMillis() < askAgainMillis) {
             return;
         }
+        if (change != null && survey == null && shard.mustAskSyncNodes(replica)) {
+            survey = new SyncNodeSurvey(shard, replica);
+        }
+        if (survey != null && !survey.advance()) {
+            return;
+        }
         asking = true;
         if (change == null) {
             shard.replicas.afterDurable(replica, () -> shard.registrar.witness(this::witnessed));
-
+        } else if (inherited) {
+            // The abort witnesses the disk, which must have what was taken back by then.
+            shard.replicas.afterDurable(
+                    replica, () -> shard.registrar.change(change, record -> answered(change, record)));
         } else {
             shard.registrar.change(change, record -> answered(change, record));
         }
@@ -336,8 +373,8 @@ final class Move {
         } else if (change.equals(verdict)) {
             pause();
             if (record != null) {
-                // The promotion was refused: a node that it relied on has restarted or been retired.
-                abort("one of its nodes restarted or was retired");
+                // The promotion was refused: a node that it relied on has restarted, is down or has been retired.
+                abort("one of its nodes restarted, was down or was retired");
             }
         }
     }

@@ -56,7 +56,7 @@ public final class Salvage {
         ReplicaState state = stateOf(stream);
         Point intact = read(stream, PART_BYTES, (_, _) -> {});
         return new RecoveryPlan.Copy<>(
-                holder, state.record().epoch(), state.log().floor(), state.log().last(), intact);
+                holder, state.copyEpoch(), state.log().floor(), state.log().last(), intact);
     }
 
     public long committedEnd(StreamName stream) {

@@ -1,5 +1,7 @@
 package io.streamlift.node.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.node.batch.Membership;
 import io.streamlift.node.batch.Peers;
 import io.streamlift.node.log.Ballot;
@@ -12,14 +14,19 @@ import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.SealedIds;
 import io.streamlift.storage.ShardStorage;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a replica's log wherever it lies, in memory or sealed, and has damaged history fetched again from a peer. */
@@ -50,6 +57,9 @@ public final class History {
 
     /** A stream's tails all ask for the same events, one after another. */
     private @Nullable Copied lastCopied;
+
+    private long mends;
+    private long durableMends;
 
     History(
             ShardStorage storage,
@@ -201,33 +211,71 @@ public final class History {
     }
 
     /**
-     * Reads all the sealed history, asks for what is damaged, and says whether nothing was. If that is being done
-     * already, or the copy is dropped meanwhile, {@code done} is never called.
+     * Reads all the sealed history, asks for what is damaged, and says whether all of it is intact on the disk. If the
+     * same node asks again first, or the copy is dropped meanwhile, {@code done} is never called.
+     *
+     * @param asker is asked for damaged parts too, since a copy that has left may be the only sound one
      */
-    public void verify(Replica replica, Consumer<Boolean> done) {
-        if (replica.verifying) {
+    public void verify(Replica replica, int asker, Consumer<Boolean> done) {
+        Map<Integer, Consumer<Boolean>> verifiers = replica.verifiers;
+        if (verifiers != null) {
+            verifiers.put(asker, done);
             return;
         }
-        StreamLog log = replica.log();
-        long end = log.memoryStart();
-        replica.verifying = true;
+        replica.verifiers = new LinkedHashMap<>(Map.of(asker, done));
         replica.pins++;
-        storage.verifyHistory(replica.stream(), Math.min(log.floor(), end), end, intactEnd -> {
-            replica.verifying = false;
-            replica.pins--;
-            if (log == replica.log()) {
-                if (intactEnd < end) {
-                    askToMend(replica, intactEnd);
-                }
-                done.accept(intactEnd >= end);
+        // What is known to be damaged comes first, so that asking again and again does not read a long history each
+        // time.
+        verifyFrom(replica, replica.log(), Math.max(0, replica.damagedAt));
+    }
+
+    private void verifyFrom(Replica replica, StreamLog log, long from) {
+        long end = log.memoryStart();
+        storage.verifyHistory(replica.stream(), Math.min(Math.max(from, log.floor()), end), end, intactEnd -> {
+            replica.damagedAt = intactEnd < end ? intactEnd : -1;
+            if (intactEnd < end || log != replica.log()) {
+                verified(replica, log);
+            } else if (from > 0) {
+                verifyFrom(replica, log, 0);
+            } else {
+                afterMendsDurable(() -> verified(replica, log));
             }
         });
+    }
+
+    /** Mended chunks bypass the journal. They can be read at once, but a crash would bring the damage back. */
+    private void afterMendsDurable(Runnable task) {
+        long soFar = mends;
+        if (durableMends == soFar) {
+            task.run();
+        } else {
+            storage.afterSealsDurable(() -> {
+                durableMends = Math.max(durableMends, soFar);
+                task.run();
+            });
+        }
+    }
+
+    private void verified(Replica replica, StreamLog log) {
+        Map<Integer, Consumer<Boolean>> verifiers = requireNonNull(replica.verifiers);
+        replica.verifiers = null;
+        replica.pins--;
+        if (log == replica.log()) {
+            boolean intact = replica.damagedAt < 0;
+            if (!intact) {
+                askToMend(replica, replica.damagedAt, verifiers.keySet());
+            }
+            verifiers.values().forEach(done -> done.accept(intact));
+        }
     }
 
     /** Answers a peer whose history is damaged at a position. */
     public void offerMend(Replica replica, int peer, long position) {
         StreamLog log = replica.log();
         Consumer<List<Run>> send = runs -> {
+            if (!mayMendOthers(replica)) {
+                return;
+            }
             if (position < replica.log().floor()
                     && (runs.isEmpty() || runs.get(0).firstPosition() > position)) {
                 StreamMessage.Freed freed =
@@ -256,6 +304,13 @@ public final class History {
         }
     }
 
+    /** Whether the replica's committed events are the stream's. A copy that has left will do, unless a recovery passed it over. */
+    public boolean mayMendOthers(Replica replica) {
+        return replica.state().hasLeft()
+                ? !replica.state().isAbandoned()
+                : replica.record().lists(membership.self());
+    }
+
     /** Has a sealed position fetched again, if it cannot be read. */
     public void mendAt(Replica replica, long position) {
         if (position >= replica.log().floor() && position < replica.log().memoryStart()) {
@@ -263,8 +318,14 @@ public final class History {
         }
     }
 
-    /** Stores what a peer sent in place of damaged history. Committed events are the same on every replica. */
-    public void mend(Replica replica, Piece piece) {
+    /**
+     * Stores what a peer sent in place of damaged history. Committed events are the same on every replica, unless a forced
+     * recovery has come between.
+     */
+    public void mend(Replica replica, StreamRecord sentUnder, Piece piece) {
+        if (!sentUnder.recovery().equals(replica.record().recovery()) || !isInUse(replica)) {
+            return;
+        }
         StreamLog log = replica.log();
         Point certain = piece.committed().min(log.committed());
         List<Chunk> chunks = piece.runs().stream()
@@ -274,6 +335,7 @@ public final class History {
                 .toList();
         if (!chunks.isEmpty()) {
             stats.count(Stat.HISTORY_MENDED);
+            mends++;
             sealer.store(replica, chunks, () -> {});
         }
     }
@@ -301,23 +363,32 @@ public final class History {
                     }
                 }
                 if (runs.isEmpty()) {
-                    askToMend(replica, backward ? toExclusive - 1 : from);
+                    askToMend(replica, backward ? toExclusive - 1 : from, Set.of());
                 }
             }
             done.accept(runs);
         });
     }
 
-    private void askToMend(Replica replica, long position) {
+    private boolean isInUse(Replica replica) {
+        return !replica.state().hasLeft() && replica.record().lists(membership.self());
+    }
+
+    /** Asks every node that the record lists, since a sync node may hold the only sound copy, and some others. */
+    private void askToMend(Replica replica, long position, Set<Integer> others) {
         if (position < replica.log().floor()) { // Trimmed while it was being read.
             return;
         }
         stats.count(Stat.HISTORY_DAMAGED);
+        if (!isInUse(replica)) {
+            return;
+        }
         StreamMessage mend = new StreamMessage(
                 replica.stream(),
                 replica.record(),
                 new StreamMessage.Mend(position, replica.log().committed()));
-        replica.record().quorum().stream()
+        IntStream.concat(replica.record().nodes().stream(), others.stream().mapToInt(node -> node))
+                .distinct()
                 .filter(node -> node != membership.self())
                 .forEach(node -> peers.send(node, mend));
     }

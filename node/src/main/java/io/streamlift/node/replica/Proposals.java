@@ -56,7 +56,8 @@ public final class Proposals {
     /** Ends the doubt, whatever is under way. {@code done} runs once any answer has been learnt. */
     public void fence(Replica replica, Registrar.Outcome done) {
         begin(replica);
-        if (shard.registrar.isOverloaded()) {
+        // A change of retention ends a move as an abort does.
+        if (shard.registrar.isOverloaded() || shard.mustAskSyncNodes(replica)) {
             end(replica, RETRY_MILLIS);
             done.accept(null);
             return;

@@ -5,7 +5,7 @@ import io.streamlift.protocol.cluster.StreamRecord;
 
 /** What a replica does beyond following: in practice, leading or trying to. */
 public interface Role {
-    /** The replica has just taken a newer record, or is about to drop its copy for one. */
+    /** The replica has just taken a newer record, which may have left it out. */
     void recordChanged(StreamRecord record);
 
     /** The replica has just promised another node's ballot. */

@@ -12,6 +12,7 @@ import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.SealedState;
 import java.util.List;
+import java.util.Set;
 
 /**
  * One shard's part of anti-entropy. Among replicas that nobody is asking for, it finds those that are behind, in doubt
@@ -82,20 +83,22 @@ public final class Auditor {
     /**
      * P5 in bulk: holds a peer's summaries against this node's replicas, and doubts each that may have forgotten
      * something. {@code done} runs once the doubts are durable.
+     *
+     * @param unsure the streams for which agreeing with that peer proves nothing
      */
-    public void compare(List<Summary> theirs, Runnable done) {
+    public void compare(List<Summary> theirs, Set<StreamName> unsure, Runnable done) {
         Runnable one = Countdown.of(theirs.size(), () -> shard.journal.afterAllDurable(done));
         for (Summary other : theirs) {
             shard.cache.with(other.stream(), replica -> {
-                compare(other, replica);
+                compare(other, unsure.contains(other.stream()), replica);
                 one.run();
             });
         }
     }
 
-    private void compare(Summary other, Replica replica) {
+    private void compare(Summary other, boolean unsure, Replica replica) {
         shard.replicas.learn(replica, other.record());
-        if (other.castsDoubtOn(replica.state().summary())
+        if ((unsure || other.castsDoubtOn(replica.state().summary()))
                 && shard.replicas.doubt(replica)
                 && shard.pacer.waitingStarts() < MAX_WAITING) {
             attend(replica.stream(), () -> {});

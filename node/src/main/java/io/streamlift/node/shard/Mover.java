@@ -54,6 +54,7 @@ public final class Mover {
 
     private final ShardContext shard;
     private final Leaders leaders;
+    private final LeftCopies leftCopies;
     private final Map<Route, ArrayDeque<Task>> queues = new LinkedHashMap<>();
     private final Set<Route> awaitingPacer = new HashSet<>();
     private final Map<Long, Integer> waitingByJob = new HashMap<>();
@@ -61,9 +62,10 @@ public final class Mover {
     private final LinkedHashMap<StreamName, Open> open = new LinkedHashMap<>();
     private long taken;
 
-    Mover(ShardContext shard, Leaders leaders) {
+    Mover(ShardContext shard, Leaders leaders, LeftCopies leftCopies) {
         this.shard = shard;
         this.leaders = leaders;
+        this.leftCopies = leftCopies;
     }
 
     /**
@@ -75,7 +77,7 @@ public final class Mover {
         Runnable one = Countdown.of(items.size(), done);
         for (WorkItem item : items) {
             if (job.kind() == Job.Kind.DROP) {
-                drop(item, one);
+                drop(new Task(item, job, 0, one));
             } else {
                 enqueue(new Task(item, job, ahead ? 0 : ++taken, one), ahead);
             }
@@ -198,7 +200,13 @@ public final class Mover {
         } else if (item.target().isEmpty()) {
             drive(task, item.record());
         } else if (item.record().isMoving()) {
-            retreat(task);
+            shard.cache.with(item.stream(), replica -> {
+                if (shard.mustAskSyncNodes(replica)) {
+                    drive(task, item.record());
+                } else {
+                    retreat(task);
+                }
+            });
         } else {
             shard.stats.count(Stat.MOVES_PLANNED);
             shard.registrar.change(
@@ -259,12 +267,12 @@ public final class Mover {
         }
     }
 
-    private void drop(WorkItem item, Runnable done) {
-        shard.cache.with(item.stream(), replica -> {
-            shard.replicas.learn(replica, item.record());
-            RecordChange dropped =
-                    new RecordChange.Dropped(item.stream(), item.record().epoch());
-            shard.replicas.afterDurable(replica, () -> shard.registrar.change(dropped, _ -> done.run()));
+    /** It counts as waiting until it is done, so that the job asks the quorums no faster than they answer. */
+    private void drop(Task task) {
+        waitingByJob.merge(task.job().id(), 1, Integer::sum);
+        leftCopies.take(task.item(), () -> {
+            dequeued(task);
+            task.done().run();
         });
     }
 }

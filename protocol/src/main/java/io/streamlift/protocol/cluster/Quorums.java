@@ -20,8 +20,14 @@ public final class Quorums {
             NodeList voters =
                     candidates.filter(member -> !unreachable.apply(leader).contains(member)
                             && !unreachable.apply(member).contains(leader));
-            return quorum.majority(member -> voters.contains(member)
-                    && needs.apply(member).filter(quorum::contains).all(voters::contains));
+            return quorum.majority(counting(voters, quorum, needs)::contains);
         });
+    }
+
+    /** The voters that have among them all whom they need, and whom those need in turn. */
+    private static NodeList counting(NodeList voters, NodeList quorum, IntFunction<NodeList> needs) {
+        NodeList rest = voters.filter(
+                member -> needs.apply(member).filter(quorum::contains).all(voters::contains));
+        return rest.size() == voters.size() ? rest : counting(rest, quorum, needs);
     }
 }

@@ -24,7 +24,7 @@ public sealed interface RecordChange {
 
     /**
      * Makes {@code next} the quorum, and witnesses the disks relied on. Refused if any of them is retired or has booted
-     * again, or if a member of {@code next} is not among them.
+     * again, if a member of {@code next} is not among them, or if no majority of {@code next} is up.
      */
     record Promote(StreamName stream, int epoch, List<Witness> reliedOn) implements RecordChange {}
 
@@ -39,4 +39,7 @@ public sealed interface RecordChange {
 
     /** Says that the sender has durably dropped its copy as of this epoch. Leaves the record as it is. */
     record Dropped(StreamName stream, int epoch) implements RecordChange {}
+
+    /** Says that the sender durably knows that this epoch leaves it out, and still has its copy. Leaves the record as it is. */
+    record Left(StreamName stream, int epoch) implements RecordChange {}
 }

@@ -8,6 +8,7 @@ import io.streamlift.protocol.stream.StreamName;
  * One stream of a job.
  *
  * @param target the quorum to plan; empty if the record is already moving, or only has to be learnt. A moving record
- *     has one only if the move should be given up, since sync nodes have filled up: it is the record's other nodes
+ *     has one only if the move should be given up, since sync nodes have filled up: it is the record's other nodes. For a copy to drop, it is
+ *     the quorum if the copy may be freed once that has confirmed its own, and otherwise empty
  */
 public record WorkItem(StreamName stream, StreamRecord record, NodeList target) {}

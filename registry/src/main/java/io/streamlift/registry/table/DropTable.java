@@ -2,20 +2,48 @@ package io.streamlift.registry.table;
 
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.Bytes;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.kv.Cursor;
 import io.streamlift.registry.kv.Family;
 import io.streamlift.registry.kv.KeyValueStore;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** For each node, the streams whose records have left it out and whose copies it may still hold. */
 public final class DropTable {
     static final Family DROPS = new Family("drops", Family.Tuning.LOOKUPS);
 
-    private static final int NOT_LISTED = 0;
+    /**
+     * Why a copy is listed.
+     *
+     * @param epoch the first that left the node out
+     * @param sinceMillis when that was, by {@link Globals#nowMillis}
+     * @param learnt whether the node has said that it knows
+     */
+    public record Note(int epoch, long sinceMillis, boolean learnt) {
+        private static final Note NONE = new Note(0, 0, false);
+
+        /** Notes from before copies were kept have only the epoch. */
+        private static Note decode(byte[] value) {
+            WireReader in = new WireReader(Arrays.copyOfRange(value, Integer.BYTES, value.length));
+            int epoch = Bytes.getInt(value, 0);
+            return in.hasMore() ? new Note(epoch, in.varlong(), in.bool()) : new Note(epoch, 0, false);
+        }
+
+        private byte[] encode() {
+            WireWriter out = new WireWriter();
+            out.fixed32(0);
+            out.varint(sinceMillis);
+            out.bool(learnt);
+            byte[] value = out.toByteArray();
+            Bytes.putInt(value, 0, epoch);
+            return value;
+        }
+    }
 
     private record Copy(int node, StreamName stream) {
         byte[] key() {
@@ -26,7 +54,7 @@ public final class DropTable {
     private final KeyValueStore store;
     private final Writes writes;
     private final NodeTable nodes;
-    private final Map<Copy, Integer> unwritten = new HashMap<>();
+    private final Map<Copy, Note> unwritten = new HashMap<>();
 
     DropTable(KeyValueStore store, Writes writes, NodeTable nodes) {
         this.store = store;
@@ -35,22 +63,26 @@ public final class DropTable {
     }
 
     /** Notes that this epoch left the node out. The epoch before listed it, so there is no such note yet. */
-    public void add(int node, StreamName stream, int epoch) {
-        Copy copy = new Copy(node, stream);
-        byte[] value = new byte[Integer.BYTES];
-        Bytes.putInt(value, 0, epoch);
-        writes.batch().put(DROPS, copy.key(), value);
-        unwritten.put(copy, epoch);
+    public void add(int node, StreamName stream, int epoch, long nowMillis) {
+        put(new Copy(node, stream), new Note(epoch, nowMillis, false));
         nodes.edit(node).toDrop++;
+    }
+
+    /** Notes that the node knows of this epoch, and so need not be told again until its copy may be freed. */
+    public void markLearnt(int node, StreamName stream, int asOfEpoch) {
+        Copy copy = new Copy(node, stream);
+        Note note = noteOf(copy, asOfEpoch);
+        if (!note.equals(Note.NONE) && !note.learnt()) {
+            put(copy, new Note(note.epoch(), note.sinceMillis(), true));
+        }
     }
 
     /** Removes the note unless it is from after this epoch: the node may have been given a new copy meanwhile. */
     public void remove(int node, StreamName stream, int asOfEpoch) {
         Copy copy = new Copy(node, stream);
-        int leftOutAt = nodes.get(node).toDrop == 0 ? NOT_LISTED : leftOutAt(copy);
-        if (leftOutAt != NOT_LISTED && leftOutAt <= asOfEpoch) {
+        if (!noteOf(copy, asOfEpoch).equals(Note.NONE)) {
             writes.batch().delete(DROPS, copy.key());
-            unwritten.put(copy, NOT_LISTED);
+            unwritten.put(copy, Note.NONE);
             nodes.edit(node).toDrop--;
         }
     }
@@ -60,25 +92,36 @@ public final class DropTable {
         nodes.edit(node).toDrop = 0;
     }
 
-    /** The node's next streams, in name order. */
-    public List<StreamName> list(int node, @Nullable StreamName after, int limit) {
-        List<StreamName> streams = new ArrayList<>();
+    /**
+     * Visits the node's next notes in name order, until the visitor returns false or a scan's rows are used up. Returns the
+     * last name visited, or null if the list ended.
+     */
+    public @Nullable StreamName scan(int node, @Nullable StreamName after, BiPredicate<StreamName, Note> visitor) {
         try (Cursor cursor =
                 store.forward(DROPS, Keys.ofNode(node, Keys.after(after)), Keys.ofNode(node, Keys.HIGHEST))) {
-            while (streams.size() < limit && cursor.next()) {
-                streams.add(StreamName.decode(Keys.withoutNode(cursor.key())));
+            for (int rows = 1; cursor.next(); rows++) {
+                StreamName stream = StreamName.decode(Keys.withoutNode(cursor.key()));
+                if (!visitor.test(stream, Note.decode(cursor.value())) || rows == RecordTable.SCAN_ROWS) {
+                    return stream;
+                }
             }
+            return null;
         }
-        return streams;
     }
 
-    private int leftOutAt(Copy copy) {
-        Integer epoch = unwritten.get(copy);
-        if (epoch != null) {
-            return epoch;
+    private void put(Copy copy, Note note) {
+        writes.batch().put(DROPS, copy.key(), note.encode());
+        unwritten.put(copy, note);
+    }
+
+    /** The note, unless it is from after that epoch. */
+    private Note noteOf(Copy copy, int asOfEpoch) {
+        Note note = nodes.get(copy.node()).toDrop == 0 ? Note.NONE : unwritten.get(copy);
+        if (note == null) {
+            byte[] value = store.get(DROPS, copy.key());
+            note = value == null ? Note.NONE : Note.decode(value);
         }
-        byte[] value = store.get(DROPS, copy.key());
-        return value == null ? NOT_LISTED : Bytes.getInt(value, 0);
+        return note.epoch() <= asOfEpoch ? note : Note.NONE;
     }
 
     void committed() {

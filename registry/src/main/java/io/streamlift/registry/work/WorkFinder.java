@@ -1,5 +1,6 @@
 package io.streamlift.registry.work;
 
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.NodeRequest.FindWork;
@@ -112,13 +113,24 @@ public final class WorkFinder {
                                 wave -> wave.state == WaveStatus.State.RUNNING && waves.isPending(wave, stream, row));
     }
 
+    /** A node is told at once that it has been left out, and later that it may free its copy. */
     private Work drops() {
         int limit = Math.clamp(request.limit(), 1, MAX_READS);
-        List<StreamName> streams = tables.drops.list(request.node(), request.after(), limit);
-        List<WorkItem> items = streams.stream()
-                .map(stream ->
-                        new WorkItem(stream, tables.records.stored(stream).record(), NodeList.EMPTY))
-                .toList();
-        return new Work(items, streams.size() < limit ? null : streams.getLast());
+        List<WorkItem> items = new ArrayList<>();
+        int[] reads = {0};
+        StreamName last = tables.drops.scan(request.node(), request.after(), (stream, note) -> {
+            boolean ripe = tables.globals.nowMillis - note.sinceMillis() >= Limits.LEFT_COPY_MILLIS;
+            if (ripe || !note.learnt()) {
+                reads[0]++;
+                StreamRecord record = tables.records.stored(stream).record();
+                NodeList quorum = record.quorum();
+                boolean mayFree = ripe && !tables.nodes.isLost(quorum) && quorum.majority(tables.nodes::isUp);
+                if (mayFree || !note.learnt()) {
+                    items.add(new WorkItem(stream, record, mayFree ? quorum : NodeList.EMPTY));
+                }
+            }
+            return reads[0] < limit;
+        });
+        return new Work(items, last);
     }
 }

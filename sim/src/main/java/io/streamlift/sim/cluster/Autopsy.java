@@ -59,6 +59,23 @@ final class Autopsy {
         return log(stream).floor();
     }
 
+    /** Where the log ends, or the first position before that which cannot be read. */
+    long intactEnd(StreamName stream) {
+        return floor(stream) + ids(stream, floor(stream), Long.MAX_VALUE).size();
+    }
+
+    int copyEpoch(StreamName stream) {
+        return state(stream).copyEpoch();
+    }
+
+    /** Whether the replica knows the event to be committed and the stream's, and can read it. */
+    boolean canMend(StreamName stream, long position) {
+        return !state(stream).isAbandoned()
+                && floor(stream) <= position
+                && position < committedEnd(stream)
+                && !ids(stream, position, position + 1).isEmpty();
+    }
+
     /** Whether any sealed chunk lies wholly below that position. */
     boolean hasChunkBelow(StreamName stream, long position) {
         for (long at = 0; at < position; at++) {
@@ -101,6 +118,10 @@ final class Autopsy {
     }
 
     private StreamLog log(StreamName stream) {
-        return ReplicaState.of(stream, blank ? null : storage.loadNow(stream)).log();
+        return state(stream).log();
+    }
+
+    private ReplicaState state(StreamName stream) {
+        return ReplicaState.of(stream, blank ? null : storage.loadNow(stream));
     }
 }

@@ -95,13 +95,24 @@ final class Convergence {
         boolean someAreStuck = false;
         for (SimStream stream : cluster.streams()) {
             StreamRecord record = stream.record();
+            Optional<String> unmended = excuses.mayBeUnreadable(stream) && !stream.isLost()
+                    ? cluster.otherCopies().unmended(stream)
+                    : Optional.empty();
+            if (unmended.isPresent()) {
+                return unmended;
+            }
             someAreStuck |= excuses.mayBeUnreadable(stream);
             if (isOwed(stream) && (record.isMoving() || !record.quorum().all(id -> !view.isRetired(id)))) {
                 return Optional.of(stream + ": still at " + Narrator.describe(record));
             }
         }
         for (ClusterStatus.NodeStatus node : cluster.registry().status().nodes()) {
-            if (!node.isHealthy() || (node.info().state() != NodeInfo.State.RETIRED && node.toDrop() > 0)) {
+            // Copies of a stream that is lost or damaged are kept. Each of the others is looked at in differingCopies.
+            long mayKeep = cluster.streams().stream()
+                    .filter(stream -> !isOwed(stream)
+                            && !stream.record().lists(node.info().id()))
+                    .count();
+            if (!node.isHealthy() || (node.info().state() != NodeInfo.State.RETIRED && node.toDrop() > mayKeep)) {
                 return Optional.of("the registry still has " + node);
             }
         }

@@ -4,6 +4,7 @@ import io.streamlift.node.log.Run;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.check.WrongClocks;
 import io.streamlift.storage.DamagedException;
@@ -35,12 +36,15 @@ final class Excuses {
     /** Replicas that a harmed disk holds less of than it did, and where they now end, until that disk boots. */
     private final Map<Replica, Long> shortened = new LinkedHashMap<>();
 
+    private long lastHarmNanos = Long.MIN_VALUE;
+
     Excuses(SimulatedCluster cluster) {
         this.cluster = cluster;
     }
 
     /** The id's disk is wiped, or the operator has given it up. */
     void diskLost(int node) {
+        lastHarmNanos = cluster.world().nowNanos();
         harmed.add(node);
         cluster.streams().stream()
                 .filter(stream -> stream.record().lists(node))
@@ -77,8 +81,9 @@ final class Excuses {
 
     /** The known limit: at factor 1, a disk that lacks only what came after it was last witnessed passes for good. */
     void booted(int node) {
-        shortened.forEach((replica, end) -> {
+        shortened.forEach((replica, ownEnd) -> {
             if (replica.node == node && isOnlyCopy(replica)) {
+                long end = Math.max(ownEnd, endOnSyncNodes(cluster.stream(replica.stream)));
                 cluster.world()
                         .note("checker", replica.stream, "the only copy lost its events from " + end + " unnoticed");
                 cluster.count("rollbacks_of_the_only_copy_unnoticed");
@@ -210,7 +215,19 @@ final class Excuses {
         return damaged.contains(machine.id());
     }
 
-    /** Whether the stream's only copy has damaged history. It must then fail, rather than show a gap. */
+    boolean wasAnyHarmedSince(long nanos) {
+        return lastHarmNanos >= nanos;
+    }
+
+    /** The node's copy has been seen to be whole again. */
+    void mended(int node, SimStream stream) {
+        unreadable.remove(new Replica(node, stream.name()));
+    }
+
+    /**
+     * Whether the stream's only copy has damaged history. It must then fail, rather than show a gap. {@link OtherCopies} sees
+     * to it that the system neither deleted nor overlooks a sound copy.
+     */
     boolean mayBeUnreadable(SimStream stream) {
         NodeList quorum = stream.record().quorum();
         return quorum.size() == 1 && unreadable.contains(new Replica(quorum.get(0), stream.name()));
@@ -237,10 +254,21 @@ final class Excuses {
         if (end < before.end(replica.stream)) {
             shortened.put(replica, end);
         }
-        long floor = after.floor(replica.stream);
-        if (floor + after.ids(replica.stream, floor, end).size() < end) {
+        if (after.intactEnd(replica.stream) < end) {
             unreadable.add(replica);
         }
+    }
+
+    /** What a sync node has of the present plan is not lost with the owner's disk. */
+    private long endOnSyncNodes(SimStream stream) {
+        StreamRecord record = stream.record();
+        return record.next().stream()
+                .filter(id -> !record.quorum().contains(id) && !isHarmed(id))
+                .mapToObj(id -> cluster.machineOf(id).disk().autopsy())
+                .filter(disk -> disk.copyEpoch(stream.name()) == record.epoch())
+                .mapToLong(disk -> disk.end(stream.name()))
+                .max()
+                .orElse(0);
     }
 
     private boolean isOnlyCopy(Replica replica) {

@@ -8,6 +8,7 @@ import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.world.SimProcess;
 import io.streamlift.sim.world.Wire;
 import io.streamlift.sim.world.World;
@@ -86,6 +87,11 @@ final class SimHost implements Host {
         Wire back = registry.endpoint().to(machine.endpoint());
         Consumer<RegistryReply> respond = answer -> back.carry(0, () -> loop.execute(() -> question.answer(answer)));
         machine.endpoint().to(registry.endpoint()).carry(0, () -> registry.receive(request, respond));
+    }
+
+    @Override
+    public void freeing(StreamName stream) {
+        cluster.otherCopies().freeing(machine, cluster.stream(stream));
     }
 
     /** The first answer counts, and it may be the timeout while the request is still on its way. */

@@ -45,6 +45,7 @@ public final class SimulatedCluster {
     private final Excuses excuses = new Excuses(this);
     private final Statuses statuses = new Statuses(this);
     private final Durability durability;
+    private final OtherCopies otherCopies = new OtherCopies(this);
     private final Dice dice;
     private final Map<String, SimNode> nodes = new LinkedHashMap<>();
     private final Map<StreamName, SimStream> streams = new LinkedHashMap<>();
@@ -61,6 +62,7 @@ public final class SimulatedCluster {
         this.registry = new SimRegistry(this);
         this.durability = new Durability(this);
         onSentTo(durability::sent);
+        onSentTo((_, message) -> otherCopies.sent(message));
         onSentTo((_, message) -> excuses.sent(message));
         world.every(PATROL_PERIOD, this::patrol);
     }
@@ -290,6 +292,10 @@ public final class SimulatedCluster {
 
     Excuses excuses() {
         return excuses;
+    }
+
+    OtherCopies otherCopies() {
+        return otherCopies;
     }
 
     Durability durability() {
