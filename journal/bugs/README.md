@@ -62,3 +62,16 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A conflict was answered while its stream was still closed](answered-while-closed.md)
 - [An evicted replica was changed, and sealed over the live one](evicted-replica-sealed-over-the-live-one.md)
 - [A sound disk was set aside for a position of its previous boot](position-of-an-earlier-boot.md)
+- [With no UTF-8 locale, the command line altered names and text](arguments-altered-by-the-locale.md)
+- [`--expect -1` dropped the condition](expect-minus-one.md)
+- [A recovery took a damaged journal for a short one](recovery-stops-at-journal-damage.md)
+- [A recovery took a damaged state for no copy](recovery-takes-a-damaged-state-for-no-copy.md)
+- [A recovery gave up the intact events after a hole](recovery-gives-up-events-after-a-hole.md)
+- [A recovery chose a damaged survivor over a sound copy](recovery-chooses-a-damaged-survivor.md)
+- [Two recoveries at once, or one late part, cut the recovered stream](two-recoveries-at-once.md)
+- [A recovery onto a dead node deleted the last copy](recovery-onto-a-dead-node.md)
+- [An admin of one prefix could stop every node with one Restore](restore-with-a-negative-rank.md)
+- [One listener's Error closed the whole client](listener-error-closes-the-client.md)
+- [The command line reported an unknown deletion as a plain failure](command-line-hides-an-unknown-outcome.md)
+- [`read` and `tail` stopped at one valid event, and printed others altered](read-alters-json.md)
+- [`read` printed a gap, and exited 0](read-prints-a-gap.md)
