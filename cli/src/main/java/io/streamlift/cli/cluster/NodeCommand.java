@@ -144,11 +144,21 @@ public final class NodeCommand {
                     + " cannot be undone. No file is deleted. If the node can still run, drain it first.")
     void retire(
             @Parameters(paramLabel = "NODE") String node,
-            @Option(names = "--force", description = "Even if it is up and holds streams, or streams would be lost.")
+            @Option(
+                            names = "--force",
+                            description = "Even if it is up and holds streams, or its disk may have the only copy of an"
+                                    + " event. Such streams then count as lost until they are recovered. Without this"
+                                    + " option, the refusal says how many there are.")
                     boolean force,
+            @Option(
+                            names = "--accept-data-loss",
+                            description = "With --force, if its disk is gone: streams that wait for it to vouch for a"
+                                    + " crashed peer go on with what their other nodes hold, and are not lost.")
+                    boolean acceptDataLoss,
             @Mixin Target target,
             @Mixin Output output) {
-        RegistryReply.Done done = target.ask(new AdminRequest.Retire(node, force), RegistryReply.Done.class);
+        RegistryReply.Done done =
+                target.ask(new AdminRequest.Retire(node, force, acceptDataLoss), RegistryReply.Done.class);
         output.print(done, done.message());
     }
 

@@ -130,7 +130,8 @@ final class RecoverCommand implements Callable<Integer> {
 
     private boolean recoverOne(Session session, ClusterStatus status, String stream) {
         StreamRecord record = session.client().blocking().describe(stream).record();
-        if (record.quorum().majority(id -> ReplicaReport.infoOf(status, id).state() != NodeInfo.State.RETIRED)) {
+        if (record.quorum().majority(id -> ReplicaReport.infoOf(status, id).state() != NodeInfo.State.RETIRED)
+                && !session.client().view().join().isLost(record)) {
             throw new IllegalStateException(stream + " is not lost: a majority of its quorum is not retired");
         }
         Recovery recovery = recover(session, status, new StreamEntry(StreamName.of(stream), record));

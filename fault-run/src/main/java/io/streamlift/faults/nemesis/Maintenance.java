@@ -182,7 +182,7 @@ final class Maintenance {
 
     private void retire(LocalProcess node, boolean force) throws InterruptedException {
         stage.say("retire " + node);
-        operator.ask(new AdminRequest.Retire(node.name(), force), RegistryReply.Done.class);
+        operator.ask(new AdminRequest.Retire(node.name(), force, force), RegistryReply.Done.class);
     }
 
     private void setGracePeriod(long millis) throws InterruptedException {

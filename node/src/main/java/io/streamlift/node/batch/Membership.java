@@ -67,6 +67,9 @@ public final class Membership {
      * that its disk forgot. Empty if the replica is proven.
      */
     public NodeList needs(ReplicaState state) {
+        if (view.needsRetiredDisk(state.record())) {
+            return state.record().quorum().filter(view::isRetired);
+        }
         if ((toCompare.isEmpty() && state.waitsFor().isEmpty()) || state.provenBoot() == boot) {
             return NodeList.EMPTY;
         }

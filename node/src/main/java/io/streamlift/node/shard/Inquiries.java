@@ -192,7 +192,7 @@ final class Inquiries {
         call.fail(
                 ErrorCode.LOST,
                 "most of the nodes that held " + call.request().stream()
-                        + " are retired; see `streamlift stream recover --help`");
+                        + " are retired, or needed one that is; see `streamlift stream recover --help`");
     }
 
     /** Not a refusal, which a client would wait out here: another node may know the stream without the registry. */

@@ -5,6 +5,8 @@ import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -14,10 +16,17 @@ import org.jspecify.annotations.Nullable;
  * @param version rises with every change to anything here
  * @param nodes every node there has ever been; the one with id {@code n} is at index {@code n - 1}
  * @param slots for each of {@link StreamName#SLOTS} slots, the home of its new streams and then its usual replicas
+ * @param unvouched by the id of a node that was retired by force, the peers that still needed it to vouch for them
  */
-public record ClusterView(UUID cluster, long version, List<NodeInfo> nodes, List<NodeList> slots) {
+public record ClusterView(
+        UUID cluster, long version, List<NodeInfo> nodes, List<NodeList> slots, Map<Integer, NodeList> unvouched) {
+    public ClusterView(UUID cluster, long version, List<NodeInfo> nodes, List<NodeList> slots) {
+        this(cluster, version, nodes, slots, Map.of());
+    }
+
     public static ClusterView read(WireReader in) {
-        ClusterView view = new ClusterView(in.uuid(), in.varlong(), in.list(NodeInfo::read), in.list(NodeList::read));
+        ClusterView view = new ClusterView(
+                in.uuid(), in.varlong(), in.list(NodeInfo::read), in.list(NodeList::read), readUnvouched(in));
         if (view.slots.size() != StreamName.SLOTS) {
             throw new MalformedException("a slot table of " + view.slots.size() + " slots");
         }
@@ -29,6 +38,18 @@ public record ClusterView(UUID cluster, long version, List<NodeInfo> nodes, List
         out.varint(version);
         out.list(nodes, NodeInfo::write);
         out.list(slots, NodeList::write);
+        out.list(List.copyOf(unvouched.entrySet()), (entry, to) -> {
+            to.varint(entry.getKey());
+            entry.getValue().write(to);
+        });
+    }
+
+    private static Map<Integer, NodeList> readUnvouched(WireReader in) {
+        Map<Integer, NodeList> unvouched = new TreeMap<>();
+        for (int left = in.count(); left > 0; left--) {
+            unvouched.put(in.varint(), NodeList.read(in));
+        }
+        return unvouched;
     }
 
     /** The node with this id, or null if it joined after this view was taken. */
@@ -45,8 +66,14 @@ public record ClusterView(UUID cluster, long version, List<NodeInfo> nodes, List
         return slots.get(stream.slot());
     }
 
-    /** Whether so many of the stream's quorum are retired that no majority can ever form again. */
+    /** Whether no majority of the stream's quorum can ever form again. See {@link Quorums#isLost}. */
     public boolean isLost(StreamRecord record) {
-        return record.exists() && !record.quorum().majority(id -> !isRetired(id));
+        return record.exists()
+                && Quorums.isLost(record.quorum(), this::isRetired, id -> unvouched.getOrDefault(id, NodeList.EMPTY));
+    }
+
+    /** Whether the stream is lost though a majority of its nodes remains, which must then be kept from serving it. */
+    public boolean needsRetiredDisk(StreamRecord record) {
+        return !unvouched.isEmpty() && isLost(record) && record.quorum().majority(id -> !isRetired(id));
     }
 }

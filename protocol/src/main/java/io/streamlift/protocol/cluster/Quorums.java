@@ -24,4 +24,16 @@ public final class Quorums {
                     && needs.apply(member).filter(quorum::contains).all(voters::contains));
         });
     }
+
+    /**
+     * Whether no majority of votes that count can ever form again. A member's vote is gone once it is retired, or once a
+     * member is retired that had yet to vouch for it: only that one's disk may show what a crash made it forget.
+     *
+     * @param unvouched gives the peers that still needed a retired node's word
+     */
+    public static boolean isLost(NodeList quorum, IntPredicate retired, IntFunction<NodeList> unvouched) {
+        return quorum.count(retired) > 0
+                && !quorum.majority(member -> !retired.test(member)
+                        && quorum.count(peer -> unvouched.apply(peer).contains(member)) == 0);
+    }
 }

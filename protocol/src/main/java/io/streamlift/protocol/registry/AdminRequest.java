@@ -59,9 +59,15 @@ public sealed interface AdminRequest extends RegistryRequest {
     /**
      * Declares a node gone for good. Answered {@code Done}.
      *
-     * @param force must be set if the node is up and holds streams, or if any stream would be lost
+     * @param force must be set if the node is up and holds streams, or if its disk may hold the only copy of an event
+     * @param acceptDataLoss with {@code force}, lets the streams that wait for the node to vouch for a crashed peer go on
+     *     with what the other members hold. Otherwise they count as lost, so that a recovery can use the node's disk.
      */
-    record Retire(String node, boolean force) implements AdminRequest {}
+    record Retire(String node, boolean force, boolean acceptDataLoss) implements AdminRequest {
+        public Retire(String node, boolean force) {
+            this(node, force, false);
+        }
+    }
 
     /** Has the node and its peers test their links and report afresh. Answered {@code Probe}. */
     record ProbePeers(String node) implements AdminRequest {}

@@ -30,9 +30,14 @@ import io.streamlift.protocol.registry.AdminRequest.SetWaveCap;
 import io.streamlift.protocol.registry.AdminRequest.StartWave;
 import io.streamlift.protocol.registry.AdminRequest.Status;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.MalformedException;
+import io.streamlift.protocol.wire.WireReader;
 
 /** Requests from 32. Numbers travel at fixed width, so that a negative one is rejected with a sentence. */
 final class AdminRequestCodec {
+    private static final int FORCE = 1;
+    private static final int ACCEPT_DATA_LOSS = 2;
+
     private AdminRequestCodec() {}
 
     static void addTo(Union<RegistryRequest> codec) {
@@ -55,9 +60,9 @@ final class AdminRequestCodec {
                 SetGracePeriod.class,
                 in -> new SetGracePeriod(in.fixed64()),
                 (set, out) -> out.fixed64(set.millis()));
-        codec.add(35, Retire.class, in -> new Retire(in.string(), in.bool()), (retire, out) -> {
+        codec.add(35, Retire.class, AdminRequestCodec::readRetire, (retire, out) -> {
             out.string(retire.node());
-            out.bool(retire.force());
+            out.u8((retire.force() ? FORCE : 0) | (retire.acceptDataLoss() ? ACCEPT_DATA_LOSS : 0));
         });
         codec.add(36, CheckRestart.class, in -> new CheckRestart(in.string(), in.varlong()), (ask, out) -> {
             out.string(ask.node());
@@ -70,6 +75,15 @@ final class AdminRequestCodec {
                 RemoveMember.class,
                 in -> new RemoveMember(in.string()),
                 (remove, out) -> out.string(remove.name()));
+    }
+
+    private static Retire readRetire(WireReader in) {
+        String node = in.string();
+        int flags = in.u8();
+        if (flags > (FORCE | ACCEPT_DATA_LOSS)) {
+            throw new MalformedException("unknown options " + flags + " of a retirement");
+        }
+        return new Retire(node, (flags & FORCE) != 0, (flags & ACCEPT_DATA_LOSS) != 0);
     }
 
     private static void addWaves(Union<RegistryRequest> codec) {

@@ -24,9 +24,6 @@ import java.util.function.IntPredicate;
 
 /** Witnesses every disk, and lets only one that is not behind start (P5). */
 final class Boots {
-    /** Four missed heartbeats: how long a process must be silent before one that does not follow on from it may start. */
-    private static final long SILENCE_MILLIS = 2_000;
-
     /** A node's report of its traffic covers half a minute, so one in this many is enough to add up. */
     private static final int GROWTH_BEATS = 60;
 
@@ -64,8 +61,9 @@ final class Boots {
                     + "; a new data directory takes over that name only once it has stopped");
         }
         if (predecessor != null && !predecessor.isRetired()) {
-            requireDispensable(predecessor, boot.replacesLostDisk());
-            if (!boot.replacesLostDisk() && !isOutlived(predecessor)) {
+            Dependents dependents = new Dependents(tables, predecessor);
+            requireDispensable(predecessor, dependents, boot.replacesLostDisk());
+            if (dependents.pending || (!boot.replacesLostDisk() && !isOutlived(predecessor))) {
                 return new Unavailable("the peers of node '" + boot.name()
                         + "' may have stopped with it, and have yet to show that they have not");
             }
@@ -81,14 +79,14 @@ final class Boots {
      * unmounted. So the old id is retired unasked only if each of its streams has a majority up without it. That majority
      * must be proven, since an unproven replica may lack events that only the old disk has.
      */
-    private void requireDispensable(NodeEntry old, boolean replacesLostDisk) {
-        long dependent = tables.census.sum(shape -> shape.quorum().contains(old.id())
-                && (replacesLostDisk
-                        ? wouldLoseSecondDisk(shape.quorum(), old.id())
-                        : !shape.quorum()
+    private void requireDispensable(NodeEntry old, Dependents dependents, boolean replacesLostDisk) {
+        long dependent = replacesLostDisk
+                ? dependents.doomedReplicated
+                : tables.census.sum(shape -> shape.quorum().contains(old.id())
+                        && !shape.quorum()
                                 .majority(id -> id != old.id()
                                         && nodes.isUp(id)
-                                        && nodes.get(id).health.isProven())));
+                                        && nodes.get(id).health.isProven()));
         require(
                 dependent == 0,
                 "this is not the data directory that node '" + old.name() + "' last ran on, and " + dependent
@@ -96,21 +94,22 @@ final class Boots {
                         + " start again. If the disk is gone for good, "
                         + (replacesLostDisk ? "" : "start once with --replace-lost-disk, or ")
                         + "run `streamlift node retire " + old.name() + " --force` first");
+        require(
+                dependents.lost + dependents.unproven == 0,
+                "this is not the data directory that node '" + old.name() + "' last ran on, and that one is needed: "
+                        + dependents.describe()
+                        + ". If its volume is not mounted, mount it and start again. If the disk"
+                        + " is gone for good, see what `streamlift node retire " + old.name() + "` says");
     }
 
     /** Nodes that fail together all look up and proven for some seconds, so only later heartbeats count. */
     private boolean isOutlived(NodeEntry old) {
         IntPredicate survivor = id -> nodes.isUp(id)
                 && nodes.get(id).health.isProven()
-                && nodes.get(id).heardMillis - old.heardMillis >= SILENCE_MILLIS;
+                && nodes.get(id).heardMillis - old.heardMillis >= NodeEntry.SILENCE_MILLIS;
         return tables.census.sum(shape ->
                         shape.quorum().contains(old.id()) && !shape.quorum().majority(survivor))
                 == 0;
-    }
-
-    /** Whether a quorum that is meant to survive a lost disk would be lost with this node, as others are retired already. */
-    private boolean wouldLoseSecondDisk(NodeList quorum, int node) {
-        return quorum.majority(id -> id != node) && nodes.wouldBeLostWith(quorum, node);
     }
 
     private RegistryReply restart(NodeEntry node, Boot boot) {
@@ -144,7 +143,7 @@ final class Boots {
     }
 
     private boolean mayBeRunning(NodeEntry node) {
-        return node.isUp() && tables.globals.nowMillis - node.heardMillis < SILENCE_MILLIS;
+        return node.mayBeRunning(tables.globals.nowMillis);
     }
 
     private void issueBoot(NodeEntry node, Boot boot) {

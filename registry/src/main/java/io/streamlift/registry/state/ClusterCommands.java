@@ -8,6 +8,7 @@ import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest.Recover;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Done;
 import io.streamlift.protocol.registry.RegistryReply.Records;
 import io.streamlift.registry.table.NodeEntry;
@@ -45,44 +46,53 @@ final class ClusterCommands {
         return new Done("a node's streams are repaired once it has been down for " + millis + " ms");
     }
 
-    Done retire(Retire request) {
+    RegistryReply retire(Retire request) {
         NodeEntry node = Rejection.requireNode(nodes, request.node());
-        String warning = "";
-        if (!node.isRetired()) {
-            if (!request.force()) {
-                requireHarmless(node);
-            }
-            warning = warnOfUnproven(node);
-            roster.retire(node.id());
+        String retired = "node '" + node.name() + "' is retired; its files are untouched";
+        require(request.force() || !request.acceptDataLoss(), "only a retirement by force can accept a loss of data");
+        if (node.isRetired()) {
+            return new Done(retired);
         }
-        return new Done("node '" + node.name() + "' is retired; its files are untouched" + warning);
+        Dependents dependents = new Dependents(tables, node);
+        if (!request.force()) {
+            requireHarmless(node, dependents);
+        }
+        if (!request.acceptDataLoss()) {
+            if (dependents.pending) {
+                return new RegistryReply.Unavailable("the peers of node '" + node.name()
+                        + "' have yet to report whether they need it to vouch for them");
+            }
+            nodes.setUnvouched(node.id(), dependents.unvouched());
+        }
+        roster.retire(node.id());
+        return new Done(retired + consequences(dependents, request.acceptDataLoss()));
     }
 
-    /** Retiring a node is how streams stop waiting for its word, so it is allowed. But that word may have mattered. */
-    private String warnOfUnproven(NodeEntry retiring) {
-        List<String> unproven = nodes.all().stream()
-                .filter(node -> !node.isRetired()
-                        && (node.health.uncompared().contains(retiring.id())
-                                || node.health.witnesses().contains(retiring.id())))
-                .map(NodeEntry::name)
-                .toList();
-        return unproven.isEmpty()
-                ? ""
-                : ". It had yet to vouch for " + String.join(", ", unproven) + " after a crash. If a disk there was"
-                        + " also put back in time, acknowledged events may now be missing; keep the retired node's disk";
+    private static String consequences(Dependents dependents, boolean acceptDataLoss) {
+        long goingOn = acceptDataLoss ? dependents.unproven : 0;
+        long lost = dependents.total() - goingOn;
+        return (lost == 0
+                        ? ""
+                        : ". " + lost + " of its streams are lost; keep its disk for `streamlift stream recover`")
+                + (goingOn == 0
+                        ? ""
+                        : ". " + goingOn + " streams go on without its word, and may lack acknowledged events");
     }
 
-    private void requireHarmless(NodeEntry node) {
+    private void requireHarmless(NodeEntry node, Dependents dependents) {
         long held = tables.census.sum(shape -> shape.lists(node.id()));
         require(
                 !node.isUp() || held == 0,
-                "node '" + node.name() + "' is up and holds " + held
-                        + " streams; drain it first, or retire it by force");
-        long doomed = tables.census.sum(shape -> nodes.wouldBeLostWith(shape.quorum(), node.id()));
+                "node '" + node.name() + "' is up and holds " + held + " streams; drain it first, or retire it by force"
+                        + (dependents.total() == 0 ? "" : ". " + dependents.describe()));
         require(
-                doomed == 0,
-                doomed + " streams would be lost with node '" + node.name()
-                        + "'; bring it back and drain it, or retire it by force");
+                dependents.total() == 0,
+                dependents.describe() + ". Bring it back and drain it, or retire it by force"
+                        + (dependents.unproven == 0
+                                ? ""
+                                : ": all of these then count as lost until they are recovered. If its disk is gone,"
+                                        + " --force --accept-data-loss lets the " + dependents.unproven
+                                        + " go on with what their other nodes hold"));
     }
 
     Records recover(Recover request) {

@@ -104,7 +104,7 @@ final class ClusterReports {
     private boolean holds(StreamCondition condition, Shape shape, Availability availability) {
         NodeList quorum = shape.quorum();
         return switch (condition) {
-            case DEGRADED -> quorum.majority(nodes::isUp) && !quorum.all(nodes::isUp);
+            case DEGRADED -> quorum.majority(nodes::isUp) && !quorum.all(nodes::isUp) && !nodes.isLost(quorum);
             case WAITING -> availability.mayWait(shape);
             case LOST -> nodes.isLost(quorum);
             case MOVING -> shape.isMoving() && !nodes.isLost(quorum);

@@ -3,6 +3,7 @@ package io.streamlift.registry.table;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Quorums;
 import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.registry.placement.Placement;
 import io.streamlift.registry.placement.Site;
@@ -13,8 +14,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Every node there has ever been, the slot table, and the view and placement that follow from them. */
@@ -69,12 +72,13 @@ public final class NodeTable {
     }
 
     public boolean isLost(NodeList quorum) {
-        return !quorum.majority(id -> !get(id).isRetired());
+        return Quorums.isLost(quorum, id -> get(id).isRetired(), id -> get(id).unvouched);
     }
 
     /** Whether retiring that node would make the quorum lost. */
     public boolean wouldBeLostWith(NodeList quorum, int node) {
-        return !isLost(quorum) && !quorum.majority(id -> id != node && !get(id).isRetired());
+        return !isLost(quorum)
+                && Quorums.isLost(quorum, id -> id == node || get(id).isRetired(), id -> get(id).unvouched);
     }
 
     /** Whether the node is retired, or has been down for longer than the grace period. */
@@ -109,6 +113,11 @@ public final class NodeTable {
     public void setState(int id, NodeInfo.State state) {
         NodeInfo info = get(id).info;
         setInfo(new NodeInfo(id, info.name(), info.zone(), info.address(), info.http(), state));
+    }
+
+    public void setUnvouched(int id, NodeList peers) {
+        edit(id).unvouched = peers;
+        viewChanged();
     }
 
     public void setDraining(int id, boolean draining) {
@@ -162,7 +171,11 @@ public final class NodeTable {
                     globals.cluster,
                     globals.viewVersion,
                     entries.stream().map(node -> node.info).toList(),
-                    slots);
+                    slots,
+                    entries.stream()
+                            .filter(node -> !node.unvouched.isEmpty())
+                            .collect(Collectors.toMap(
+                                    NodeEntry::id, node -> node.unvouched, (one, _) -> one, TreeMap::new)));
         }
         return view;
     }

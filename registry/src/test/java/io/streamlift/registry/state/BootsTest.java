@@ -16,7 +16,6 @@ import io.streamlift.protocol.registry.NodeRequest.Heartbeat;
 import io.streamlift.protocol.registry.RecordChange.Create;
 import io.streamlift.protocol.registry.RecordChange.Plan;
 import io.streamlift.protocol.registry.RecordChange.Promote;
-import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Booted;
 import io.streamlift.protocol.registry.RegistryReply.Retired;
 import io.streamlift.protocol.registry.RegistryReply.Unavailable;
@@ -141,7 +140,7 @@ class BootsTest {
     }
 
     @Test
-    void aNodeThatAnUnprovenPeerNeedsIsRetiredOnlyByAnOperatorWhoIsWarned() {
+    void aNodeThatAnUnprovenPeerNeedsIsRetiredOnlyByForce() {
         scene.create(1, "s");
         scene.move(STREAM, 1, 2, 3);
         NodeList none = NodeList.EMPTY;
@@ -149,8 +148,9 @@ class BootsTest {
         scene.kill(1);
 
         assertThat(scene.rejection(bootOfAnEmptyDisk("n1", false))).contains("no majority up and proven");
-        assertThat(((RegistryReply.Done) scene.ask(new AdminRequest.Retire("n1", false))).message())
-                .contains("yet to vouch for n2");
+        assertThat(scene.rejection(bootOfAnEmptyDisk("n1", true))).contains("1 streams", "yet to vouch for n2");
+        assertThat(scene.rejection(new AdminRequest.Retire("n1", false))).contains("1 streams", "yet to vouch for n2");
+        assertThat(stateOf(1)).isEqualTo(NodeInfo.State.DOWN);
     }
 
     @Test

@@ -112,7 +112,7 @@ final class Scene {
         RegistryReply reply = ask(bootOf(node));
         if (reply instanceof RegistryReply.Rejected(String reason) && reason.contains("node retire")) {
             // As the refusal tells an operator whose disk is gone for good.
-            ask(new Retire(name, true));
+            ask(new Retire(name, true, true));
             reply = ask(bootOf(node));
         }
         started(node, (Booted) reply);
@@ -206,7 +206,7 @@ final class Scene {
 
     void retire(int id) {
         node(id).running = false;
-        assertThat(ask(new Retire(node(id).name, true))).isInstanceOf(Done.class);
+        assertThat(ask(new Retire(node(id).name, true, true))).isInstanceOf(Done.class);
     }
 
     List<StreamRecord> change(int sender, RecordChange... changes) {

@@ -224,6 +224,12 @@ public final class SimNode implements CopyHolder {
     /** The operator declares this node's id gone for good, whether or not it still runs. */
     public void retire() {
         cluster.excuses().diskLost(id);
+        cluster.registry().administer(new AdminRequest.Retire(name, true, true));
+    }
+
+    /** As {@link #retire}, but the operator has the disk, and wants the streams that need it kept for a recovery. */
+    public void retireKeepingDisk() {
+        cluster.excuses().diskLost(id);
         cluster.registry().administer(new AdminRequest.Retire(name, true));
     }
 
@@ -260,7 +266,8 @@ public final class SimNode implements CopyHolder {
         if (exiting.equals(life)) {
             world.note(this, "exits: " + how);
             endLife();
-            if (replacesLostDisk && how.contains("--force") && cluster.excuses().hasLostASecondDisk(id)) {
+            boolean secondDisk = how.contains("--force") && cluster.excuses().hasLostASecondDisk(id);
+            if (replacesLostDisk && (secondDisk || (how.contains("that one is needed") && isHarmed()))) {
                 // The registry is right to refuse this start, and the operator does what the refusal says.
                 retire();
             }

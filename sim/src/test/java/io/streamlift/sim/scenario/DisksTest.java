@@ -2,6 +2,7 @@ package io.streamlift.sim.scenario;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.sim.cluster.Backup;
@@ -206,6 +207,29 @@ class DisksTest {
         a.retire();
 
         stream.appendAndAwaitAck("on b and c");
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aDiskThatWasRetiredByForceStillGivesBackWhatOnlyItHolds() {
+        growToAll();
+        cluster.isolate("c");
+        cluster.cut(b.endpoint(), cluster.registry().endpoint());
+        Backup backup = b.backUp();
+        stream.appendAndAwaitAck("only on a and b");
+        a.crash();
+        b.restore(backup);
+        cluster.network().heal();
+        b.start();
+        cluster.runFor(ofSeconds(7));
+
+        a.retireKeepingDisk();
+
+        cluster.runFor(ofSeconds(3));
+        assertThat(cluster.await(stream.append("a rival"))).isEqualTo(SimClient.Outcome.LOST);
+        cluster.healAndVerify();
+        stream.salvageOnto("a", requireNonNull(stream.oldDisks().getLast().copyOf(stream, 1)));
+        assertThat(stream.readAll()).endsWith("only on a and b");
         cluster.healAndVerify();
     }
 

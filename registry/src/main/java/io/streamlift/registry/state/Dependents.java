@@ -1,0 +1,119 @@
+package io.streamlift.registry.state;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.NodeHealth;
+import io.streamlift.registry.table.NodeEntry;
+import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.Shape;
+import io.streamlift.registry.table.Tables;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * Counts the streams of which one node's disk may hold the only copy of an acknowledged event. Every way of retiring a
+ * node asks this first. Made for one request and thrown away.
+ */
+final class Dependents {
+    /** Streams that would have no majority left. */
+    long doomed;
+
+    /** Those of them that were meant to survive a lost disk, and have lost one already. */
+    long doomedReplicated;
+
+    /** Streams that are lost already, and that a recovery may have to take from this disk. */
+    long lost;
+
+    /** Streams whose remaining majority includes a member that has crashed, and may have forgotten what this disk has. */
+    long unproven;
+
+    /** Whether that number cannot be told until the peers have reported again. */
+    boolean pending;
+
+    private final NodeTable nodes;
+    private final NodeEntry node;
+    private final long nowMillis;
+    private final Set<Integer> unvouched = new TreeSet<>();
+
+    Dependents(Tables tables, NodeEntry node) {
+        this.node = node;
+        nodes = tables.nodes;
+        nowMillis = tables.globals.nowMillis;
+        tables.census.forEach(this::add);
+    }
+
+    long total() {
+        return doomed + lost + unproven;
+    }
+
+    /** The members of the {@link #unproven} streams that need the node's word. */
+    NodeList unvouched() {
+        return NodeList.of(unvouched.stream().mapToInt(Integer::intValue).toArray());
+    }
+
+    String describe() {
+        String name = "'" + node.name() + "'";
+        List<String> counts = new ArrayList<>();
+        if (doomed > 0) {
+            counts.add(doomed + " streams would be lost with node " + name);
+        }
+        if (lost > 0) {
+            counts.add(lost + " streams are lost, and " + name
+                    + " may have their last copy, which `streamlift stream recover` can use");
+        }
+        if (unproven > 0) {
+            counts.add(unproven + " streams may have events that are only on " + name + ", which has yet to vouch for "
+                    + unvouched.stream().map(id -> nodes.get(id).name()).collect(Collectors.joining(", "))
+                    + " after a crash");
+        }
+        return String.join("; ", counts);
+    }
+
+    private void add(Shape shape, long streams) {
+        NodeList quorum = shape.quorum();
+        if (!shape.lists(node.id())) {
+            return;
+        }
+        if (nodes.isLost(quorum)) {
+            lost += streams;
+        } else if (nodes.wouldBeLostWith(quorum, node.id())) {
+            doomed += streams;
+            doomedReplicated += quorum.majority(id -> id != node.id()) ? streams : 0;
+        } else if (quorum.contains(node.id())) {
+            NodeList others =
+                    quorum.filter(id -> id != node.id() && !nodes.get(id).isRetired());
+            NodeList independent = others.filter(id -> !needsItsWord(nodes.get(id)));
+            if (quorum.majority(independent::contains)) {
+                pending |= !quorum.majority(id -> independent.contains(id) && hasReported(nodes.get(id)));
+            } else {
+                unproven += streams;
+                others.filter(id -> !independent.contains(id)).stream().forEach(unvouched::add);
+            }
+        }
+    }
+
+    /** A peer that went down without a farewell may have crashed, and would then need it as soon as it is back. */
+    private boolean needsItsWord(NodeEntry peer) {
+        NodeHealth health = peer.health;
+        if (health.witnesses().contains(node.id())
+                || (!peer.compared && health.uncompared().contains(node.id()))) {
+            return true;
+        }
+        boolean stoppedCleanly = peer.farewell && peer.compared;
+        return !peer.isUp() && !(health.audited() && (stoppedCleanly || peer.shunned.contains(node.id())));
+    }
+
+    /** Nodes that fail together all look up and proven for some seconds, so only later heartbeats count. */
+    private boolean hasReported(NodeEntry peer) {
+        boolean outlived = node.mayBeRunning(nowMillis)
+                ? peer.mayBeRunning(nowMillis)
+                : peer.heardMillis - node.heardMillis >= NodeEntry.SILENCE_MILLIS;
+        // The audit lags behind the comparison, and finds the replicas that it has left in doubt.
+        return !peer.isUp()
+                || (outlived
+                        && peer.health.audited()
+                        && !peer.health.uncompared().contains(node.id()));
+    }
+}

@@ -1,0 +1,76 @@
+package io.streamlift.registry.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.AdminRequest.Retire;
+import io.streamlift.protocol.registry.RegistryReply.Done;
+import io.streamlift.protocol.registry.RegistryReply.Unavailable;
+import io.streamlift.protocol.stream.StreamName;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** No disk that may hold the only copy of an event is given up without force. */
+class RetirementTest {
+    private static final StreamName STREAM = StreamName.of("s");
+
+    private final Scene scene = new Scene(4);
+
+    @BeforeEach
+    void createAStreamOnThreeNodes() {
+        scene.create(1, "s");
+        scene.move(STREAM, 1, 2, 3);
+    }
+
+    @Test
+    void aDeadNodeWhosePeersAreProvenNeedsNoForce() {
+        scene.kill(3);
+        assertThat(scene.ask(new Retire("n3", false))).isInstanceOf(Done.class);
+        assertThat(scene.status().lost()).isZero();
+    }
+
+    @Test
+    void aPeerThatMayHaveCrashedIsWaitedForAndThenCounted() {
+        scene.node(1).running = false;
+        scene.node(3).running = false;
+        scene.ask(scene.heartbeatOf(scene.node(3), NodeList.EMPTY, true, true));
+        assertThat(scene.ask(new Retire("n3", false))).isInstanceOf(Unavailable.class);
+
+        scene.pass(5_500);
+
+        assertThat(scene.rejection(new Retire("n3", false))).contains("1 streams", "yet to vouch for n1");
+    }
+
+    @Test
+    void forceLeavesSuchAStreamLostAndUnrepairedEvenAfterARestart() {
+        scene.kill(1);
+        scene.kill(3);
+        assertThat(((Done) scene.ask(new Retire("n3", true))).message()).contains("1 of its streams are lost");
+
+        scene.registry = new Registry(scene.store);
+        scene.start(scene.node(1));
+
+        assertThat(scene.status().lost()).isEqualTo(1);
+        assertThat(scene.view().isLost(scene.record(STREAM))).isTrue();
+        assertThat(scene.jobKinds(1)).isEmpty();
+    }
+
+    @Test
+    void acceptingTheLossLetsItGoOn() {
+        scene.kill(1);
+        scene.kill(3);
+        assertThat(((Done) scene.ask(new Retire("n3", true, true))).message()).contains("1 streams go on");
+        assertThat(scene.status().lost()).isZero();
+    }
+
+    @Test
+    void theLastCopyOfALostStreamIsGivenUpOnlyByForce() {
+        scene.move(STREAM, 1, 2);
+        scene.retire(1);
+        scene.kill(2);
+
+        assertThat(scene.rejection(new Retire("n2", false))).contains("1 streams are lost", "last copy");
+        assertThat(scene.rejection(scene.bootOf(new Scene.Node(scene.token(), "n2", ""))))
+                .contains("1 streams are lost", "last copy");
+    }
+}
