@@ -61,3 +61,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A home with no record of a stream holds its append for three seconds](new-home-waits-for-the-registry.md)
 - [A conflict was answered while its stream was still closed](answered-while-closed.md)
 - [A node was retired without force though its disk had the only copy of an event](retiring-a-disk-that-is-needed.md)
+- [A node was called safe to wipe while new streams were given one copy on it](safe-while-new-streams-get-one-copy.md)

@@ -96,7 +96,10 @@ class CommandLineTest {
                 .containsExactly("3", "3", "3");
         eventually(
                 "node-1 may restart",
-                () -> run("node safe-to-restart node-1").out().startsWith("Safe."));
+                () -> run("node safe-to-restart node-1 --allow-unreplicated")
+                        .out()
+                        .startsWith("Safe."));
+        run("node safe-to-restart node-1").failedSaying("New streams start at factor 1");
         assertThat(json("node safe-to-restart node-1 --allow-unreplicated")
                         .get("unreplicated")
                         .asInt())

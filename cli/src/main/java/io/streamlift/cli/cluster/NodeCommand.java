@@ -166,7 +166,8 @@ public final class NodeCommand {
             name = "safe-to-restart",
             header = "Say whether every stream would go on without a node. Exits 1 if not.",
             description = "It is safe if the other members of each of its streams are up, proven, caught up and free of"
-                    + " a backlog, and have reached each other since this command began.")
+                    + " a backlog, and have reached each other since this command began. Without --allow-unreplicated, it must also neither"
+                    + " have streams at factor 1 or 2, nor be about to get any.")
     int safeToRestart(
             @Parameters(paramLabel = "NODE") String node,
             @Option(

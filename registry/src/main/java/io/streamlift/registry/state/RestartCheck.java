@@ -8,6 +8,8 @@ import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
+import io.streamlift.registry.work.Wave;
+import io.streamlift.registry.work.Waves;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -68,12 +70,44 @@ final class RestartCheck {
         return tables.nodes.get(node).probe;
     }
 
-    static RestartSafety verdict(Tables tables, String name, long probe) {
+    static RestartSafety verdict(Tables tables, Waves waves, String name, long probe) {
         Rejection.require(probe > 0, "a restart can be judged only after a probe");
         RestartCheck check = new RestartCheck(
                 tables.nodes, Rejection.requireNode(tables.nodes, name).id(), probe);
         tables.census.forEach(check::add);
-        return new RestartSafety(check.pending, check.unreplicated, check.atRisk, check.explain());
+        String inflow = check.inflow(tables, waves);
+        return new RestartSafety(
+                check.pending, check.unreplicated, check.atRisk, !inflow.isEmpty(), check.explain() + inflow);
+    }
+
+    /** Says why the node may be given streams with fewer than three replicas before it is stopped, or is empty. */
+    private String inflow(Tables tables, Waves waves) {
+        NodeEntry self = nodes.get(node);
+        if (self.draining || self.isRetired()) {
+            return "";
+        }
+        if (tables.globals.defaultFactor < 3) {
+            return " New streams start at factor " + tables.globals.defaultFactor + ", and some will need the disk of '"
+                    + self.name() + "'; drain it, or raise the default factor.";
+        }
+        return waves.all().stream()
+                .filter(wave -> (wave.isActive() || wave.isWindingDown()) && mayBringUnreplicated(tables, wave))
+                .findFirst()
+                .map(wave -> " Wave " + wave.id() + " may leave streams with fewer than three replicas on '"
+                        + self.name() + "'; let it end, or drain the node.")
+                .orElse("");
+    }
+
+    private boolean mayBringUnreplicated(Tables tables, Wave wave) {
+        return switch (wave.kind()) {
+            case UPGRADE -> wave.spec().factor() < 3 && wave.allows(node);
+            case DRAIN -> tables.census.sum(shape -> shape.lists(wave.drained()) && isUnreplicated(shape)) > 0;
+            case REBALANCE -> tables.census.sum(RestartCheck::isUnreplicated) > 0;
+        };
+    }
+
+    private static boolean isUnreplicated(Shape shape) {
+        return shape.quorum().size() < 3 || (shape.isMoving() && shape.next().size() < 3);
     }
 
     private void add(Shape shape, long streams) {

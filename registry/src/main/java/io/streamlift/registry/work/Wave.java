@@ -136,7 +136,7 @@ public final class Wave {
         return !isGoal(stream, record.quorum()) || (record.isMoving() && !isGoal(stream, record.next()));
     }
 
-    boolean allows(int node) {
+    public boolean allows(int node) {
         return onto.isEmpty() || onto.contains(nodes.get(node).name());
     }
 

@@ -8,6 +8,8 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.RestartSafety;
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.sim.cluster.Backup;
 import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimClient;
@@ -107,6 +109,32 @@ class StatusTest {
         c.pause();
         assertThat(streams)
                 .allSatisfy(stream -> assertThat(stream.inspectOn("a").end()).isEqualTo(2));
+    }
+
+    @Test
+    void aNodeIsNotSafeToWipeWhileNewStreamsGetOneCopy() {
+        replicated(5);
+        awaitSafe(c);
+        cluster.registry().administer(new AdminRequest.SetDefaultFactor(1));
+
+        RestartSafety safety = cluster.statuses().checkRestart(c);
+
+        assertThat(safety.unreplicated()).isZero();
+        assertThat(safety.isSafe(false)).isFalse();
+        assertThat(safety.isSafe(true)).isTrue();
+    }
+
+    @Test
+    void aNodeIsNotSafeToWipeWhileAWaveMayLeaveOneCopyOnIt() {
+        replicated(5);
+        long wave = cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 1));
+        cluster.registry().administer(new AdminRequest.PauseWave(wave));
+
+        RestartSafety safety = cluster.statuses().checkRestart(c);
+
+        assertThat(safety.unreplicated()).isZero();
+        assertThat(safety.isSafe(false)).isFalse();
+        assertThat(safety.reason()).contains("Wave " + wave);
     }
 
     @Test
