@@ -17,6 +17,7 @@ import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.work.JobBoard;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -31,12 +32,14 @@ final class Boots {
     private final NodeTable nodes;
     private final Roster roster;
     private final JobBoard jobs;
+    private final Claims claims;
 
     Boots(Tables tables, Roster roster, JobBoard jobs) {
         this.tables = tables;
         this.roster = roster;
         this.jobs = jobs;
         nodes = tables.nodes;
+        claims = new Claims(tables);
     }
 
     RegistryReply boot(Boot boot) {
@@ -56,9 +59,9 @@ final class Boots {
             return new Retired("the disk is damaged");
         }
         NodeEntry predecessor = nodes.named(boot.name());
-        if (predecessor != null && mayBeRunning(predecessor)) {
-            return new Unavailable("a node named '" + boot.name() + "' is running at " + predecessor.info.address()
-                    + "; a new data directory takes over that name only once it has stopped");
+        String obstacle = predecessor == null ? null : claims.obstacle(predecessor, boot);
+        if (obstacle != null) {
+            return new Unavailable(obstacle);
         }
         if (predecessor != null && !predecessor.isRetired()) {
             Dependents dependents = new Dependents(tables, predecessor);
@@ -134,21 +137,18 @@ final class Boots {
                     + ", position " + boot.position() + ", but had reached boot " + node.witnessedBoot + ", position "
                     + node.witnessedPosition);
         }
-        if (boot.lastBoot() < node.boot && mayBeRunning(node)) {
-            return new Unavailable(
-                    "another start of node '" + node.name() + "' was admitted a moment ago, and may be running");
+        String obstacle = claims.obstacle(node, boot);
+        if (obstacle != null) {
+            return new Unavailable(obstacle);
         }
         issueBoot(nodes.edit(node.id()), boot);
         return booted(node);
     }
 
-    private boolean mayBeRunning(NodeEntry node) {
-        return node.mayBeRunning(tables.globals.nowMillis);
-    }
-
     private void issueBoot(NodeEntry node, Boot boot) {
         node.boot++;
         node.attempt = boot.attempt();
+        node.claims = List.of();
         node.bootedCompared = node.farewell && node.compared;
         node.farewell = false;
         node.compared = node.bootedCompared;
@@ -182,6 +182,7 @@ final class Boots {
         }
         requireCurrent(beat.disk());
         witness(beat.disk());
+        claims.heard(beat);
         NodeEntry node = nodes.edit(id);
         if (beat.sequence() >= node.sequence && !node.farewell) {
             if (beat.sequence() / GROWTH_BEATS > node.sequence / GROWTH_BEATS) {

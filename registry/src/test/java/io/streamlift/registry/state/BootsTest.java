@@ -80,13 +80,13 @@ class BootsTest {
     @Test
     void aRetriedBootGetsTheSameNumber() {
         Boot boot = scene.bootOf(node);
-        assertThat(scene.ask(boot)).isEqualTo(scene.ask(boot));
+        assertThat(scene.askUntilSilent(node, boot)).isInstanceOf(Booted.class).isEqualTo(scene.ask(boot));
     }
 
     @Test
     void aLateBootFromAnEarlierStartNeitherRetiresNorRestartsAHealthyNode() {
         Boot late = scene.bootOf(node);
-        node.boot = ((Booted) scene.ask(scene.bootOf(node))).boot();
+        node.boot = ((Booted) scene.askUntilSilent(node, scene.bootOf(node))).boot();
         assertThat(scene.ask(late)).isInstanceOf(Unavailable.class);
 
         node.position = 100;

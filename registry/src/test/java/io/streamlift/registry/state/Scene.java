@@ -63,6 +63,7 @@ final class Scene {
         int boot;
         long position;
         long sequence;
+        long registryPosition;
         long freeBytes = 1000;
         Traffic traffic = Traffic.NONE;
         NodeHealth health = NodeHealth.FINE;
@@ -136,7 +137,18 @@ final class Scene {
     }
 
     Booted start(Node node) {
-        return started(node, (Booted) ask(bootOf(node)));
+        return started(node, (Booted) askUntilSilent(node, bootOf(node)));
+    }
+
+    /** Ends the node's process, and asks until the registry has missed it for long enough. */
+    RegistryReply askUntilSilent(Node node, Boot boot) {
+        node.running = false;
+        RegistryReply reply = ask(boot);
+        for (int tries = 0; tries < 4 && reply instanceof RegistryReply.Unavailable; tries++) {
+            pass(500);
+            reply = ask(boot);
+        }
+        return reply;
     }
 
     private Booted started(Node node, Booted booted) {
@@ -157,7 +169,7 @@ final class Scene {
                 compared,
                 node.health,
                 0,
-                0,
+                node.registryPosition,
                 1000,
                 node.freeBytes,
                 node.traffic,
@@ -165,7 +177,9 @@ final class Scene {
     }
 
     Pulse beat(Node node) {
-        return (Pulse) ask(heartbeatOf(node, NodeList.EMPTY, false, true));
+        Pulse pulse = (Pulse) ask(heartbeatOf(node, NodeList.EMPTY, false, true));
+        node.registryPosition = pulse.registryPosition();
+        return pulse;
     }
 
     ClusterView view() {

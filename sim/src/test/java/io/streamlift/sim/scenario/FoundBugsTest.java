@@ -56,6 +56,10 @@ class FoundBugsTest {
     void anUnprovenMemberDoesNotBecomeTheWholeQuorum() {
         growAndRest("a", "b", "c");
 
+        // The registry lets b start again only once it has missed b for a while, and a would not wait so long.
+        cluster.cut(b.endpoint(), registry);
+        cluster.runFor(ofSeconds(2));
+
         // a wins a joint ballot and c takes its mark. All that the promotion lacks is an answer from b.
         stream.moveTo("b");
         runUntilSent(
@@ -63,7 +67,6 @@ class FoundBugsTest {
                 body -> body instanceof StreamMessage.Replicate mark
                         && mark.ballot().joint());
         cluster.cut(a.endpoint(), b.endpoint());
-        cluster.cut(b.endpoint(), registry);
         Backup backup = b.backUp();
         cluster.runFor(ofMillis(10));
         cluster.isolate("a");
