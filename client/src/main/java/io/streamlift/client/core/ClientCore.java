@@ -119,7 +119,7 @@ public final class ClientCore {
 
     /**
      * Answers {@code Administered} with any reply but {@code Unavailable}, or {@code Failure}. The request is repeated
-     * when its answer is lost.
+     * when its answer is lost, but a change is applied only once, and never after a later one.
      */
     public void administer(AdminRequest request, long timeoutMillis, Consumer<Response> to) {
         dispatcher.dispatch(new AdminCall(request, deadline(timeoutMillis), to));

@@ -8,6 +8,7 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.Ticket;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -50,6 +51,31 @@ class OutcomeTest {
                     assertThat(failure.code()).isEqualTo(ErrorCode.UNKNOWN);
                     assertThat(failure.message()).contains("no registry member");
                 });
+    }
+
+    @Test
+    void anAdminChangeIsRepeatedUnderTheTicketThatItWasGiven() {
+        Ticket ticket = new Ticket(7, 7, 0, 3);
+        List<AdminRequest> sent = new ArrayList<>();
+        Iterator<RegistryReply> replies = List.<RegistryReply>of(
+                        new RegistryReply.Ticketed(0, ticket),
+                        new RegistryReply.Unavailable("timed out"),
+                        new RegistryReply.Done("done"))
+                .iterator();
+        for (int id = 1; id <= 3; id++) {
+            cluster.node(id).answers(request -> {
+                sent.add(((Request.Administer) request).request());
+                return new Response.Administered(request.id(), replies.next());
+            });
+        }
+        AdminRequest.PauseWave pause = new AdminRequest.PauseWave(1);
+        List<Response> answers = new ArrayList<>();
+
+        cluster.client.administer(pause, ScriptedCluster.TIMEOUT_MILLIS, answers::add);
+
+        assertThat(cluster.await(answers)).extracting("reply").isEqualTo(new RegistryReply.Done("done"));
+        AdminRequest ticketed = new AdminRequest.Ordered(ticket, pause);
+        assertThat(sent).containsExactly(new AdminRequest.Ordered(Ticket.NONE, pause), ticketed, ticketed);
     }
 
     private Response removeMember(RegistryReply... replies) {

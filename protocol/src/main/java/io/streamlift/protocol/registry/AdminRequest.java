@@ -12,6 +12,23 @@ import org.jspecify.annotations.Nullable;
  * can be answered {@code Unavailable}, or {@code Rejected} with a sentence to show.
  */
 public sealed interface AdminRequest extends RegistryRequest {
+    /**
+     * A change that a late or repeated copy of could do harm, and so is sent inside {@link Ordered}. The other changes
+     * need no order: a recovery names its epoch, a token its digest, and a revocation is for good.
+     */
+    sealed interface Sequenced extends AdminRequest {}
+
+    /**
+     * Applies the change at most once, and never after one with a later ticket. A repeat is given the first answer.
+     * Answered {@code Ticketed}, with nothing changed, if it has no ticket yet or that can no longer be used.
+     */
+    record Ordered(Ticket ticket, Sequenced change) implements AdminRequest {}
+
+    /** What is being asked for, whatever it is wrapped in. */
+    default AdminRequest unwrapped() {
+        return this instanceof Ordered ordered ? ordered.change() : this;
+    }
+
     /** Answered {@code Records} with the stream's current record. */
     record Describe(StreamName stream) implements AdminRequest {}
 
@@ -22,13 +39,13 @@ public sealed interface AdminRequest extends RegistryRequest {
     record GetActivity(int seconds) implements AdminRequest {}
 
     /** Sets the factor of streams created from now on. Answered {@code Done}. */
-    record SetDefaultFactor(int factor) implements AdminRequest {}
+    record SetDefaultFactor(int factor) implements Sequenced {}
 
     /** Sets how long a node may be down before its streams are repaired. Answered {@code Done}. */
-    record SetGracePeriod(long millis) implements AdminRequest {}
+    record SetGracePeriod(long millis) implements Sequenced {}
 
     /** Answered {@code Wave}. A repeat of the token gets the wave that it started. */
-    record StartWave(UUID token, WaveSpec spec) implements AdminRequest {}
+    record StartWave(UUID token, WaveSpec spec) implements Sequenced {}
 
     /** Works out what a wave would move, a page at a time, and changes nothing. Answered {@code Estimate}. */
     record DryRun(WaveSpec spec, @Nullable StreamName after) implements AdminRequest {}
@@ -40,21 +57,21 @@ public sealed interface AdminRequest extends RegistryRequest {
     record ListWaves() implements AdminRequest {}
 
     /** Plans no more moves until resumed. Moves that have begun are finished. */
-    record PauseWave(long id) implements AdminRequest {}
+    record PauseWave(long id) implements Sequenced {}
 
-    record ResumeWave(long id) implements AdminRequest {}
+    record ResumeWave(long id) implements Sequenced {}
 
     /** Ends a wave for good, and leaves each stream as far as it got. A drain's node takes streams again. */
-    record CancelWave(long id) implements AdminRequest {}
+    record CancelWave(long id) implements Sequenced {}
 
     /** Sets the most that each node may copy for a wave, or removes the cap with 0. */
-    record SetWaveCap(long id, long capBytesPerSecond) implements AdminRequest {}
+    record SetWaveCap(long id, long capBytesPerSecond) implements Sequenced {}
 
     /** Starts a wave that moves everything off a node and keeps each stream's factor. Answered {@code Wave}. */
-    record Drain(UUID token, String node, long capBytesPerSecond) implements AdminRequest {}
+    record Drain(UUID token, String node, long capBytesPerSecond) implements Sequenced {}
 
     /** Spreads the slots over all nodes, and starts a wave that moves streams to their slots. Answered {@code Wave}. */
-    record Rebalance(UUID token, long capBytesPerSecond) implements AdminRequest {}
+    record Rebalance(UUID token, long capBytesPerSecond) implements Sequenced {}
 
     /**
      * Declares a node gone for good. Answered {@code Done}.
@@ -63,7 +80,7 @@ public sealed interface AdminRequest extends RegistryRequest {
      * @param acceptDataLoss with {@code force}, lets the streams that wait for the node to vouch for a crashed peer go on
      *     with what the other members hold. Otherwise they count as lost, so that a recovery can use the node's disk.
      */
-    record Retire(String node, boolean force, boolean acceptDataLoss) implements AdminRequest {
+    record Retire(String node, boolean force, boolean acceptDataLoss) implements Sequenced {
         public Retire(String node, boolean force) {
             this(node, force, false);
         }
@@ -101,10 +118,10 @@ public sealed interface AdminRequest extends RegistryRequest {
      * Lets a registry member of a new name join when it is started. Answered {@code Done}. Replacing a member needs no
      * request: stop it, and start one of the same name on an empty directory.
      */
-    record AddMember(String name) implements AdminRequest {}
+    record AddMember(String name) implements Sequenced {}
 
     /** Answered {@code Done}. */
-    record RemoveMember(String name) implements AdminRequest {}
+    record RemoveMember(String name) implements Sequenced {}
 
     /**
      * Answered {@code Tokens} with the new one alone. A repeat of the digest gets the token that it made.

@@ -16,6 +16,7 @@ import io.streamlift.protocol.registry.AdminRequest.ListStreams;
 import io.streamlift.protocol.registry.AdminRequest.ListStreamsOn;
 import io.streamlift.protocol.registry.AdminRequest.ListTokens;
 import io.streamlift.protocol.registry.AdminRequest.ListWaves;
+import io.streamlift.protocol.registry.AdminRequest.Ordered;
 import io.streamlift.protocol.registry.AdminRequest.PauseWave;
 import io.streamlift.protocol.registry.AdminRequest.ProbePeers;
 import io.streamlift.protocol.registry.AdminRequest.Rebalance;
@@ -24,6 +25,7 @@ import io.streamlift.protocol.registry.AdminRequest.RemoveMember;
 import io.streamlift.protocol.registry.AdminRequest.ResumeWave;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
 import io.streamlift.protocol.registry.AdminRequest.RevokeToken;
+import io.streamlift.protocol.registry.AdminRequest.Sequenced;
 import io.streamlift.protocol.registry.AdminRequest.SetDefaultFactor;
 import io.streamlift.protocol.registry.AdminRequest.SetGracePeriod;
 import io.streamlift.protocol.registry.AdminRequest.SetWaveCap;
@@ -41,6 +43,24 @@ final class AdminRequestCodec {
     private AdminRequestCodec() {}
 
     static void addTo(Union<RegistryRequest> codec) {
+        addPlain(codec);
+        // What is inside has a codec of its own, so that a message cannot nest without bound.
+        Union<RegistryRequest> inner = new Union<>();
+        addPlain(inner);
+        codec.add(110, Ordered.class, in -> new Ordered(Ticket.read(in), readSequenced(inner, in)), (ordered, out) -> {
+            ordered.ticket().write(out);
+            inner.write(ordered.change(), out);
+        });
+    }
+
+    private static Sequenced readSequenced(Union<RegistryRequest> codec, WireReader in) {
+        if (codec.read(in) instanceof Sequenced change) {
+            return change;
+        }
+        throw new MalformedException("that request takes no ticket");
+    }
+
+    private static void addPlain(Union<RegistryRequest> codec) {
         addCluster(codec);
         addWaves(codec);
         addStreams(codec);

@@ -70,6 +70,8 @@ public final class RequestLimits {
         } else if (request instanceof NodeRequest.Heartbeat beat) {
             atMost(beat.traffic().hottest().size(), Traffic.MAX_HOT, "hot slots in a heartbeat");
             atMost(beat.activity().appends().size(), Latencies.BUCKETS, "latency buckets in a heartbeat");
+        } else if (request instanceof AdminRequest.Ordered ordered) {
+            checkFields(ordered.change());
         } else if (request instanceof AdminRequest.StartWave start) {
             checkWave(start.spec());
         } else if (request instanceof AdminRequest.DryRun run) {

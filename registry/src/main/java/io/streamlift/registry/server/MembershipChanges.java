@@ -104,7 +104,8 @@ final class MembershipChanges {
         });
     }
 
-    CompletableFuture<RegistryReply> remove(AdminRequest.RemoveMember request) {
+    /** {@code asSent} is the request with its ticket, if it has one. */
+    CompletableFuture<RegistryReply> remove(AdminRequest.RemoveMember request, AdminRequest asSent) {
         return alone(() -> {
             List<Peer> voters = raft.voters();
             if (!isKnown(request.name(), voters)) {
@@ -117,8 +118,12 @@ final class MembershipChanges {
                 return reply(new Rejected(
                         "without '" + request.name() + "', too few members would be up to form a majority"));
             }
-            return registry.serve(request)
-                    .thenComposeAsync(done -> done instanceof Done ? change(voters, staying, done) : reply(done));
+            // A late copy is told "done" too, though the member may have been added again since.
+            return registry.serve(asSent)
+                    .thenComposeAsync(done ->
+                            done instanceof Done && !registry.invitedMembers().contains(request.name())
+                                    ? change(voters, staying, done)
+                                    : reply(done));
         });
     }
 

@@ -71,8 +71,8 @@ final class Service {
         if (problem != null) {
             return CompletableFuture.completedFuture(new RegistryReply.Rejected(problem));
         }
-        if (request instanceof AdminRequest.RemoveMember remove) {
-            return run.changes().remove(remove);
+        if (request instanceof AdminRequest admin && admin.unwrapped() instanceof AdminRequest.RemoveMember remove) {
+            return run.changes().remove(remove, admin);
         }
         return run.registry()
                 .serve(request)

@@ -22,7 +22,9 @@ public final class Meta {
         WAVE,
         WAVE_TALLY,
         TOKEN,
-        PLANS
+        PLANS,
+        TICKETS,
+        ADMIN_CHANGE
     }
 
     private final KeyValueStore store;

@@ -15,6 +15,7 @@ public final class Tables {
     public final RecordTable records;
     public final DropTable drops;
     public final TokenTable tokens;
+    public final TicketTable tickets;
 
     /** How many records there are of each shape. */
     public final Tally census;
@@ -31,6 +32,7 @@ public final class Tables {
         census.forEach((shape, _) -> records.noteQuorum(shape.quorum()));
         drops = new DropTable(store, writes, nodes);
         tokens = new TokenTable(meta);
+        tickets = new TicketTable(meta);
     }
 
     /** Ends a command: writes everything it changed. */

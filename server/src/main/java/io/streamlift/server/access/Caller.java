@@ -79,7 +79,7 @@ public final class Caller {
      * fetch the wave and {@link #require(WaveStatus)} it.
      */
     public void require(AdminRequest request) {
-        switch (request) {
+        switch (request.unwrapped()) {
             case AdminRequest.Status _ when !revoked -> {}
             case AdminRequest.Describe(StreamName stream) -> {
                 if (!may(Right.APPEND, stream)) {

@@ -45,7 +45,7 @@ final class Errands {
     }
 
     private CompletableFuture<RegistryReply> ask(Caller caller, AdminRequest request) {
-        return switch (request) {
+        return switch (request.unwrapped()) {
             case AdminRequest.ListWaves _ ->
                 registry.apply(request)
                         .thenApply(reply -> reply instanceof RegistryReply.Waves(List<WaveStatus> all)

@@ -1,0 +1,128 @@
+package io.streamlift.registry.state;
+
+import static io.streamlift.registry.state.Rejection.require;
+
+import io.streamlift.protocol.registry.AdminRequest.AddMember;
+import io.streamlift.protocol.registry.AdminRequest.CancelWave;
+import io.streamlift.protocol.registry.AdminRequest.Drain;
+import io.streamlift.protocol.registry.AdminRequest.Ordered;
+import io.streamlift.protocol.registry.AdminRequest.PauseWave;
+import io.streamlift.protocol.registry.AdminRequest.Rebalance;
+import io.streamlift.protocol.registry.AdminRequest.RemoveMember;
+import io.streamlift.protocol.registry.AdminRequest.ResumeWave;
+import io.streamlift.protocol.registry.AdminRequest.Retire;
+import io.streamlift.protocol.registry.AdminRequest.Sequenced;
+import io.streamlift.protocol.registry.AdminRequest.SetDefaultFactor;
+import io.streamlift.protocol.registry.AdminRequest.SetGracePeriod;
+import io.streamlift.protocol.registry.AdminRequest.SetWaveCap;
+import io.streamlift.protocol.registry.AdminRequest.StartWave;
+import io.streamlift.protocol.registry.RegistryCodec;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.Ticket;
+import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.registry.table.NodeEntry;
+import io.streamlift.registry.table.Tables;
+import io.streamlift.registry.table.TicketTable;
+import java.util.UUID;
+import java.util.function.Function;
+
+/**
+ * Applies each admin change once, and never after a later one, however long a copy of it lies in a paused node. Changes
+ * are applied only in the order of their tickets. A caller that is still waiting is given a new ticket for one that has
+ * been passed, and a stale copy has nobody to use that.
+ */
+final class Sequencer {
+    /** So that a change whose caller has given up does not land much later, just because no other has been made. */
+    private static final long TICKET_MILLIS = 5_000;
+
+    private final Tables tables;
+    private final TicketTable tickets;
+
+    Sequencer(Tables tables) {
+        this.tables = tables;
+        tickets = tables.tickets;
+    }
+
+    RegistryReply apply(Ordered request, Function<Sequenced, RegistryReply> execute) {
+        Ticket ticket = request.ticket();
+        Sequenced change = request.change();
+        if (ticket.number() == 0) {
+            long number = tickets.issue();
+            return new RegistryReply.Ticketed(
+                    0,
+                    new Ticket(
+                            number,
+                            number,
+                            tables.globals.nowMillis,
+                            tables.nodes.all().size()));
+        }
+        require(
+                ticket.first() <= ticket.number() && ticket.number() <= tickets.lastIssued(),
+                "this registry never issued the request's ticket");
+        UUID digest = digestOf(change);
+        TicketTable.Used used = tickets.get(ticket.number());
+        if (used != null && used.digest().equals(digest)) {
+            return used.reply();
+        }
+        if (tickets.isForgotten(ticket.number())) {
+            return new RegistryReply.Unavailable("the request is too old to tell whether it has been carried out");
+        }
+        if (ticket.number() <= tickets.lastUsed() || tables.globals.nowMillis - ticket.issuedMillis() > TICKET_MILLIS) {
+            return new RegistryReply.Ticketed(
+                    ticket.number(),
+                    new Ticket(tickets.issue(), ticket.first(), tables.globals.nowMillis, ticket.lastNodeId()));
+        }
+        String subject = subjectOf(change);
+        RegistryReply reply;
+        try {
+            require(
+                    subject.isEmpty() || !tickets.isOverruled(subject, ticket.first()),
+                    "a later change to " + subject + " was made while this request was on its way");
+            requireSameNodes(change, ticket);
+            reply = execute.apply(change);
+        } catch (Rejection rejection) {
+            // Remembered too, or a copy could succeed after the caller has been told that nothing changed.
+            reply = rejection.reply();
+            subject = "";
+        }
+        if (!(reply instanceof RegistryReply.Unavailable)) {
+            tickets.add(new TicketTable.Used(ticket.number(), ticket.first(), digest, subject, reply));
+        }
+        return reply;
+    }
+
+    private void requireSameNodes(Sequenced change, Ticket ticket) {
+        if (change instanceof Retire retire) {
+            requireSameNode(retire.node(), ticket);
+        } else if (change instanceof Drain drain) {
+            requireSameNode(drain.node(), ticket);
+        }
+    }
+
+    private void requireSameNode(String name, Ticket ticket) {
+        NodeEntry node = Rejection.requireNode(tables.nodes, name);
+        require(
+                node.id() <= ticket.lastNodeId(),
+                "a new node (id " + node.id() + ") took the name '" + name + "' while this request was on its way");
+    }
+
+    private static String subjectOf(Sequenced change) {
+        return switch (change) {
+            case SetDefaultFactor _ -> "the default factor";
+            case SetGracePeriod _ -> "the grace period";
+            case PauseWave(long id) -> "wave " + id;
+            case ResumeWave(long id) -> "wave " + id;
+            case SetWaveCap cap -> "the cap of wave " + cap.id();
+            case AddMember(String name) -> "member '" + name + "'";
+            case RemoveMember(String name) -> "member '" + name + "'";
+            case Drain drain -> "node '" + drain.node() + "'";
+            case StartWave _, Rebalance _, CancelWave _, Retire _ -> "";
+        };
+    }
+
+    private static UUID digestOf(Sequenced change) {
+        WireWriter out = new WireWriter();
+        RegistryCodec.writeRequest(change, out);
+        return UUID.nameUUIDFromBytes(out.toByteArray());
+    }
+}
