@@ -64,3 +64,5 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A node was called safe to wipe while new streams were given one copy on it](safe-while-new-streams-get-one-copy.md)
 - [A clone or a namesake displaced a node that was running](newcomer-displaces-a-running-node.md)
 - [A paused node woke and replayed an old admin request](stale-admin-request.md)
+- [A wave was done while its streams had one copy or two](wave-done-too-soon.md)
+- [A cancelled wave dropped copies after a later one was done](plan-of-a-cancelled-wave.md)

@@ -80,7 +80,7 @@ public final class Admin {
     }
 
     /**
-     * Completes when the wave is done or cancelled, however long that takes, and shows its status ten times a second
+     * Completes when the wave has ended, in any way, however long that takes, and shows its status ten times a second
      * until then. Cancelling the future stops the watching, not the wave.
      */
     public CompletableFuture<WaveStatus> awaitWave(long id, Consumer<WaveStatus> progress) {

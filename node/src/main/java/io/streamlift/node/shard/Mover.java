@@ -42,6 +42,10 @@ public final class Mover {
             return job.kind() == Job.Kind.REPAIR;
         }
 
+        long wave() {
+            return job.kind() == Job.Kind.WAVE ? job.id() : 0;
+        }
+
         boolean due() {
             return job.millisLeft() > 0;
         }
@@ -202,7 +206,7 @@ public final class Mover {
         } else {
             shard.stats.count(Stat.MOVES_PLANNED);
             shard.registrar.change(
-                    new RecordChange.Plan(item.stream(), item.record().epoch(), item.target()),
+                    new RecordChange.Plan(item.stream(), item.record().epoch(), item.target(), task.wave()),
                     record -> drive(task, record));
         }
     }

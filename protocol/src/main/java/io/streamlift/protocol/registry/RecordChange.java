@@ -19,8 +19,14 @@ public sealed interface RecordChange {
     /**
      * Sets {@code next} on a settled record. Refused if it names a retired node, or changes the factor against the
      * stream's latest wave.
+     *
+     * @param wave the wave that it is for, or 0 for none; it is refused unless that wave is running and wants the stream moved
      */
-    record Plan(StreamName stream, int epoch, NodeList next) implements RecordChange {}
+    record Plan(StreamName stream, int epoch, NodeList next, long wave) implements RecordChange {
+        public Plan(StreamName stream, int epoch, NodeList next) {
+            this(stream, epoch, next, 0);
+        }
+    }
 
     /**
      * Makes {@code next} the quorum, and witnesses the disks relied on. Refused if any of them is retired or has booted

@@ -24,6 +24,11 @@ final class Union<T> {
         });
     }
 
+    /** Adds an encoding that is still read, but no longer written. */
+    void addFormer(int code, Function<WireReader, ? extends T> reader) {
+        check(readers.put(code, reader) == null, "a code names one case", code, reader);
+    }
+
     void write(T value, WireWriter out) {
         requireNonNull(writers.get(value.getClass())).accept(value, out);
     }

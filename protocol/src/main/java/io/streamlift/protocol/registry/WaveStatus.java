@@ -7,9 +7,9 @@ import io.streamlift.protocol.wire.WireWriter;
  * How far a wave has come.
  *
  * @param counted false at first, while {@code selected} still rises as the registry counts the streams
- * @param upgraded how many of the selected have reached the goal, or have been taken over by a later wave
+ * @param upgraded how many of the selected have reached the goal, on nodes that are not retired
  * @param lost how many of the selected cannot reach it, since they are lost; they do not keep the wave running
- * @param endedMillis when it was done or cancelled, by the registry leader's clock; 0 until then
+ * @param endedMillis when it ended, by the registry leader's clock; 0 until then
  * @param obstacle why some or all of its streams are not moving, or empty
  */
 public record WaveStatus(
@@ -31,16 +31,18 @@ public record WaveStatus(
         REBALANCE
     }
 
-    /** The last two are final. */
+    /** All but the first two are final. */
     public enum State {
         RUNNING,
         PAUSED,
         CANCELLED,
-        DONE
+        DONE,
+        /** It has nothing left to do, but some of its streams are short of its goal, since a later wave took them over. */
+        OVERRULED
     }
 
     public boolean hasEnded() {
-        return state == State.CANCELLED || state == State.DONE;
+        return state != State.RUNNING && state != State.PAUSED;
     }
 
     static WaveStatus read(WireReader in) {

@@ -90,8 +90,8 @@ final class RestartCheck {
             return " New streams start at factor " + tables.globals.defaultFactor + ", and some will need the disk of '"
                     + self.name() + "'; drain it, or raise the default factor.";
         }
-        return waves.all().stream()
-                .filter(wave -> (wave.isActive() || wave.isWindingDown()) && mayBringUnreplicated(tables, wave))
+        return waves.active().stream()
+                .filter(wave -> mayBringUnreplicated(tables, wave))
                 .findFirst()
                 .map(wave -> " Wave " + wave.id() + " may leave streams with fewer than three replicas on '"
                         + self.name() + "'; let it end, or drain the node.")

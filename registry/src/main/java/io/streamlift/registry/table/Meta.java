@@ -24,7 +24,9 @@ public final class Meta {
         TOKEN,
         PLANS,
         TICKETS,
-        ADMIN_CHANGE
+        ADMIN_CHANGE,
+        WAVE_OVERRULED,
+        WAVE_REACHED
     }
 
     private final KeyValueStore store;

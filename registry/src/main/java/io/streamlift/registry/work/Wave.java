@@ -43,6 +43,15 @@ public final class Wave {
     /** The streams counted so far that obey this wave and are short of its goal. */
     final Tally pending;
 
+    /** Those that are short of its goal, but obey a later wave. */
+    final Tally overruled;
+
+    /** Those that have its goal's shape. A node of theirs may be retired at any time, and only the shape tells. */
+    final Tally reached;
+
+    /** Whether the last two are kept. They are not for a wave that an earlier version has counted. */
+    boolean talliesAll = true;
+
     WaveSpec spec;
     State state = State.RUNNING;
     long selected;
@@ -84,6 +93,8 @@ public final class Wave {
         onto = new HashSet<>(spec.onto());
         nodes = tables.nodes;
         pending = new Tally(tables.meta, Meta.key(Meta.Kind.WAVE_TALLY, id));
+        overruled = new Tally(tables.meta, Meta.key(Meta.Kind.WAVE_OVERRULED, id));
+        reached = new Tally(tables.meta, Meta.key(Meta.Kind.WAVE_REACHED, id));
     }
 
     public long id() {
@@ -164,6 +175,10 @@ public final class Wave {
         return counted || (sweptTo != null && stream.compareTo(sweptTo) <= 0);
     }
 
+    List<Tally> tallies() {
+        return List.of(pending, overruled, reached);
+    }
+
     void forgetOwnSlots() {
         ownSlots = null;
     }
@@ -192,6 +207,7 @@ public final class Wave {
         wave.shortAtEnd = in.varlong();
         wave.lostAtEnd = in.varlong();
         wave.windingDown = in.bool();
+        wave.talliesAll = in.hasMore() && in.bool();
         return wave;
     }
 
@@ -215,5 +231,6 @@ public final class Wave {
         out.varint(shortAtEnd);
         out.varint(lostAtEnd);
         out.bool(windingDown);
+        out.bool(talliesAll);
     }
 }

@@ -35,10 +35,16 @@ public final class WaveReports {
     }
 
     public WaveStatus status(Wave wave) {
-        long left = wave.isActive() ? waves.remaining(wave, _ -> true) : wave.shortAtEnd;
-        long lost = wave.isActive() ? waves.remaining(wave, shape -> nodes.isLost(shape.quorum())) : wave.lostAtEnd;
+        long left = wave.isActive() ? waves.shortOfGoal(wave, _ -> true) : wave.shortAtEnd;
+        long lost = wave.isActive() ? waves.shortOfGoal(wave, shape -> nodes.isLost(shape.quorum())) : wave.lostAtEnd;
         long selected = Math.max(wave.selected, left);
         List<String> obstacles = wave.isActive() ? obstacles(wave) : new ArrayList<>();
+        long overruled = wave.state == WaveStatus.State.OVERRULED
+                ? left - lost
+                : wave.overruled.sum(shape -> !nodes.isLost(shape.quorum()));
+        if (overruled > 0) {
+            obstacles.add(overruled + " streams are short of its goal, and a later wave has taken them over");
+        }
         if (lost > 0) {
             obstacles.add(lost + " streams are lost and were left out");
         }
@@ -120,6 +126,10 @@ public final class WaveReports {
         if (unplaced > 0) {
             obstacles.add(unplaced + " streams have too few nodes to go to"
                     + (unable.isEmpty() ? "" : "; down, draining or nearly full: " + unable));
+        }
+        long degraded = waves.awaitingRepair(wave);
+        if (degraded > 0) {
+            obstacles.add(degraded + " streams have a retired node, and wait for repair");
         }
         String awaited =
                 names(nodes, node -> !node.draining && !nodes.placement().accepts(node.id()));

@@ -10,6 +10,7 @@ import io.streamlift.registry.table.Meta;
 import io.streamlift.registry.table.Row;
 import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
+import io.streamlift.registry.table.Tally;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -125,10 +126,10 @@ public final class Waves {
         wave.state = state;
         dirty.add(wave);
         if (!wave.isActive()) {
-            wave.shortAtEnd = remaining(wave, _ -> true);
-            wave.lostAtEnd = remaining(wave, shape -> tables.nodes.isLost(shape.quorum()));
+            wave.shortAtEnd = shortOfGoal(wave, _ -> true);
+            wave.lostAtEnd = shortOfGoal(wave, shape -> tables.nodes.isLost(shape.quorum()));
             wave.windingDown = state == State.CANCELLED;
-            wave.pending.clear();
+            wave.tallies().forEach(Tally::clear);
             wave.forgetOwnSlots();
             wave.endRank = tables.globals.wavesEnded++;
             wave.endedMillis = tables.globals.wallMillis;
@@ -169,6 +170,12 @@ public final class Waves {
         return wave != null && wave.spec.factor() != next.size() && contenders.contains(wave);
     }
 
+    /** Nodes queue their work, so a plan may come any time after its wave was paused, cancelled or overruled. */
+    public boolean wantsMoved(long id, StreamName stream, Row row) {
+        Wave wave = all.get(id);
+        return wave != null && wave.state == State.RUNNING && isPending(wave, stream, row);
+    }
+
     /** Keeps the counters right. {@code before} is {@link Row#NONE} for a new stream. */
     public void changed(StreamName stream, Row before, Row after) {
         for (Wave wave : active) {
@@ -185,8 +192,8 @@ public final class Waves {
     public void tick() {
         active.stream().filter(wave -> !wave.counted).findFirst().ifPresent(this::sweep);
         for (Wave wave : active) {
-            if (wave.counted && remaining(wave, shape -> !tables.nodes.isLost(shape.quorum())) == 0) {
-                setState(wave, State.DONE);
+            if (wave.counted && remaining(wave, this::isAlive) == 0 && awaitingRepair(wave) == 0) {
+                setState(wave, wave.overruled.sum(this::isAlive) == 0 ? State.DONE : State.OVERRULED);
             }
         }
         endWindingDown();
@@ -197,7 +204,7 @@ public final class Waves {
     public void save() {
         for (Wave wave : dirty) {
             tables.meta.put(Meta.key(Meta.Kind.WAVE, wave.id), wave::write);
-            wave.pending.save();
+            wave.tallies().forEach(Tally::save);
         }
         dirty.clear();
     }
@@ -239,6 +246,25 @@ public final class Waves {
                 : wave.pending.sum(test);
     }
 
+    /** Besides the streams that the wave has yet to move, counts those that it must leave to a later wave or to repair. */
+    long shortOfGoal(Wave wave, Predicate<Shape> test) {
+        return remaining(wave, test)
+                + wave.overruled.sum(test)
+                + wave.reached.sum(shape -> awaitsRepair(shape) && test.test(shape));
+    }
+
+    long awaitingRepair(Wave wave) {
+        return wave.reached.sum(this::awaitsRepair);
+    }
+
+    private boolean awaitsRepair(Shape shape) {
+        return shape.quorum().count(id -> tables.nodes.get(id).isRetired()) > 0 && isAlive(shape);
+    }
+
+    private boolean isAlive(Shape shape) {
+        return !tables.nodes.isLost(shape.quorum());
+    }
+
     private void sweep(Wave wave) {
         wave.sweptTo = tables.records.scan(wave.range.after(wave.sweptTo), (stream, row) -> {
             count(wave, stream, row, 1);
@@ -253,6 +279,8 @@ public final class Waves {
             wave.selected += sign;
             if (isPending(wave, stream, row)) {
                 wave.pending.add(Shape.of(row.record()), sign);
+            } else if (wave.talliesAll) {
+                (wave.isShort(stream, row.record()) ? wave.overruled : wave.reached).add(Shape.of(row.record()), sign);
             }
             dirty.add(wave);
         }
@@ -261,7 +289,8 @@ public final class Waves {
     private void recount(Predicate<Wave> affected) {
         for (Wave wave : active) {
             if (affected.test(wave)) {
-                wave.pending.clear();
+                wave.tallies().forEach(Tally::clear);
+                wave.talliesAll = true;
                 wave.selected = 0;
                 wave.counted = false;
                 wave.sweptTo = null;

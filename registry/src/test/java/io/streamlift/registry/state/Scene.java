@@ -307,7 +307,7 @@ final class Scene {
             return new Dropped(item.stream(), record.epoch());
         }
         if (!record.isMoving()) {
-            return new Plan(item.stream(), record.epoch(), item.target());
+            return new Plan(item.stream(), record.epoch(), item.target(), job.kind() == Job.Kind.WAVE ? job.id() : 0);
         }
         return item.target().isEmpty() && record.next().all(id -> node(id).running)
                 ? promotion(item.stream(), record)

@@ -132,7 +132,9 @@ class WavesTest {
         scene.create(1, "abz");
         scene.ask(new ResumeWave(earlier));
         scene.settle();
-        assertDone(earlier, 41);
+        assertThat(scene.wave(earlier).state()).isEqualTo(WaveStatus.State.OVERRULED);
+        assertThat(List.of(scene.wave(earlier).selected(), scene.wave(earlier).upgraded()))
+                .containsExactly(41L, 21L);
         assertThat(scene.quorums(contested)).allMatch(quorum -> quorum.size() == 2);
         assertThat(scene.record(StreamName.of("abz")).factor()).isEqualTo(3);
     }
@@ -160,6 +162,46 @@ class WavesTest {
         assertDone(later, 1);
         assertThat(scene.change(1, new Plan(StreamName.of("s"), 1, NodeList.of(1, 2, 3))))
                 .containsExactly(created);
+    }
+
+    @Test
+    void aWaveIsNotDoneBecauseADuplicateTookItsStreamsAndWasCancelled() {
+        scene.createAtHome("s", 20);
+        long first = scene.startWave(to("s", 3));
+        scene.ask(new CancelWave(scene.startWave(to("s", 3))));
+        scene.settle();
+
+        assertThat(scene.wave(first).state()).isEqualTo(WaveStatus.State.OVERRULED);
+        assertThat(scene.wave(first).upgraded()).isZero();
+        assertThat(scene.wave(first).obstacle()).contains("20 streams");
+    }
+
+    @Test
+    void aWaveIsNotDoneWhileAStreamCountsARetiredNode() {
+        scene.create(1, "s");
+        scene.move(StreamName.of("s"), 1, 2, 3);
+        scene.retire(3);
+        long wave = scene.startWave(to("s", 3));
+        scene.pass(1_000);
+        assertThat(scene.wave(wave).state()).isEqualTo(WaveStatus.State.RUNNING);
+        assertThat(scene.wave(wave).obstacle()).contains("1 streams have a retired node");
+
+        scene.settle();
+
+        assertDone(wave, 1);
+    }
+
+    @Test
+    void aPlanOfACancelledWaveIsRefusedHoweverLateItComes() {
+        StreamName stream = StreamName.of("s");
+        scene.create(1, "s");
+        StreamRecord replicated = scene.move(stream, 1, 2, 3);
+        long wave = scene.startWave(to("s", 1));
+        scene.ask(new CancelWave(wave));
+        scene.pass(60_000);
+
+        assertThat(scene.change(1, new Plan(stream, replicated.epoch(), NodeList.of(1), wave)))
+                .containsExactly(replicated);
     }
 
     @Test

@@ -187,7 +187,7 @@ public final class Operator {
             status = desk.waveStatus(id);
         }
         if (status.state() != WaveStatus.State.DONE) {
-            throw new IllegalStateException("it was cancelled");
+            throw new IllegalStateException("it ended as " + status.state());
         }
         note(at, "drain", choice.names(), choice.note() + Words.count(status.upgraded()) + " streams moved");
         while (!targets.claim(node)) {

@@ -1,0 +1,12 @@
+# A wave was done while its streams had one copy or two
+
+**What.** A wave to factor 3 said "done" at once when an overlapping wave was started, though that one was then cancelled. It also said so while its streams still listed a retired node.
+
+**Cause.** A wave counted only the streams that it had yet to move itself, and took all others to have reached its goal. The goal was a number of members, whether or not they were retired.
+
+**Fix.** A wave now counts all its streams by shape, in three groups: those it must move, those that a later wave has taken over short of the goal, and those at the goal. It runs on while any of the last lists a retired node.
+It ends as `overruled`, with a number and a non-zero exit from `--watch`, if any of the second are left.
+
+**Tests.** `WavesTest.aWaveIsNotDoneBecauseADuplicateTookItsStreamsAndWasCancelled` and `aWaveIsNotDoneWhileAStreamCountsARetiredNode`. The model does not cover waves.
+
+**Cost.** A wave has one more final state, and two more counters in the registry. One whose streams cannot be repaired for want of nodes keeps running, and says so.
