@@ -35,6 +35,21 @@ class FailureTest {
     }
 
     @Test
+    void aStreamWhoseNodeIsCutOffFromTheRegistryAloneIsNotListedAsWaiting() throws Exception {
+        try (TestCluster cluster = new TestCluster("cut-from-registry", 2)) {
+            cluster.appendToEach(List.of("s"));
+            cluster.local.faults().cutFromRegistry(cluster.homeOf("s"));
+            eventually("the registry misses the node", () -> cluster.status().waiting() == 1);
+
+            cluster.appendToEach(List.of("s"));
+
+            eventually(
+                    "the stream is not listed",
+                    () -> cluster.cli("stream list --waiting").succeeded().out().isBlank());
+        }
+    }
+
+    @Test
     void killingEveryProcessAtOnceLosesNothingAtAnyFactor() throws Exception {
         List<String> streams = new ArrayList<>(names("one/", 10));
         streams.addAll(names("three/", 10));

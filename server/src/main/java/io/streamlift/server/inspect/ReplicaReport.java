@@ -42,7 +42,10 @@ public record ReplicaReport(
 
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
-    /** Asks each node of the record that is up, all at once. */
+    /** A node that the registry has missed most likely does not answer. */
+    private static final Duration PATIENCE_IF_DOWN = Duration.ofSeconds(1);
+
+    /** Asks each node of the record that may be running, all at once. */
     public static CompletableFuture<List<ReplicaReport>> inspectAll(
             StreamliftClient client, ClusterStatus status, StreamEntry stream) {
         List<CompletableFuture<ReplicaReport>> replicas = stream.record().nodes().stream()
@@ -123,23 +126,35 @@ public record ReplicaReport(
             StreamliftClient client, ClusterStatus status, StreamEntry stream, int id) {
         NodeInfo node = infoOf(status, id);
         String role = stream.record().quorum().contains(id) ? "member" : "sync";
-        if (node.state() != NodeInfo.State.UP) {
-            return CompletableFuture.completedFuture(
-                    silent(node, role, node.state().name().toLowerCase(Locale.ROOT)));
+        String state = node.state().name().toLowerCase(Locale.ROOT);
+        boolean up = node.state() == NodeInfo.State.UP;
+        if (!up && !isReachedByAPeer(status, node)) {
+            return CompletableFuture.completedFuture(silent(node, role, state));
         }
-        return client.withDeadline(PATIENCE)
+        return client.withDeadline(up ? PATIENCE : PATIENCE_IF_DOWN)
                 .inspect(node.name(), stream.stream().toString())
                 .thenApply(copy -> new ReplicaReport(
                         node.name(),
                         copy.leading() ? "leader" : role,
-                        "up",
+                        state,
                         copy.record().epoch(),
                         copy.committedEnd(),
                         copy.end(),
                         names(status, copy.waitsFor()),
                         copy.setback(),
                         copy.rank()))
-                .exceptionally(_ -> silent(node, role, "unreachable"));
+                .exceptionally(_ -> silent(node, role, up ? "unreachable" : state));
+    }
+
+    /**
+     * A node that is cut off from the registry alone is down, and yet serves. One whose disk has stalled is down too, and
+     * may answer, but its peers have given it up.
+     */
+    private static boolean isReachedByAPeer(ClusterStatus status, NodeInfo node) {
+        return node.state() == NodeInfo.State.DOWN
+                && status.nodes().stream()
+                        .anyMatch(peer -> peer.info().state() == NodeInfo.State.UP
+                                && !peer.unreachable().contains(node.id()));
     }
 
     private static ReplicaReport silent(NodeInfo node, String role, String state) {
