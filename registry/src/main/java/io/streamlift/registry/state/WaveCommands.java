@@ -74,11 +74,19 @@ final class WaveCommands {
                     "new streams need " + tables.globals.defaultFactor + " nodes, but only " + others
                             + " would be left; add a node first");
             require(
-                    tables.census.sum(shape ->
-                                    shape.lists(node.id()) && shape.quorum().size() > others)
+                    tables.census.sum(shape -> shape.nodes().count(id -> id == node.id() || isBeingDrained(id)) > 0
+                                    && Math.max(
+                                                    shape.quorum().size(),
+                                                    shape.next().size())
+                                            > others)
                             == 0,
-                    "some of its streams have a higher factor than the " + others
+                    "some of the streams to move have, or are getting, a higher factor than the " + others
                             + " nodes that would be left; add a node first");
+            requireNoActive(
+                    wave -> wave.kind() == Kind.UPGRADE
+                            && wave.allows(node.id())
+                            && nodesLeft(wave, node) < wave.spec().factor(),
+                    "would have fewer nodes left than its factor");
             roster.setDraining(node.id(), true);
             WaveSpec spec = WaveSpec.of(Selection.ofNode(node.name()), 0).withCap(request.capBytesPerSecond());
             return waves.start(request.token(), Kind.DRAIN, spec, node.id());
@@ -186,6 +194,17 @@ final class WaveCommands {
         Rejection.requireFactor(
                 spec.factor(),
                 spec.onto().isEmpty() ? nodes.countLasting() : spec.onto().size());
+    }
+
+    private boolean isBeingDrained(int node) {
+        return nodes.get(node).draining && !nodes.get(node).isRetired();
+    }
+
+    private long nodesLeft(Wave wave, NodeEntry leaving) {
+        return nodes.all().stream()
+                .filter(node ->
+                        node.id() != leaving.id() && !node.isRetired() && !node.draining && wave.allows(node.id()))
+                .count();
     }
 
     private void requireNoActive(Predicate<Wave> conflicts, String why) {

@@ -205,6 +205,23 @@ class WavesTest {
     }
 
     @Test
+    void aDrainIsRefusedIfAWaveWouldHaveTooFewNodesLeft() {
+        scene.createAtHome("s", 20);
+        long wave = scene.startWave(to("s", 3).withOnto(List.of("n1", "n2", "n3")));
+
+        assertThat(scene.rejection(new Drain(scene.token(), "n3", 0))).contains("wave " + wave, "fewer nodes");
+    }
+
+    @Test
+    void aDrainIsRefusedIfAMoveUnderWayWouldHaveTooFewNodesLeft() {
+        Scene three = new Scene(3);
+        three.create(1, "s");
+        three.change(1, new Plan(StreamName.of("s"), 1, NodeList.of(1, 2, 3)));
+
+        assertThat(three.rejection(new Drain(three.token(), "n3", 0))).contains("higher factor");
+    }
+
+    @Test
     void ontoSpreadsReplicasAndLeadersEvenlyOverThoseNodesOnly() {
         scene.createAtHome("s", 3000);
         List<String> added = Stream.generate(() -> scene.add().name).limit(6).toList();
