@@ -68,3 +68,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A cancelled wave dropped copies after a later one was done](plan-of-a-cancelled-wave.md)
 - [Streams that served were listed as waiting](serving-stream-listed-as-waiting.md)
 - [An accepted drain left a wave, or itself, unable to end](drain-that-blocks-a-wave.md)
+- [A wave never ended while streams were being created](wave-never-ends-while-streams-are-created.md)

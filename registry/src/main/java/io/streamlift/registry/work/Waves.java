@@ -1,6 +1,7 @@
 package io.streamlift.registry.work;
 
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.Timeline;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus.Kind;
@@ -159,6 +160,20 @@ public final class Waves {
             }
         }
         return row.wave();
+    }
+
+    /**
+     * The quorum for a stream that is being created: the usual one, or where a running upgrade would move it from there.
+     * Otherwise a steady flow of new streams would keep that wave from ever having none left.
+     */
+    public NodeList quorumOfNew(StreamName stream, NodeList usual) {
+        Row row = new Row(new StreamRecord(1, usual, NodeList.EMPTY), tables.globals.wavesEnded, 0);
+        Wave wave = all.get(ruler(stream, row));
+        if (wave == null || wave.state != State.RUNNING || !wave.isShort(stream, row.record())) {
+            return usual;
+        }
+        NodeList goal = new Targets(tables.nodes).forWave(wave, stream, usual);
+        return goal.isEmpty() ? usual : goal;
     }
 
     /** Whether a plan would change the factor to another than the stream's latest upgrade asked for. */

@@ -222,6 +222,16 @@ class WavesTest {
     }
 
     @Test
+    void aWaveEndsThoughAStreamIsCreatedInItsRangeBeforeEveryTick() {
+        long wave = scene.startWave(to("s", 2).withOnto(List.of("n2", "n3")));
+
+        assertThat(scene.create(1, "s").quorum().stream()).containsExactlyInAnyOrder(2, 3);
+        scene.tick();
+
+        assertDone(wave, 1);
+    }
+
+    @Test
     void ontoSpreadsReplicasAndLeadersEvenlyOverThoseNodesOnly() {
         scene.createAtHome("s", 3000);
         List<String> added = Stream.generate(() -> scene.add().name).limit(6).toList();
