@@ -75,3 +75,12 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [The command line reported an unknown deletion as a plain failure](command-line-hides-an-unknown-outcome.md)
 - [`read` and `tail` stopped at one valid event, and printed others altered](read-alters-json.md)
 - [`read` printed a gap, and exited 0](read-prints-a-gap.md)
+- [A node was retired without force though its disk had the only copy of an event](retiring-a-disk-that-is-needed.md)
+- [A node was called safe to wipe while new streams were given one copy on it](safe-while-new-streams-get-one-copy.md)
+- [A clone or a namesake displaced a node that was running](newcomer-displaces-a-running-node.md)
+- [A paused node woke and replayed an old admin request](stale-admin-request.md)
+- [A wave was done while its streams had one copy or two](wave-done-too-soon.md)
+- [A cancelled wave dropped copies after a later one was done](plan-of-a-cancelled-wave.md)
+- [Streams that served were listed as waiting](serving-stream-listed-as-waiting.md)
+- [An accepted drain left a wave, or itself, unable to end](drain-that-blocks-a-wave.md)
+- [A wave never ended while streams were being created](wave-never-ends-while-streams-are-created.md)

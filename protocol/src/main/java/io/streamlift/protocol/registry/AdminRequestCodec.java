@@ -16,6 +16,7 @@ import io.streamlift.protocol.registry.AdminRequest.ListStreams;
 import io.streamlift.protocol.registry.AdminRequest.ListStreamsOn;
 import io.streamlift.protocol.registry.AdminRequest.ListTokens;
 import io.streamlift.protocol.registry.AdminRequest.ListWaves;
+import io.streamlift.protocol.registry.AdminRequest.Ordered;
 import io.streamlift.protocol.registry.AdminRequest.PauseWave;
 import io.streamlift.protocol.registry.AdminRequest.ProbePeers;
 import io.streamlift.protocol.registry.AdminRequest.Rebalance;
@@ -24,22 +25,44 @@ import io.streamlift.protocol.registry.AdminRequest.RemoveMember;
 import io.streamlift.protocol.registry.AdminRequest.ResumeWave;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
 import io.streamlift.protocol.registry.AdminRequest.RevokeToken;
+import io.streamlift.protocol.registry.AdminRequest.Sequenced;
 import io.streamlift.protocol.registry.AdminRequest.SetDefaultFactor;
 import io.streamlift.protocol.registry.AdminRequest.SetGracePeriod;
 import io.streamlift.protocol.registry.AdminRequest.SetWaveCap;
 import io.streamlift.protocol.registry.AdminRequest.StartWave;
 import io.streamlift.protocol.registry.AdminRequest.Status;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 
 /** Requests from 32. Numbers travel at fixed width, so that a negative one is rejected with a sentence. */
 final class AdminRequestCodec {
     /** Set in the epoch of a recovery that names a boot. Those in a log from an earlier version do not. */
     private static final int HAS_BOOT = Integer.MIN_VALUE;
+    private static final int FORCE = 1;
+    private static final int ACCEPT_DATA_LOSS = 2;
 
     private AdminRequestCodec() {}
 
     static void addTo(Union<RegistryRequest> codec) {
+        addPlain(codec);
+        // What is inside has a codec of its own, so that a message cannot nest without bound.
+        Union<RegistryRequest> inner = new Union<>();
+        addPlain(inner);
+        codec.add(110, Ordered.class, in -> new Ordered(Ticket.read(in), readSequenced(inner, in)), (ordered, out) -> {
+            ordered.ticket().write(out);
+            inner.write(ordered.change(), out);
+        });
+    }
+
+    private static Sequenced readSequenced(Union<RegistryRequest> codec, WireReader in) {
+        if (codec.read(in) instanceof Sequenced change) {
+            return change;
+        }
+        throw new MalformedException("that request takes no ticket");
+    }
+
+    private static void addPlain(Union<RegistryRequest> codec) {
         addCluster(codec);
         addWaves(codec);
         addStreams(codec);
@@ -59,9 +82,9 @@ final class AdminRequestCodec {
                 SetGracePeriod.class,
                 in -> new SetGracePeriod(in.fixed64()),
                 (set, out) -> out.fixed64(set.millis()));
-        codec.add(35, Retire.class, in -> new Retire(in.string(), in.bool()), (retire, out) -> {
+        codec.add(35, Retire.class, AdminRequestCodec::readRetire, (retire, out) -> {
             out.string(retire.node());
-            out.bool(retire.force());
+            out.u8((retire.force() ? FORCE : 0) | (retire.acceptDataLoss() ? ACCEPT_DATA_LOSS : 0));
         });
         codec.add(36, CheckRestart.class, in -> new CheckRestart(in.string(), in.varlong()), (ask, out) -> {
             out.string(ask.node());
@@ -74,6 +97,15 @@ final class AdminRequestCodec {
                 RemoveMember.class,
                 in -> new RemoveMember(in.string()),
                 (remove, out) -> out.string(remove.name()));
+    }
+
+    private static Retire readRetire(WireReader in) {
+        String node = in.string();
+        int flags = in.u8();
+        if (flags > (FORCE | ACCEPT_DATA_LOSS)) {
+            throw new MalformedException("unknown options " + flags + " of a retirement");
+        }
+        return new Retire(node, (flags & FORCE) != 0, (flags & ACCEPT_DATA_LOSS) != 0);
     }
 
     private static void addWaves(Union<RegistryRequest> codec) {

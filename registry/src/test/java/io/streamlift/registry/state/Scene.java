@@ -63,6 +63,7 @@ final class Scene {
         int boot;
         long position;
         long sequence;
+        long registryPosition;
         long freeBytes = 1000;
         Traffic traffic = Traffic.NONE;
         NodeHealth health = NodeHealth.FINE;
@@ -112,7 +113,7 @@ final class Scene {
         RegistryReply reply = ask(bootOf(node));
         if (reply instanceof RegistryReply.Rejected(String reason) && reason.contains("node retire")) {
             // As the refusal tells an operator whose disk is gone for good.
-            ask(new Retire(name, true));
+            ask(new Retire(name, true, true));
             reply = ask(bootOf(node));
         }
         started(node, (Booted) reply);
@@ -136,7 +137,18 @@ final class Scene {
     }
 
     Booted start(Node node) {
-        return started(node, (Booted) ask(bootOf(node)));
+        return started(node, (Booted) askUntilSilent(node, bootOf(node)));
+    }
+
+    /** Ends the node's process, and asks until the registry has missed it for long enough. */
+    RegistryReply askUntilSilent(Node node, Boot boot) {
+        node.running = false;
+        RegistryReply reply = ask(boot);
+        for (int tries = 0; tries < 4 && reply instanceof RegistryReply.Unavailable; tries++) {
+            pass(500);
+            reply = ask(boot);
+        }
+        return reply;
     }
 
     private Booted started(Node node, Booted booted) {
@@ -157,7 +169,7 @@ final class Scene {
                 compared,
                 node.health,
                 0,
-                0,
+                node.registryPosition,
                 1000,
                 node.freeBytes,
                 node.traffic,
@@ -165,7 +177,9 @@ final class Scene {
     }
 
     Pulse beat(Node node) {
-        return (Pulse) ask(heartbeatOf(node, NodeList.EMPTY, false, true));
+        Pulse pulse = (Pulse) ask(heartbeatOf(node, NodeList.EMPTY, false, true));
+        node.registryPosition = pulse.registryPosition();
+        return pulse;
     }
 
     ClusterView view() {
@@ -206,7 +220,7 @@ final class Scene {
 
     void retire(int id) {
         node(id).running = false;
-        assertThat(ask(new Retire(node(id).name, true))).isInstanceOf(Done.class);
+        assertThat(ask(new Retire(node(id).name, true, true))).isInstanceOf(Done.class);
     }
 
     List<StreamRecord> change(int sender, RecordChange... changes) {
@@ -293,7 +307,7 @@ final class Scene {
             return new Dropped(item.stream(), record.epoch());
         }
         if (!record.isMoving()) {
-            return new Plan(item.stream(), record.epoch(), item.target());
+            return new Plan(item.stream(), record.epoch(), item.target(), job.kind() == Job.Kind.WAVE ? job.id() : 0);
         }
         return item.target().isEmpty() && record.next().all(id -> node(id).running)
                 ? promotion(item.stream(), record)
