@@ -74,6 +74,7 @@ public final class RaftDivision implements AutoCloseable {
         group = RaftGroupId.valueOf(setup.group());
         transport = new Transport(carrier, setup.floor());
         boolean founder = founders.stream().anyMatch(peer -> peer.id().equals(setup.id()));
+        OpenSegments.makeDurable(RaftSetup.logDirectory(setup.directory()), setup.group());
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(setup.id()))
                 .setGroup(RaftGroup.valueOf(group, founder ? toRatis(founders) : List.of()))

@@ -130,7 +130,16 @@ final class Saboteur {
     private Runnable failDisk(SimNode victim) {
         victim.disk().failAfter(dice.between(0, 12));
         return () -> {
-            victim.crash();
+            if (dice.chance(0.5)) {
+                victim.crash();
+            } else {
+                // The next process finds in the page cache what failed to reach the disk, and then the power goes.
+                victim.kill();
+                timer.inStorm(dice.spread(Duration.ofMillis(5), Duration.ofSeconds(1)), () -> {
+                    victim.crash();
+                    victim.start();
+                });
+            }
             victim.disk().recover();
             victim.start();
         };

@@ -75,7 +75,7 @@ final class DiskFolder implements Folder {
         }
     }
 
-    private static void flushDirectory(Path directory) {
+    static void flushDirectory(Path directory) {
         attempt("flush", directory, () -> {
             try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
                 channel.force(true);

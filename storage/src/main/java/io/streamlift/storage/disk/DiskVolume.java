@@ -45,6 +45,9 @@ final class DiskVolume implements Volume, AutoCloseable {
         requireNothingForeign(root);
         lock = lock(root);
         DiskFolder.createDirectory(live);
+        // A process that was killed just after a rename has left the new name in the cache alone.
+        DiskFolder.flushDirectory(root);
+        DiskFolder.flushDirectory(live);
         measure();
     }
 

@@ -96,6 +96,10 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
                 throw new DamagedException("the journal ends at position " + recovery.end()
                         + ", but the store covers it up to " + progress.journalEnd());
             }
+            store().makeDurable();
+            if (recovery.end() > progress.journalEnd()) {
+                recovery.makeDurable();
+            }
             replayed = recovery;
             recovery.replay(batches);
             return recovery.end();

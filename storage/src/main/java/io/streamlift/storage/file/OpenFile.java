@@ -17,6 +17,7 @@ public interface OpenFile extends AutoCloseable {
     /** Writes the first {@code length} of the bytes. */
     void write(long offset, byte[] bytes, int length);
 
+    /** If it fails, what was written may still be read back, by the next process too, though no later flush writes it. */
     void flush();
 
     /** Shortens a file whose content no longer matters. */

@@ -57,11 +57,11 @@ public final class Journal implements AutoCloseable {
         segments = new Segments(folder, geometry, recovered.segments(), durablePosition, preparer);
         fileSegment = geometry.segmentOf(durablePosition);
         file = folder.open(Segments.name(fileSegment));
-        if (recovered.endsTorn()) {
-            // Otherwise a second torn write could supply just what the first one lacked, and bring it back.
-            file.write(geometry.offsetOf(durablePosition), frame, geometry.blockBytes());
-            file.flush();
-        }
+        // Wipes the header of a torn frame, or a second torn write could supply just what the first one lacked, and
+        // bring
+        // it back. The disk may hold one even if none can be read, since an earlier wipe may have failed to flush.
+        file.write(geometry.offsetOf(durablePosition), frame, geometry.blockBytes());
+        file.flush();
     }
 
     /** Lays out an empty journal, which ends at position 0. */

@@ -19,7 +19,7 @@ public final class Recovery {
     private final long start;
     private final NavigableSet<Long> segments;
     private long end;
-    private boolean endsTorn;
+    private long lastFrame;
     private @Nullable String damage;
 
     private Recovery(Folder folder, Geometry geometry, long salt, long start) {
@@ -29,9 +29,10 @@ public final class Recovery {
         this.start = start;
         segments = Segments.list(folder);
         end = start;
+        lastFrame = start;
     }
 
-    /** Follows the frames from {@code start} for as long as they are intact, and makes them durable. */
+    /** Follows the frames from {@code start} for as long as they are intact. */
     public static Recovery scan(Folder folder, Geometry geometry, long salt, long start) {
         Recovery recovery = new Recovery(folder, geometry, salt, start);
         try {
@@ -59,6 +60,22 @@ public final class Recovery {
         }
     }
 
+    /**
+     * Makes sure that the last frame is on the disk. The others are, since each was flushed before the next began.
+     *
+     * <p>A flush is not enough: after one has failed, the kernel may keep the frame in its cache and never write it. Nor
+     * can it be written again in place, for it may have been acknowledged, and a power cut would tear it. So its segment
+     * is replaced by a copy.
+     */
+    public void makeDurable() {
+        long segment = geometry.segmentOf(lastFrame);
+        byte[] bytes = read(segment, geometry.segmentBytes());
+        for (long position = Math.max(start, geometry.startOf(segment)); position <= lastFrame && position < end; ) {
+            position += geometry.wholeBlocks(sizeOfScannedFrame(bytes, position));
+        }
+        Segments.replace(folder, segment, bytes);
+    }
+
     /** Hands over every batch that lies wholly between the start and the end. */
     public void replay(Consumer<byte[]> batches) {
         Assembler assembler = new Assembler(batches);
@@ -66,10 +83,7 @@ public final class Recovery {
             long segment = geometry.segmentOf(position);
             byte[] bytes = read(segment, geometry.segmentBytes());
             while (position < Math.min(end, geometry.startOf(segment + 1))) {
-                int size = Frames.intactSize(bytes, geometry.offsetOf(position), salt, position);
-                if (size == 0) {
-                    throw new DamagedException("the journal changed at position " + position + " while it was read");
-                }
+                int size = sizeOfScannedFrame(bytes, position);
                 Frames.visitPieces(bytes, geometry.offsetOf(position), size, assembler);
                 position += geometry.wholeBlocks(size);
             }
@@ -88,23 +102,23 @@ public final class Recovery {
         return segments;
     }
 
-    boolean endsTorn() {
-        return endsTorn;
+    private int sizeOfScannedFrame(byte[] segment, long position) {
+        int size = Frames.intactSize(segment, geometry.offsetOf(position), salt, position);
+        if (size == 0) {
+            throw new DamagedException("the journal changed at position " + position + " while it was read");
+        }
+        return size;
     }
 
     private void findEnd() {
         for (long segment = geometry.segmentOf(start); ; segment++) {
-            // A killed process leaves its last write in the page cache, where a power cut could still take it.
             byte[] bytes = read(segment, geometry.segmentBytes());
-            try (OpenFile file = folder.open(Segments.name(segment))) {
-                file.flush();
-            }
             while (geometry.segmentOf(end) == segment) {
                 int size = Frames.intactSize(bytes, geometry.offsetOf(end), salt, end);
                 if (size == 0) {
-                    endsTorn = Frames.hasHeader(bytes, geometry.offsetOf(end), salt, end);
                     return;
                 }
+                lastFrame = end;
                 end += geometry.wholeBlocks(size);
             }
         }

@@ -66,6 +66,15 @@ final class Segments {
         folder.rename(DRAFT, name(segment));
     }
 
+    /** Replaces a segment, atomically and durably. */
+    static void replace(Folder folder, long segment, byte[] content) {
+        try (OpenFile file = folder.create(DRAFT)) {
+            file.write(0, content, content.length);
+            file.flush();
+        }
+        folder.rename(DRAFT, name(segment));
+    }
+
     OpenFile open(long segment) {
         return folder.open(name(segment));
     }

@@ -16,6 +16,9 @@ final class MemoryFile {
     /** The flushed content of every sector written since, by its offset. */
     private final NavigableMap<Integer, byte[]> flushedSectors = new TreeMap<>();
 
+    /** The same, for sectors whose flush failed. As in Linux, they are read from the cache, and no flush writes them. */
+    private final NavigableMap<Integer, byte[]> abandonedSectors = new TreeMap<>();
+
     int size() {
         return bytes.length;
     }
@@ -29,13 +32,16 @@ final class MemoryFile {
             bytes = Arrays.copyOf(bytes, offset + length);
         }
         for (int sector = offset - offset % SECTOR_BYTES; sector < offset + length; sector += SECTOR_BYTES) {
-            flushedSectors.computeIfAbsent(sector, at -> Arrays.copyOfRange(bytes, at, at + SECTOR_BYTES));
+            byte[] onDisk = abandonedSectors.remove(sector);
+            flushedSectors.computeIfAbsent(
+                    sector, at -> onDisk != null ? onDisk : Arrays.copyOfRange(bytes, at, at + SECTOR_BYTES));
         }
         System.arraycopy(source, 0, bytes, offset, length);
     }
 
     void truncate(int size) {
         bytes = Arrays.copyOf(bytes, size);
+        abandonedSectors.tailMap(size).clear();
         flush();
     }
 
@@ -44,8 +50,16 @@ final class MemoryFile {
         flushedSize = bytes.length;
     }
 
+    /** Leaves the unflushed sectors looking flushed, until they are written again or the power is cut. */
+    void failFlush() {
+        abandonedSectors.putAll(flushedSectors);
+        flushedSectors.clear();
+    }
+
     /** Keeps none, all or some of the unflushed sectors, and may leave one that it did not keep as noise. */
     void crash(RandomGenerator random) {
+        flushedSectors.putAll(abandonedSectors);
+        abandonedSectors.clear();
         if (flushedSectors.isEmpty()) {
             return;
         }
@@ -74,6 +88,7 @@ final class MemoryFile {
         copy.bytes = bytes.clone();
         copy.flushedSize = flushedSize;
         copy.flushedSectors.putAll(flushedSectors);
+        copy.abandonedSectors.putAll(abandonedSectors);
         return copy;
     }
 }

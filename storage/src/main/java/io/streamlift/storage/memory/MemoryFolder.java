@@ -132,6 +132,9 @@ public final class MemoryFolder implements Folder {
 
         @Override
         public void flush() {
+            if (isFailing()) {
+                file.failFlush();
+            }
             change();
             file.flush();
         }

@@ -24,6 +24,7 @@ final class ManifestFiles {
 
     private final Folder folder;
     private boolean bothKnownGood;
+    private boolean loadedFromBoth;
 
     ManifestFiles(Folder folder) {
         this.folder = folder;
@@ -31,13 +32,21 @@ final class ManifestFiles {
 
     byte[] load() {
         List<String> present = folder.list();
-        return NAMES.stream()
+        List<byte[]> copies = NAMES.stream()
                 .filter(present::contains)
                 .map(name -> folder.read(name, MAX_BYTES))
                 .filter(ManifestFiles::isIntact)
                 .map(file -> Arrays.copyOfRange(file, HEADER_BYTES, HEADER_BYTES + Bytes.getInt(file, Integer.BYTES)))
+                .toList();
+        loadedFromBoth = copies.size() == NAMES.size() && Arrays.equals(copies.getFirst(), copies.getLast());
+        return copies.stream()
                 .max(Comparator.comparingLong(manifest -> Bytes.getLong(manifest, 0)))
                 .orElseThrow(() -> new DamagedException("the store is missing, or both its manifests are damaged"));
+    }
+
+    /** A copy whose flush failed can still be read from the page cache. But the second is begun only after the first's flush. */
+    boolean isKnownDurable() {
+        return bothKnownGood || loadedFromBoth;
     }
 
     void save(byte[] manifest) {

@@ -69,6 +69,15 @@ public final class SealedStore implements AutoCloseable {
         historyFiles.requireNoneMissing();
     }
 
+    /** Makes sure that the manifest with which the store was opened is on the disk, and not only in the page cache. */
+    public void makeDurable() {
+        synchronized (manifestFiles) {
+            if (!manifestFiles.isKnownDurable()) {
+                manifestFiles.save(manifest.encode());
+            }
+        }
+    }
+
     /** Makes seals visible, and notes how much of the journal they cover. See {@link Progress}. */
     public synchronized void apply(List<Seal> seals, long replayFrom, long journalEnd) {
         layers.buffers().getFirst().add(seals);

@@ -174,6 +174,57 @@ class StorageEngineTest {
     }
 
     @Test
+    void aFrameWhoseFlushFailedIsOnTheDiskOnceItHasBeenReplayed() {
+        journal(begin(), 2, 100);
+        restart().replay(_ -> {});
+        storage.finishReplay();
+        ShardStorage shard = storage.openShard(tasks.newLoop());
+        tasks.drain();
+        disk.folder().failAfter(1);
+        journal(shard, 1, 1000);
+        assertThat(failures).hasSize(1);
+        disk.folder().stopFailing();
+
+        disk.kill();
+        List<byte[]> replayed = new ArrayList<>();
+        open().replay(replayed::add);
+
+        assertThat(replayed).hasSize(1);
+        afterEachPowerCut(() -> assertThat(replayAfterCrash()).hasSize(1));
+    }
+
+    @Test
+    void aManifestWhoseFlushFailedIsOnTheDiskOnceItHasBeenReplayed() {
+        MemoryDisk blank = disk;
+        for (int changes = 0; changes == 0 || !failures.isEmpty(); changes++) {
+            failures.clear();
+            disk = blank.copy();
+            restart();
+            ShardStorage shard = begin();
+            disk.folder().failAfter(changes);
+            // Like history that is copied from a peer, this is in no journal.
+            shard.seal(List.of(Samples.adding(ORDERS, List.of())), 0, () -> {});
+            tasks.idle();
+            disk.folder().stopFailing();
+
+            disk.kill();
+            open().replay(_ -> {});
+            byte[] served = storage.loadNow(ORDERS);
+
+            afterEachPowerCut(() -> assertThat(restart().loadNow(ORDERS)).isEqualTo(served));
+        }
+    }
+
+    /** Runs the check on several copies of the disk, since what a power cut takes is a matter of chance. */
+    private void afterEachPowerCut(Runnable check) {
+        MemoryDisk before = disk;
+        for (int i = 0; i < 20; i++) {
+            disk = before.copy();
+            check.run();
+        }
+    }
+
+    @Test
     void scansPageInNameOrderAndFollowTheUnsettledFlag() {
         ShardStorage shard = begin();
         List<Seal> seals = new ArrayList<>();
@@ -200,6 +251,10 @@ class StorageEngineTest {
 
     private NodeStorage restart() {
         disk.crash(random);
+        return open();
+    }
+
+    private NodeStorage open() {
         storage = disk.open(
                 tasks.workers(), InstantSource.fixed(Instant.ofEpochMilli(Samples.NOW_MILLIS)), random, failures::add);
         return storage;

@@ -1,0 +1,49 @@
+package io.streamlift.registry.raft;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * The part of the Raft log that Ratis was writing when it stopped. At its next start Ratis counts whatever it can read
+ * there as flushed, though it may be only in the page cache.
+ */
+final class OpenSegments {
+    private static final String PREFIX = "log_inprogress_";
+    private static final String DRAFT = "segment.draft";
+
+    private OpenSegments() {}
+
+    /**
+     * Replaces each by a flushed copy, before Ratis starts. A flush alone is not enough: after one has failed, the kernel
+     * may keep the pages and never write them.
+     */
+    static void makeDurable(Path logDirectory, UUID group) throws IOException {
+        Path current = logDirectory.resolve(group.toString()).resolve("current");
+        if (!Files.isDirectory(current)) {
+            return;
+        }
+        try (Stream<Path> files = Files.list(current)) {
+            for (Path file : files.toList()) {
+                if (file.getFileName().toString().startsWith(PREFIX)) {
+                    // Through memory, since a file system may copy a file by sharing its blocks on the disk.
+                    Path draft = Files.write(current.resolve(DRAFT), Files.readAllBytes(file));
+                    force(draft);
+                    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+                }
+            }
+        }
+        force(current);
+    }
+
+    private static void force(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+}
