@@ -25,6 +25,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [An append to a settled stream was answered after 9 s while the registry was down](late-answer-without-registry.md)
 - [A lone owner could forget what it had synced](lone-owner-forgets-its-sync.md)
 - [Streams lost in mid-move counted as moving for ever](lost-streams-count-as-moving.md)
+- [A merge made one wrong read permanent](merge-makes-a-misread-last.md)
 - [Nine unfinished requests blocked every HTTP append](nine-requests-block-all-appends.md)
 - [One client could run a node out of memory by reading](one-reader-exhausts-the-heap.md)
 - [Pausing a capped wave made it copy faster](pause-lifts-the-cap.md)

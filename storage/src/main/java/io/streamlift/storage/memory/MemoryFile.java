@@ -12,6 +12,8 @@ final class MemoryFile {
 
     private byte[] bytes = new byte[0];
     private int flushedSize;
+    private int misreadOffset;
+    private int misreadsLeft;
 
     /** The flushed content of every sector written since, by its offset. */
     private final NavigableMap<Integer, byte[]> flushedSectors = new TreeMap<>();
@@ -25,6 +27,15 @@ final class MemoryFile {
 
     void read(int offset, byte[] into, int length) {
         System.arraycopy(bytes, offset, into, 0, length);
+        if (misreadsLeft > 0 && misreadOffset >= offset && misreadOffset < offset + length) {
+            into[misreadOffset - offset] ^= 1;
+            misreadsLeft--;
+        }
+    }
+
+    void misread(int offset, int times) {
+        misreadOffset = offset;
+        misreadsLeft = times;
     }
 
     void write(int offset, byte[] source, int length) {

@@ -79,6 +79,11 @@ public final class MemoryFolder implements Folder {
         file(name).flipBit(bit);
     }
 
+    /** Has the next reads of that byte, this many, come back with a wrong bit. The file stays sound. */
+    public void misread(String name, int offset, int times) {
+        file(name).misread(offset, times);
+    }
+
     public long sizeBytes() {
         return files.values().stream().mapToLong(MemoryFile::size).sum();
     }

@@ -28,6 +28,12 @@ final class ChunkFormat {
         return new byte[][] {length, chunk.label(), chunk.events().bytes()};
     }
 
+    /** The entry's chunk, or null if it is damaged. */
+    static @Nullable Chunk read(Entry entry) {
+        byte[] value = entry.value();
+        return value == null ? null : parse(entry.first(), entry.end(), value, 0, value.length);
+    }
+
     /** The entry's chunk, from a place in a buffer, or null if it is damaged. */
     static @Nullable Chunk decode(Entry entry, byte[] buffer, int at) {
         return entry.isIntact(buffer, at) ? parse(entry.first(), entry.end(), buffer, at, entry.length()) : null;

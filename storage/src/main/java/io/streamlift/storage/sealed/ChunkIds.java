@@ -24,11 +24,9 @@ public final class ChunkIds {
 
     private ChunkIds() {}
 
-    /** Whether the stored value at this place is intact, and may still be asked for. */
+    /** Whether the stored value at this place, which is intact, may still be asked for. */
     public static boolean isWorthKeeping(Entry entry, byte[] buffer, int at, long nowMillis) {
-        return entry.length() >= TIMES_BYTES
-                && entry.isIntact(buffer, at)
-                && Bytes.getLong(buffer, at) >= nowMillis - Limits.ID_MEMORY_MILLIS;
+        return entry.length() >= TIMES_BYTES && Bytes.getLong(buffer, at) >= nowMillis - Limits.ID_MEMORY_MILLIS;
     }
 
     static SealedIds of(Chunk chunk) {

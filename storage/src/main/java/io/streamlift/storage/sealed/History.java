@@ -10,6 +10,7 @@ import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.SortedRun;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,10 +46,21 @@ public final class History {
         return store.read(layers -> verifySome(layers, stream, from, toExclusive));
     }
 
-    /** Whether the runs hold an intact copy of all of a chunk, so that a damaged one can be left out. */
-    public boolean isDurablyMended(Entry chunk) {
-        return store.read(
-                layers -> intactEnd(layers.durable(), chunk.stream(), chunk.first(), chunk.end()) == chunk.end());
+    /**
+     * Whether other entries of the runs hold an intact copy of all of a chunk, so that it can be left out. The chunk
+     * itself does not count, nor do those that are left out already, even if they should read as intact this time.
+     */
+    public boolean isDurablyMended(Entry chunk, List<Entry> leftOut) {
+        Predicate<Entry> stays =
+                other -> !other.isSameAs(chunk) && leftOut.stream().noneMatch(other::isSameAs);
+        return store.read(layers -> {
+            long at = chunk.first();
+            for (long before = -1; at > before && at < chunk.end(); ) {
+                before = at;
+                at = endOfIntactChunk(layers.durable(), chunk.stream(), at, stays);
+            }
+            return at >= chunk.end();
+        });
     }
 
     /** What cannot be read of a range that was found damaged, or null if it has since been mended or deleted. */
@@ -60,6 +72,19 @@ public final class History {
                             != null;
             return damaged ? new DamagedRange(range.stream(), at, range.toExclusive()) : null;
         });
+    }
+
+    /** The end of an eligible stored chunk that holds the position and is intact, or the position if there is none. */
+    private static long endOfIntactChunk(Layers layers, StreamName stream, long position, Predicate<Entry> eligible) {
+        ChunkFinder finder = new ChunkFinder(layers, stream, position, position + 1, false, 1, SEARCH_BYTES);
+        for (Place place; (place = finder.holding(position, false)) != null; finder.reject(place)) {
+            if (place instanceof Place.Stored(var _, var entry)
+                    && eligible.test(entry)
+                    && ChunkFormat.read(entry) != null) {
+                return entry.end();
+            }
+        }
+        return position;
     }
 
     private static long intactEnd(Layers layers, StreamName stream, long from, long toExclusive) {
@@ -130,7 +155,7 @@ public final class History {
         if (ids != null && ids.firstPosition() == chunk.first()) {
             return ids;
         }
-        Chunk whole = ChunkFormat.decode(chunk, chunk.read(chunk.length()), 0);
+        Chunk whole = ChunkFormat.read(chunk);
         return whole == null ? null : ChunkIds.of(whole);
     }
 }

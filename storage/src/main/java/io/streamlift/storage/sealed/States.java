@@ -37,6 +37,15 @@ public final class States {
         return states;
     }
 
+    /** Takes a stored state that is damaged, and throws unless there is a newer one. */
+    public void requireReplaced(Entry damaged) {
+        boolean newest = store.read(layers -> layers.bufferedState(damaged.stream()) == null
+                && damaged.isSameAs(requireNonNull(layers.storedState(damaged.name()))));
+        if (newest) {
+            throw damageOf(damaged);
+        }
+    }
+
     /** As {@link ShardStorage#loadRising}. One walk takes the place of a search and a read for each name. */
     public List<byte @Nullable []> loadRising(List<StreamName> streams) {
         return store.read(layers -> {
@@ -123,16 +132,18 @@ public final class States {
     private static byte[] stateAt(MergedCursor runs) {
         Entry entry = requireNonNull(runs.entry());
         int at = runs.fetch();
-        return intact(
-                entry.isIntact(runs.buffer(), at) ? Arrays.copyOfRange(runs.buffer(), at, at + entry.length()) : null,
-                entry);
+        return intact(runs.isIntact() ? Arrays.copyOfRange(runs.buffer(), at, at + entry.length()) : null, entry);
     }
 
     private static byte[] intact(byte @Nullable [] state, Entry entry) {
         if (state == null) {
-            throw new DamagedException("the state of " + entry.stream() + " fails its checksum");
+            throw damageOf(entry);
         }
         return state;
+    }
+
+    private static DamagedException damageOf(Entry state) {
+        return new DamagedException("the state of " + state.stream() + " fails its checksum");
     }
 
     /** The names in all layers, in order and each once. */

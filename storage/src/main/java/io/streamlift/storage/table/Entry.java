@@ -21,6 +21,8 @@ public final class Entry {
     static final int POINTER_BYTES = 3 * Integer.BYTES;
     static final Kind[] KINDS = Kind.values();
 
+    private static final int READS_BEFORE_DAMAGE = 2;
+
     final Table table;
     final byte[] bytes;
     final int nameAt;
@@ -123,10 +125,20 @@ public final class Entry {
         return values;
     }
 
-    /** The value, or null if it is damaged. */
+    /** The value, or null if it is damaged. One wrong read does not show that, since the file may be sound. */
     public byte @Nullable [] value() {
-        byte[] value = read(length());
-        return isIntact(value, 0) ? value : null;
+        for (int attempt = 0; attempt < READS_BEFORE_DAMAGE; attempt++) {
+            byte[] value = read(length());
+            if (isIntact(value, 0)) {
+                return value;
+            }
+        }
+        return null;
+    }
+
+    /** Whether both are the same entry of the same table, rather than two copies. */
+    public boolean isSameAs(Entry other) {
+        return table == other.table && offset() == other.offset() && compareKeys(other) == 0;
     }
 
     /** Whether the value is at this place in the buffer. */

@@ -34,6 +34,7 @@ public final class MergedCursor {
     private final Input[] inputs;
 
     private int size;
+    private boolean intact;
 
     /** Starts at a name, or at the next that there is. */
     public MergedCursor(List<SortedRun> runs, byte[] from, boolean flaggedOnly, int readAheadBytes) {
@@ -72,8 +73,28 @@ public final class MergedCursor {
         return entry();
     }
 
-    /** Fetches the entry's value, unchecked, and returns where it lies in {@link #buffer}. */
+    /**
+     * Fetches the entry's value, and returns where it lies in {@link #buffer}. If it fails its checksum it is read again,
+     * and {@link #isIntact} says how that ended.
+     */
     public int fetch() {
+        int at = readAhead();
+        Input input = inputs[0];
+        intact = input.entry.isIntact(input.buffer, at);
+        byte[] again = intact ? null : input.entry.value();
+        if (again != null) {
+            System.arraycopy(again, 0, input.buffer, at, again.length);
+            intact = true;
+        }
+        return at;
+    }
+
+    /** Whether the value that was fetched last has passed its checksum. */
+    public boolean isIntact() {
+        return intact;
+    }
+
+    private int readAhead() {
         Input input = inputs[0];
         Entry entry = input.entry;
         Entry first = input.firstRead;

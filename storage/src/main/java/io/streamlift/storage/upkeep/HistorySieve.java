@@ -10,6 +10,7 @@ import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.MergedCursor;
 import io.streamlift.storage.table.RunWriter;
 import io.streamlift.storage.table.SortedRun;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -27,6 +28,9 @@ final class HistorySieve implements Sieve {
     private final Findings findings;
     /** For each input, what is deleted of the present stream. */
     private final Cut[] cuts;
+
+    /** The present stream's damaged chunks that others were found to cover. */
+    private final List<Entry> leftOut = new ArrayList<>();
 
     private @Nullable Entry lastIntact;
 
@@ -47,6 +51,7 @@ final class HistorySieve implements Sieve {
     @Override
     public void beginStream(byte[] name) {
         Arrays.fill(cuts, newerCuts.get().of(name));
+        leftOut.clear();
         lastIntact = null;
     }
 
@@ -59,17 +64,24 @@ final class HistorySieve implements Sieve {
         if (!cuts[cursor.run()].deletes(entry.end()) && !repeatsLast(entry)) {
             int at = cursor.fetch();
             byte[] buffer = cursor.buffer();
-            if (entry.kind() == Kind.IDS
-                    ? ChunkIds.isWorthKeeping(entry, buffer, at, nowMillis)
-                    : entry.isIntact(buffer, at)) {
+            if (cursor.isIntact()
+                    && (entry.kind() != Kind.IDS || ChunkIds.isWorthKeeping(entry, buffer, at, nowMillis))) {
                 out.copy(name, entry, buffer, at);
                 lastIntact = entry;
-            } else if (entry.kind() == Kind.CHUNK && !new History(store).isDurablyMended(entry)) {
+            } else if (entry.kind() == Kind.CHUNK && !leavesOutAsMended(entry)) {
                 out.copy(name, entry, buffer, at);
                 findings.add(entry);
             }
         }
         cursor.next();
+    }
+
+    private boolean leavesOutAsMended(Entry damaged) {
+        boolean mended = new History(store).isDurablyMended(damaged, leftOut);
+        if (mended) {
+            leftOut.add(damaged);
+        }
+        return mended;
     }
 
     /** A stream's cuts come first. They are passed on as one, unless nothing older is left to cut. */

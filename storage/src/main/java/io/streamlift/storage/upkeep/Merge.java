@@ -56,7 +56,7 @@ final class Merge {
         cursor = new MergedCursor(this.inputs, name, false, readAhead);
         writer = new RunWriter(store.files(tree), sizes, MergePolicy.bytesOf(inputs));
         sieve = tree == Tree.STATES
-                ? new StateSieve()
+                ? new StateSieve(store)
                 : new HistorySieve(store, inputs, this::newerCuts, nowMillis, findings);
     }
 

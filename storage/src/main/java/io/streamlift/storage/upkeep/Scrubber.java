@@ -10,6 +10,7 @@ import io.streamlift.storage.table.MergedCursor;
 import io.streamlift.storage.table.Table;
 import io.streamlift.storage.task.Lane;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,14 +85,14 @@ final class Scrubber {
     }
 
     private int check(Entry entry, boolean needed, MergedCursor cursor) {
-        int at = cursor.fetch();
+        var _ = cursor.fetch();
         if (!needed) {
             needsRewrite = true;
-        } else if (!entry.isIntact(cursor.buffer(), at)) {
+        } else if (!cursor.isIntact()) {
             if (tree == Tree.STATES) {
                 // This throws unless a newer state has replaced it.
                 var _ = new States(store).load(entry.stream());
-            } else if (entry.kind() == Kind.CHUNK && !new History(store).isDurablyMended(entry)) {
+            } else if (entry.kind() == Kind.CHUNK && !new History(store).isDurablyMended(entry, List.of())) {
                 findings.add(entry);
             } else {
                 needsRewrite = true;

@@ -159,6 +159,21 @@ class StorageEngineTest {
     }
 
     @Test
+    void aStateThatIsMisreadOnceIsNotDamaged() {
+        ShardStorage shard = begin();
+        shard.seal(List.of(Samples.adding(ORDERS, List.of())), 0, () -> {});
+        tasks.idle();
+        disk.folder().misread("states-000000000000", 0, 1);
+
+        List<byte[]> states = new ArrayList<>();
+        shard.load(List.of(ORDERS), states::addAll);
+        tasks.drain();
+
+        assertThat(failures).isEmpty();
+        assertThat(states).containsExactly(ORDERS.utf8());
+    }
+
+    @Test
     void aFullDiskStopsTheNodeButIsNotDamage() {
         ShardStorage shard = begin();
         journal(shard, 2, 100);

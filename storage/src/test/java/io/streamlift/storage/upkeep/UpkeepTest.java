@@ -155,10 +155,30 @@ class UpkeepTest {
         seal(Samples.adding(STREAM, List.of()));
         seal(Samples.adding(STREAM, List.of()));
         Stored.damage(folder, stored(Tree.STATES, Kind.STATE).getFirst());
-        mergeWithOtherStreams();
+        assertThatThrownBy(this::mergeWithOtherStreams).isInstanceOf(DamagedException.class);
 
-        assertThat(stored(Tree.STATES, Kind.STATE)).hasSize(1);
+        assertThat(stored(Tree.STATES, Kind.STATE)).hasSize(2);
         assertThatThrownBy(() -> new States(store).load(STREAM)).isInstanceOf(DamagedException.class);
+    }
+
+    @Test
+    void aDamagedStateThatHasBeenReplacedIsCarriedAlongAndHidesTheOlderOne() {
+        seal(Samples.adding(STREAM, List.of()));
+        seal(Samples.adding(STREAM, List.of()));
+        Stored.damage(folder, stored(Tree.STATES, Kind.STATE).getFirst());
+        for (int round = 0; round < 30; round++) {
+            addToTenStreams(round);
+        }
+        store.apply(List.of(Samples.adding(STREAM, List.of())), 0, 0);
+        tasks.idle();
+
+        assertThat(stored(Tree.STATES, Kind.STATE)).singleElement().matches(entry -> entry.value() == null);
+    }
+
+    @Test
+    void theScrubFindsADamagedState() {
+        seal(Samples.adding(STREAM, List.of()));
+        Stored.damage(folder, stored(Tree.STATES, Kind.STATE).getFirst());
         upkeep.scrub(reports::add);
         assertThatThrownBy(() -> tasks.runFor(A_SCRUB_MILLIS)).isInstanceOf(DamagedException.class);
     }
