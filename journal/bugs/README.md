@@ -32,6 +32,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A node was reported proven, and some of its streams then could not lose a peer](proven-before-every-replica-is.md)
 - [A forward read of a busy stream went on until it had its limit](read-chases-the-tail.md)
 - [A forced recovery could keep half of an append](recovery-inside-an-append.md)
+- [A start that was refused put a sound disk out of use](refused-start-sets-a-disk-aside.md)
 - [A node could lose the registry when its members were replaced](registry-link-missed-new-members.md)
 - [A restarted registry member never got back in](registry-member-deaf-after-cold-start.md)
 - [A linearizable read could stop a registry member for ever](registry-read-barrier-deadlock.md)

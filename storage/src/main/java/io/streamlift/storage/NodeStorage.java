@@ -2,8 +2,10 @@ package io.streamlift.storage;
 
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +22,7 @@ public interface NodeStorage {
 
     /**
      * Hands over every batch that may not be sealed yet, oldest first, makes them all durable, and returns the position
-     * at which the journal ends. A torn tail is left out.
+     * at which the journal ends. A torn tail is left out. Each call starts from what is on the disk.
      */
     long replay(Consumer<byte[]> batches);
 
@@ -31,6 +33,15 @@ public interface NodeStorage {
 
     /** Says that everything replayed has been sealed: the journal may be recycled once those seals are durable. */
     void finishReplay();
+
+    /**
+     * The token under which a new directory asks to join: the one noted earlier, or else a fresh one, which is noted
+     * durably. The note lies beside the directory, so that nothing in that has to change before the join is granted.
+     */
+    UUID joinToken(Supplier<UUID> fresh);
+
+    /** Deletes that note, if there is one. */
+    void forgetJoinToken();
 
     /** Moves everything out of the way, deleting nothing, and leaves a blank directory. */
     void setAside();

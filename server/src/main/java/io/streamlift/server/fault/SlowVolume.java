@@ -26,6 +26,11 @@ final class SlowVolume implements Volume {
     }
 
     @Override
+    public Folder outerFolder() {
+        return volume.outerFolder();
+    }
+
+    @Override
     public void setAside() {
         volume.setAside();
     }

@@ -7,6 +7,7 @@ import io.streamlift.sim.world.World;
 import io.streamlift.storage.NodeStorage;
 import io.streamlift.storage.engine.Workers;
 import io.streamlift.storage.memory.MemoryDisk;
+import io.streamlift.storage.memory.MemoryFolder;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -80,6 +81,11 @@ public final class SimDisk {
     /** The bytes that it holds now. */
     public long usedBytes() {
         return contents.usedBytes();
+    }
+
+    /** The files of the live directory. Whatever is done to them is excused by no check. */
+    public MemoryFolder files() {
+        return contents.folder();
     }
 
     long soundSinceNanos() {

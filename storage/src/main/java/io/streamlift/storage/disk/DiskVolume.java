@@ -1,5 +1,6 @@
 package io.streamlift.storage.disk;
 
+import io.streamlift.storage.engine.JoinToken;
 import io.streamlift.storage.engine.Volume;
 import io.streamlift.storage.file.Folder;
 import java.io.File;
@@ -19,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * <pre>
  * node.lock
  * registry-members
+ * join-token     only while a new node/ waits to be admitted
  * node/          identity, and the files of the journal and the store
  * set-aside-1/   what node/ once was
  * </pre>
@@ -63,6 +65,11 @@ final class DiskVolume implements Volume, AutoCloseable {
     @Override
     public Folder folder() {
         return new DiskFolder(live, true);
+    }
+
+    @Override
+    public Folder outerFolder() {
+        return new DiskFolder(root, true);
     }
 
     @Override
@@ -116,6 +123,7 @@ final class DiskVolume implements Volume, AutoCloseable {
         for (String name : names) {
             if (!(name.equals(LOCK)
                     || name.startsWith(SET_ASIDE)
+                    || name.startsWith(JoinToken.NAME)
                     || name.startsWith(DiskStorage.REGISTRY_MEMBERS)
                     || name.startsWith(".")
                     || name.equals("lost+found"))) {

@@ -6,8 +6,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,22 +48,15 @@ final class Fuse {
         }
     }
 
-    /** Runs a step of start-up, whose caller hears of any failure itself. */
-    <T extends @Nullable Object> T call(Supplier<T> step) {
-        try {
-            return step.get();
-        } catch (DamagedException e) {
-            mark(e);
-            throw e;
-        }
-    }
-
     /** Lets no further task start, and says whether storage was still running. */
     boolean stop() {
         return blown.compareAndSet(false, true);
     }
 
-    /** Throws the damage that an earlier run met, which this one might not come across until it has voted. */
+    /**
+     * Throws the damage that an earlier run met, which this one might not come across until it has voted. What a start
+     * finds is not recorded: the next finds it again if it is still there, and a missing file may only have been late.
+     */
     void requireUnmarked() {
         if (volume.folder().list().contains(MARKER)) {
             String reason = new String(volume.folder().read(MARKER, MAX_REASON_BYTES), StandardCharsets.UTF_8);

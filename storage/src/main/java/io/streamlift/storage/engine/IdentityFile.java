@@ -26,7 +26,7 @@ public final class IdentityFile {
     /** That of the whole directory. In format 1 the store was RocksDB. */
     private static final int FORMAT = 3;
 
-    private static final int MAX_BYTES = 256;
+    static final int MAX_BYTES = 256;
 
     private IdentityFile() {}
 

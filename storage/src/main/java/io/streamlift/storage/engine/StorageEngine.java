@@ -17,8 +17,10 @@ import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.States;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -86,24 +88,22 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         if (identity() == null) {
             return 0;
         }
-        return fuse.call(() -> {
-            store().requireNoFileMissing();
-            Progress progress = store().progress();
-            Recovery recovery =
-                    Recovery.scan(volume.folder(), settings.geometry(), progress.salt(), progress.replayFrom());
-            recovery.requireIntact();
-            if (recovery.end() < progress.journalEnd()) {
-                throw new DamagedException("the journal ends at position " + recovery.end()
-                        + ", but the store covers it up to " + progress.journalEnd());
-            }
-            store().makeDurable();
-            if (recovery.end() > progress.journalEnd()) {
-                recovery.makeDurable();
-            }
-            replayed = recovery;
-            recovery.replay(batches);
-            return recovery.end();
-        });
+        closeStore();
+        store().requireNoFileMissing();
+        Progress progress = store().progress();
+        Recovery recovery = Recovery.scan(volume.folder(), settings.geometry(), progress.salt(), progress.replayFrom());
+        recovery.requireIntact();
+        if (recovery.end() < progress.journalEnd()) {
+            throw new DamagedException("the journal ends at position " + recovery.end()
+                    + ", but the store covers it up to " + progress.journalEnd());
+        }
+        store().makeDurable();
+        if (recovery.end() > progress.journalEnd()) {
+            recovery.makeDurable();
+        }
+        replayed = recovery;
+        recovery.replay(batches);
+        return recovery.end();
     }
 
     @Override
@@ -111,7 +111,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         if (store == null && identity() == null) {
             return null;
         }
-        return fuse.<byte @Nullable []>call(() -> new States(store()).load(stream));
+        return new States(store()).load(stream);
     }
 
     @Override
@@ -126,6 +126,16 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         if (replayed != null) {
             writeDuringStartUp(List.of(), replayed.end());
         }
+    }
+
+    @Override
+    public synchronized UUID joinToken(Supplier<UUID> fresh) {
+        return JoinToken.loadOrCreate(volume.outerFolder(), fresh);
+    }
+
+    @Override
+    public synchronized void forgetJoinToken() {
+        JoinToken.delete(volume.outerFolder());
     }
 
     @Override

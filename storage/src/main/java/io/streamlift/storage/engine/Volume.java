@@ -6,6 +6,9 @@ import io.streamlift.storage.file.Folder;
 public interface Volume {
     Folder folder();
 
+    /** The folder around that one, which stays when that is set aside. */
+    Folder outerFolder();
+
     /** Moves the files, none of which is open, out of the way in one atomic step. */
     void setAside();
 

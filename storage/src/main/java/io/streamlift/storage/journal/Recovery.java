@@ -116,6 +116,11 @@ public final class Recovery {
             while (geometry.segmentOf(end) == segment) {
                 int size = Frames.intactSize(bytes, geometry.offsetOf(end), salt, end);
                 if (size == 0) {
+                    // One wrong read of the last frame would pass for a torn tail, and the frame would be written over.
+                    bytes = read(segment, geometry.segmentBytes());
+                    size = Frames.intactSize(bytes, geometry.offsetOf(end), salt, end);
+                }
+                if (size == 0) {
                     return;
                 }
                 lastFrame = end;

@@ -31,6 +31,7 @@ public final class MemoryDisk implements Volume {
 
     private long capacityBytes = 1L << 40;
     private MemoryFolder folder = new MemoryFolder();
+    private MemoryFolder outerFolder = new MemoryFolder();
     private @Nullable StorageEngine engine;
     private final List<MemoryDisk> setAside = new ArrayList<>();
 
@@ -62,12 +63,14 @@ public final class MemoryDisk implements Volume {
     public void crash(RandomGenerator random) {
         kill();
         folder.crash(random);
+        outerFolder.crash(random);
     }
 
     /** A snapshot that no process has open. Crash it before use, to get what a backup would have caught. */
     public MemoryDisk copy() {
         MemoryDisk copy = new MemoryDisk();
         copy.folder = folder.copy();
+        copy.outerFolder = outerFolder.copy();
         copy.setAside.addAll(setAside);
         return copy;
     }
@@ -109,6 +112,11 @@ public final class MemoryDisk implements Volume {
     @Override
     public MemoryFolder folder() {
         return folder;
+    }
+
+    @Override
+    public MemoryFolder outerFolder() {
+        return outerFolder;
     }
 
     @Override

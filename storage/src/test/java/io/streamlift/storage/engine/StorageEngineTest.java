@@ -20,6 +20,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -171,6 +172,25 @@ class StorageEngineTest {
 
         assertThat(failures).isEmpty();
         assertThat(states).containsExactly(ORDERS.utf8());
+    }
+
+    @Test
+    void aLastFrameThatIsMisreadOnceIsNoTornTail() {
+        journal(begin(), 1, 100);
+        disk.folder().misread("journal-000000000000", 50, 1);
+
+        assertThat(replayAfterCrash()).hasSize(1);
+    }
+
+    @Test
+    void theTokenOfAJoinOutlastsTheOldDirectoryAndACrash() {
+        begin();
+        UUID token = restart().joinToken(() -> new UUID(1, 1));
+        storage.setAside();
+
+        assertThat(restart().joinToken(() -> new UUID(2, 2))).isEqualTo(token);
+        storage.forgetJoinToken();
+        assertThat(restart().joinToken(() -> new UUID(2, 2))).isNotEqualTo(token);
     }
 
     @Test
