@@ -27,6 +27,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Streams lost in mid-move counted as moving for ever](lost-streams-count-as-moving.md)
 - [A merge made one wrong read permanent](merge-makes-a-misread-last.md)
 - [Nine unfinished requests blocked every HTTP append](nine-requests-block-all-appends.md)
+- [A shortage of file descriptors stopped the node](no-descriptor-stops-storage.md)
 - [One client could run a node out of memory by reading](one-reader-exhausts-the-heap.md)
 - [Pausing a capped wave made it copy faster](pause-lifts-the-cap.md)
 - [A node was reported proven, and some of its streams then could not lose a peer](proven-before-every-replica-is.md)

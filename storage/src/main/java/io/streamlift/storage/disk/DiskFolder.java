@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 
 /** A directory of the real file system. */
 final class DiskFolder implements Folder {
-    private interface Operation<T> {
+    interface Operation<T> {
         T run() throws IOException;
     }
 
@@ -30,13 +30,13 @@ final class DiskFolder implements Folder {
 
     @Override
     public List<String> list() {
-        return attempt("list", directory, () -> {
-            try (Stream<Path> entries = Files.list(directory)) {
-                return entries.map(entry -> entry.getFileName().toString())
-                        .sorted()
-                        .toList();
-            }
-        });
+        return attempt("list", directory, () -> Descriptors.awaiting(this::names));
+    }
+
+    private List<String> names() throws IOException {
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
+        }
     }
 
     @Override
@@ -77,7 +77,7 @@ final class DiskFolder implements Folder {
 
     static void flushDirectory(Path directory) {
         attempt("flush", directory, () -> {
-            try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+            try (FileChannel channel = openChannel(directory, StandardOpenOption.READ)) {
                 channel.force(true);
                 return directory;
             }
@@ -86,7 +86,11 @@ final class DiskFolder implements Folder {
 
     private OpenFile open(String name, OpenOption... options) {
         Path path = directory.resolve(name);
-        return new ChannelFile(path, attempt("open", path, () -> FileChannel.open(path, options)));
+        return new ChannelFile(path, attempt("open", path, () -> openChannel(path, options)));
+    }
+
+    private static FileChannel openChannel(Path path, OpenOption... options) throws IOException {
+        return Descriptors.awaiting(() -> FileChannel.open(path, options));
     }
 
     private static <T> T attempt(String action, Path path, Operation<T> operation) {
