@@ -110,8 +110,8 @@ final class ReplicaTable {
         return (to - from) & (hashes.length - 1);
     }
 
-    /** Never 0, which marks an empty slot. Mixed again, since some bits of the name's hash chose this shard. */
+    /** Never 0, which marks an empty slot. */
     private static int hashOf(StreamName stream) {
-        return (int) ((stream.hashCode() * 0x9E3779B97F4A7C15L) >>> Integer.SIZE) | 1;
+        return stream.keyedHash() | 1;
     }
 }

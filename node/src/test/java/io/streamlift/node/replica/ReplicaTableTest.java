@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class ReplicaTableTest {
     @Test
@@ -30,5 +31,27 @@ class ReplicaTableTest {
             }
             assertThat(table.size()).isEqualTo(expected.size());
         }
+    }
+
+    /** This takes under a second, and many minutes if each name is compared with all before it. */
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void namesWithOneHashCodeCostNoMoreThanOthers() {
+        assertThat(withTheSameHashCode(1)).hasSameHashCodeAs(withTheSameHashCode(2));
+        ReplicaTable table = new ReplicaTable();
+        for (int i = 0; i < 1 << 18; i++) {
+            StreamName stream = withTheSameHashCode(i);
+            assertThat(table.get(stream)).isNull();
+            table.add(new Replica(ReplicaState.of(stream, null)));
+        }
+    }
+
+    /** A CRC is linear, so either of these two blocks can stand anywhere in a name without changing the name's. */
+    private static StreamName withTheSameHashCode(int number) {
+        StringBuilder name = new StringBuilder();
+        for (int bit = 0; bit < 18; bit++) {
+            name.append((number >> bit & 1) == 0 ? "vrsvxkqp" : "edknxurb");
+        }
+        return StreamName.of(name.toString());
     }
 }

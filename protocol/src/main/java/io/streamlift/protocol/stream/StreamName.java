@@ -5,6 +5,7 @@ import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +14,16 @@ import org.jspecify.annotations.Nullable;
 public final class StreamName implements Comparable<StreamName> {
     public static final int SLOTS = 1 << 14;
 
+    /** A class of its own, so that only a process that has such tables draws a key. */
+    private static final class Secret {
+        static final long[] KEY = new SecureRandom().longs(2).toArray();
+    }
+
     private final byte[] utf8;
     private final int hash;
+
+    /** 0 until it is needed. Threads that race to set it write the same value. */
+    private int keyedHash;
 
     private StreamName(byte[] utf8) {
         this.utf8 = utf8;
@@ -56,6 +65,22 @@ public final class StreamName implements Comparable<StreamName> {
     /** The stream's row in the slot table. Part of the protocol: it can never change. */
     public int slot() {
         return hash >>> (Integer.SIZE - Integer.numberOfTrailingZeros(SLOTS));
+    }
+
+    /**
+     * A hash for tables with open addressing, under a secret of this process. Anyone can make names with one {@link
+     * #hashCode}, which only a table that falls back on their order can bear, as {@link java.util.HashMap} does.
+     *
+     * <p>It differs between runs, so nothing but the place in such a table may depend on it, and the table must not be
+     * walked in that order.
+     */
+    public int keyedHash() {
+        int known = keyedHash;
+        if (known == 0) {
+            known = (int) SipHash.of(Secret.KEY[0], Secret.KEY[1], utf8);
+            keyedHash = known;
+        }
+        return known;
     }
 
     private static @Nullable String problemWith(byte[] utf8) {

@@ -78,7 +78,7 @@ final class NameIndex {
 
     /** Reads what adding the name will, so that a loop of these has its cache misses overlap. The result means nothing. */
     int touch(StreamName name) {
-        return name.utf8()[0] + (int) slots[name.hashCode() & (slots.length - 1)];
+        return name.utf8()[0] + (int) slots[name.keyedHash() & (slots.length - 1)];
     }
 
     int touch(int number) {
@@ -102,7 +102,7 @@ final class NameIndex {
             offsets = Arrays.copyOf(offsets, 2 * size);
         }
         offsets[size] = names.size();
-        slots[slot] = (long) name.hashCode() << Integer.SIZE | size;
+        slots[slot] = (long) name.keyedHash() << Integer.SIZE | size;
         if (3 * size > 2 * slots.length) {
             grow();
         }
@@ -120,7 +120,7 @@ final class NameIndex {
     /** Where the name is, or would go. */
     private int slotOf(StreamName name) {
         int mask = slots.length - 1;
-        int slot = name.hashCode() & mask;
+        int slot = name.keyedHash() & mask;
         while (slots[slot] != 0 && !holds(slots[slot], name)) {
             slot = (slot + 1) & mask;
         }
@@ -129,7 +129,7 @@ final class NameIndex {
 
     private boolean holds(long slot, StreamName name) {
         int number = (int) slot - 1;
-        return (int) (slot >>> Integer.SIZE) == name.hashCode()
+        return (int) (slot >>> Integer.SIZE) == name.keyedHash()
                 && Arrays.equals(
                         names.array(), offsets[number], offsets[number + 1], name.utf8(), 0, name.utf8().length);
     }
