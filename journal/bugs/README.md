@@ -61,6 +61,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A cluster that fell behind never came back](the-idle-leader.md)
 - [Truncating before position -1 deleted the whole stream](truncating-before-minus-one.md)
 - [An unproven node could be promoted to be the whole quorum](unproven-sole-target.md)
+- [One unreadable sector stopped the node, each time](unreadable-sector.md)
 - [Tails on upgraded streams waited behind streams that were down](upgraded-tails-go-silent.md)
 - [A stream that was recovered with no events could not be recovered again](recovered-empty-and-lost-again.md)
 - [A home with no record of a stream holds its append for three seconds](new-home-waits-for-the-registry.md)

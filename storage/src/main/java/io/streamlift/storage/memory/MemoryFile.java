@@ -1,5 +1,7 @@
 package io.streamlift.storage.memory;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -14,6 +16,7 @@ final class MemoryFile {
     private int flushedSize;
     private int misreadOffset;
     private int misreadsLeft;
+    private int refusedOffset = -1;
 
     /** The flushed content of every sector written since, by its offset. */
     private final NavigableMap<Integer, byte[]> flushedSectors = new TreeMap<>();
@@ -26,11 +29,18 @@ final class MemoryFile {
     }
 
     void read(int offset, byte[] into, int length) {
+        if (refusedOffset >= offset && refusedOffset < offset + length) {
+            throw new UncheckedIOException(new IOException("Input/output error"));
+        }
         System.arraycopy(bytes, offset, into, 0, length);
         if (misreadsLeft > 0 && misreadOffset >= offset && misreadOffset < offset + length) {
             into[misreadOffset - offset] ^= 1;
             misreadsLeft--;
         }
+    }
+
+    void refuseReads(int offset) {
+        refusedOffset = offset;
     }
 
     void misread(int offset, int times) {

@@ -84,6 +84,11 @@ public final class MemoryFolder implements Folder {
         file(name).misread(offset, times);
     }
 
+    /** Has every read that covers that byte fail, as on a bad sector. A negative offset ends this. */
+    public void refuseReads(String name, int offset) {
+        file(name).refuseReads(offset);
+    }
+
     public long sizeBytes() {
         return files.values().stream().mapToLong(MemoryFile::size).sum();
     }

@@ -30,7 +30,7 @@ final class ChunkFormat {
 
     /** The entry's chunk, or null if it is damaged. */
     static @Nullable Chunk read(Entry entry) {
-        byte[] value = entry.value();
+        byte[] value = entry.valueIfReadable();
         return value == null ? null : parse(entry.first(), entry.end(), value, 0, value.length);
     }
 

@@ -49,7 +49,7 @@ public final class ChunkIds {
 
     /** Null if they are damaged. */
     static @Nullable SealedIds read(Entry entry) {
-        byte[] value = entry.value();
+        byte[] value = entry.valueIfReadable();
         return value == null ? null : parse(entry.first(), entry.count(), value);
     }
 

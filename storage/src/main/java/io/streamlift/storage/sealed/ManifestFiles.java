@@ -5,6 +5,8 @@ import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.file.Checksums;
 import io.streamlift.storage.file.Folder;
 import io.streamlift.storage.file.OpenFile;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -32,16 +34,25 @@ final class ManifestFiles {
 
     byte[] load() {
         List<String> present = folder.list();
-        List<byte[]> copies = NAMES.stream()
-                .filter(present::contains)
-                .map(name -> folder.read(name, MAX_BYTES))
+        List<byte[]> files = new ArrayList<>();
+        List<RuntimeException> failures = new ArrayList<>();
+        for (String name : NAMES.stream().filter(present::contains).toList()) {
+            try {
+                files.add(folder.read(name, MAX_BYTES));
+            } catch (UncheckedIOException e) {
+                failures.add(e);
+            }
+        }
+        List<byte[]> copies = files.stream()
                 .filter(ManifestFiles::isIntact)
                 .map(file -> Arrays.copyOfRange(file, HEADER_BYTES, HEADER_BYTES + Bytes.getInt(file, Integer.BYTES)))
                 .toList();
         loadedFromBoth = copies.size() == NAMES.size() && Arrays.equals(copies.getFirst(), copies.getLast());
         return copies.stream()
                 .max(Comparator.comparingLong(manifest -> Bytes.getLong(manifest, 0)))
-                .orElseThrow(() -> new DamagedException("the store is missing, or both its manifests are damaged"));
+                .orElseThrow(() -> failures.isEmpty()
+                        ? new DamagedException("the store is missing, or both its manifests are damaged")
+                        : failures.getFirst());
     }
 
     /** A copy whose flush failed can still be read from the page cache. But the second is begun only after the first's flush. */

@@ -2,6 +2,7 @@ package io.streamlift.storage.sealed;
 
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.table.Entry;
+import io.streamlift.storage.table.UnreadableException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -75,11 +76,13 @@ final class Page {
                     end++) {
                 bytes += places.get(end).sizeBytes();
             }
-            byte[] values = entryOf(places.get(backward ? end - 1 : start)).read(bytes);
+            byte[] values = readTogether(places.get(backward ? end - 1 : start), bytes);
             int passed = 0;
             for (Place place : places.subList(start, end)) {
-                Chunk chunk = ChunkFormat.decode(
-                        entryOf(place), values, backward ? bytes - passed - place.sizeBytes() : passed);
+                Chunk chunk = values == null
+                        ? ChunkFormat.read(entryOf(place))
+                        : ChunkFormat.decode(
+                                entryOf(place), values, backward ? bytes - passed - place.sizeBytes() : passed);
                 if (chunk == null) {
                     return place;
                 }
@@ -88,6 +91,15 @@ final class Page {
             }
         }
         return null;
+    }
+
+    /** Null if the disk refuses, in which case only some of the chunks may be affected. */
+    private static byte @Nullable [] readTogether(Place first, int bytes) {
+        try {
+            return entryOf(first).read(bytes);
+        } catch (UnreadableException e) {
+            return null;
+        }
     }
 
     private void take(Chunk chunk, int bytes) {

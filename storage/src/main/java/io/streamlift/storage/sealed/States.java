@@ -7,6 +7,7 @@ import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.SealedState;
 import io.streamlift.storage.table.Entry;
 import io.streamlift.storage.table.MergedCursor;
+import io.streamlift.storage.table.UnreadableException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,12 +38,13 @@ public final class States {
         return states;
     }
 
-    /** Takes a stored state that is damaged, and throws unless there is a newer one. */
-    public void requireReplaced(Entry damaged) {
+    /** Takes a cursor that has just failed to fetch a state, and throws unless there is a newer one. */
+    public void requireReplaced(MergedCursor failed) {
+        Entry damaged = requireNonNull(failed.entry());
         boolean newest = store.read(layers -> layers.bufferedState(damaged.stream()) == null
                 && damaged.isSameAs(requireNonNull(layers.storedState(damaged.name()))));
         if (newest) {
-            throw damageOf(damaged);
+            throw failureOf(failed);
         }
     }
 
@@ -132,7 +134,10 @@ public final class States {
     private static byte[] stateAt(MergedCursor runs) {
         Entry entry = requireNonNull(runs.entry());
         int at = runs.fetch();
-        return intact(runs.isIntact() ? Arrays.copyOfRange(runs.buffer(), at, at + entry.length()) : null, entry);
+        if (!runs.isIntact()) {
+            throw failureOf(runs);
+        }
+        return Arrays.copyOfRange(runs.buffer(), at, at + entry.length());
     }
 
     private static byte[] intact(byte @Nullable [] state, Entry entry) {
@@ -140,6 +145,11 @@ public final class States {
             throw damageOf(entry);
         }
         return state;
+    }
+
+    private static RuntimeException failureOf(MergedCursor failed) {
+        UnreadableException unreadable = failed.readFailure();
+        return unreadable != null ? unreadable : damageOf(requireNonNull(failed.entry()));
     }
 
     private static DamagedException damageOf(Entry state) {

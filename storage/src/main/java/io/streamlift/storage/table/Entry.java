@@ -125,7 +125,20 @@ public final class Entry {
         return values;
     }
 
-    /** The value, or null if it is damaged. One wrong read does not show that, since the file may be sound. */
+    /** The value, or null if it is damaged or the disk refuses to read it. */
+    public byte @Nullable [] valueIfReadable() {
+        try {
+            return value();
+        } catch (UnreadableException e) {
+            return null;
+        }
+    }
+
+    /**
+     * The value, or null if it is damaged. One wrong read does not show that, since the file may be sound.
+     *
+     * @throws UnreadableException if the disk refuses
+     */
     public byte @Nullable [] value() {
         for (int attempt = 0; attempt < READS_BEFORE_DAMAGE; attempt++) {
             byte[] value = read(length());

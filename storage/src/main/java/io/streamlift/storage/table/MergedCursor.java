@@ -35,6 +35,7 @@ public final class MergedCursor {
 
     private int size;
     private boolean intact;
+    private @Nullable UnreadableException readFailure;
 
     /** Starts at a name, or at the next that there is. */
     public MergedCursor(List<SortedRun> runs, byte[] from, boolean flaggedOnly, int readAheadBytes) {
@@ -74,19 +75,35 @@ public final class MergedCursor {
     }
 
     /**
-     * Fetches the entry's value, and returns where it lies in {@link #buffer}. If it fails its checksum it is read again,
-     * and {@link #isIntact} says how that ended.
+     * Fetches the entry's value, and returns where it lies in {@link #buffer}. If that fails it is read again, alone, and
+     * {@link #isIntact} and {@link #readFailure} say how that ended.
      */
     public int fetch() {
-        int at = readAhead();
         Input input = inputs[0];
-        intact = input.entry.isIntact(input.buffer, at);
-        byte[] again = intact ? null : input.entry.value();
-        if (again != null) {
-            System.arraycopy(again, 0, input.buffer, at, again.length);
-            intact = true;
+        int at = 0;
+        readFailure = null;
+        try {
+            at = readAhead();
+            intact = input.entry.isIntact(input.buffer, at);
+        } catch (UnreadableException e) {
+            input.firstRead = null;
+            intact = false;
+        }
+        try {
+            byte[] again = intact ? null : input.entry.value();
+            if (again != null) {
+                System.arraycopy(again, 0, input.buffer, at, again.length);
+                intact = true;
+            }
+        } catch (UnreadableException e) {
+            readFailure = e;
         }
         return at;
+    }
+
+    /** Why the value that was fetched last could not be read at all, or null if it was read. */
+    public @Nullable UnreadableException readFailure() {
+        return readFailure;
     }
 
     /** Whether the value that was fetched last has passed its checksum. */

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * </pre>
  *
  * <p>Reads throw {@link RetiredException} once a merge has replaced the table, and {@link DamagedException} if both
- * copies of a part of the index are bad.
+ * copies of a part of the index are bad, or {@link UnreadableException} if the disk has refused to read one of those.
  */
 public final class Table {
     private static final Logger LOG = LoggerFactory.getLogger(Table.class);
@@ -62,7 +62,11 @@ public final class Table {
 
     /** Whether the two copies of the index are the same. If not, rewriting the table restores the spare. */
     public boolean copiesAgree() {
-        return Arrays.equals(indexCopy(0, 0, info.indexBytes()), indexCopy(1, 0, info.indexBytes()));
+        try {
+            return Arrays.equals(indexCopy(0, 0, info.indexBytes()), indexCopy(1, 0, info.indexBytes()));
+        } catch (UnreadableException e) {
+            return false;
+        }
     }
 
     /** Where the values end and the index begins. */
@@ -125,12 +129,20 @@ public final class Table {
     }
 
     private byte[] indexPart(int offset, int length, int crc) {
+        UnreadableException unreadable = null;
         for (int copy = 0; copy < 2; copy++) {
-            byte[] bytes = indexCopy(copy, offset, length);
-            if (Checksums.of(bytes, 0, length) == crc) {
-                return bytes;
+            try {
+                byte[] bytes = indexCopy(copy, offset, length);
+                if (Checksums.of(bytes, 0, length) == crc) {
+                    return bytes;
+                }
+            } catch (UnreadableException e) {
+                unreadable = e;
             }
             LOG.debug("Copy {} of the index of {} is damaged at byte {}", copy, this, offset);
+        }
+        if (unreadable != null) {
+            throw unreadable;
         }
         throw new DamagedException("both copies of the index of " + this + " are damaged at byte " + offset);
     }

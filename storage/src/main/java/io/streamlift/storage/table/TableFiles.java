@@ -168,7 +168,7 @@ public final class TableFiles implements AutoCloseable {
             handle.file.read(offset, into, length);
         } catch (UncheckedIOException e) {
             requireLive(table);
-            throw e;
+            throw new UnreadableException(e);
         } finally {
             release(handle);
         }

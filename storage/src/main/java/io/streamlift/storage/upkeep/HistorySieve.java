@@ -19,8 +19,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Leaves out what was cut, second copies, ids that nobody will ask for, and damaged chunks that have been mended. One
  * that has not is carried along as it is, and reported.
+ *
+ * <p>A chunk that the disk refuses to read is reported too, but waited for. The disk may only be away, and carrying the
+ * chunk along as damaged would lose it for good.
  */
 final class HistorySieve implements Sieve {
+    /** Ten minutes of {@link Merger#PAUSE_MILLIS}. A merge that waited for ever would in the end stop the spills. */
+    private static final int MAX_WAITS = 600;
+
     private final SealedStore store;
     private final Supplier<NewerCuts> newerCuts;
     private final boolean reachesOldest;
@@ -33,6 +39,9 @@ final class HistorySieve implements Sieve {
     private final List<Entry> leftOut = new ArrayList<>();
 
     private @Nullable Entry lastIntact;
+
+    /** How often it has waited since the disk last gave it a value. */
+    private int waits;
 
     HistorySieve(
             SealedStore store,
@@ -56,24 +65,29 @@ final class HistorySieve implements Sieve {
     }
 
     @Override
-    public void sift(byte[] name, Entry entry, MergedCursor cursor, RunWriter out) {
+    public boolean sift(byte[] name, Entry entry, MergedCursor cursor, RunWriter out) {
         if (entry.isCutOf(name)) {
             siftCuts(name, cursor, out);
-            return;
+            return true;
         }
         if (!cuts[cursor.run()].deletes(entry.end()) && !repeatsLast(entry)) {
             int at = cursor.fetch();
             byte[] buffer = cursor.buffer();
+            waits = cursor.readFailure() == null ? 0 : waits;
             if (cursor.isIntact()
                     && (entry.kind() != Kind.IDS || ChunkIds.isWorthKeeping(entry, buffer, at, nowMillis))) {
                 out.copy(name, entry, buffer, at);
                 lastIntact = entry;
             } else if (entry.kind() == Kind.CHUNK && !leavesOutAsMended(entry)) {
-                out.copy(name, entry, buffer, at);
                 findings.add(entry);
+                if (cursor.readFailure() != null && waits++ < MAX_WAITS) {
+                    return false;
+                }
+                out.copy(name, entry, buffer, at);
             }
         }
         cursor.next();
+        return true;
     }
 
     private boolean leavesOutAsMended(Entry damaged) {

@@ -36,6 +36,7 @@ final class Merge {
     private @Nullable NewerCuts newerCuts;
     private byte[] name = {};
     private long passedBytes;
+    private boolean wantsPause;
 
     /** If {@code onlyTable} is given, it is the one table of the one input that is to be rewritten. */
     Merge(
@@ -74,6 +75,11 @@ final class Merge {
         return passedBytes;
     }
 
+    /** Whether the last step ended at a value that could not be read. */
+    boolean wantsPause() {
+        return wantsPause;
+    }
+
     /** Does about a piece's worth of work, and returns true if that was the last. */
     boolean step(boolean hurried) {
         writer.setHurried(hurried);
@@ -92,7 +98,10 @@ final class Merge {
                 sieve.beginStream(name);
             }
             long before = writer.storedBytes();
-            sieve.sift(name, entry, cursor, writer);
+            wantsPause = !sieve.sift(name, entry, cursor, writer);
+            if (wantsPause) {
+                return false;
+            }
             passedBytes += entry.storedBytes();
             // What is left out costs only the reading of its entry.
             work += Math.max(writer.storedBytes() - before, entry.storedBytes() - entry.length());

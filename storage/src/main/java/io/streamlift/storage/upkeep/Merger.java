@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Merges can be {@link #holdBack held back}, until there are so many runs that reads would suffer.
  */
 final class Merger {
+    /** How long a merge waits before it tries again to read what the disk has refused. */
+    static final long PAUSE_MILLIS = 1_000;
+
     private static final long REST_MILLIS = 16;
     private static final double LEAD = 1.25;
     private static final int MAX_MERGES = 4;
@@ -40,13 +43,23 @@ final class Merger {
         final Merge merge;
         final long cutsAtStart = store.spillsWithCuts();
         private double sealedAtStart = store.bytesSealed(tree);
+        private boolean paused;
 
         Job(Merge merge) {
             this.merge = merge;
         }
 
         boolean mayStep() {
-            return merge.isRewrite() || !isHeldBack();
+            return !paused && (merge.isRewrite() || !isHeldBack());
+        }
+
+        void pause() {
+            paused = true;
+            lane.after(PAUSE_MILLIS, () -> {
+                paused = false;
+                forgiveDelay();
+                consider();
+            });
         }
 
         boolean isBehind() {
@@ -142,6 +155,9 @@ final class Merger {
                 listener.merged(store.spillsWithCuts() != job.cutsAtStart);
             } else {
                 jobs.add(job);
+                if (job.merge.wantsPause()) {
+                    job.pause();
+                }
             }
         }
         lane.after(jobs.stream().anyMatch(job -> job.mayStep() && job.isBehind()) ? 0 : REST_MILLIS, this::step);

@@ -8,6 +8,10 @@ import io.streamlift.storage.table.RunWriter;
 interface Sieve {
     void beginStream(byte[] name);
 
-    /** Writes the cursor's entry if it is still needed, and moves the cursor past it. */
-    void sift(byte[] name, Entry entry, MergedCursor cursor, RunWriter out);
+    /**
+     * Writes the cursor's entry if it is still needed, and moves the cursor past it.
+     *
+     * @return false if it has done neither, and wants to be shown the entry again a while later
+     */
+    boolean sift(byte[] name, Entry entry, MergedCursor cursor, RunWriter out);
 }

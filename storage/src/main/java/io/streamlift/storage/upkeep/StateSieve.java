@@ -25,15 +25,16 @@ final class StateSieve implements Sieve {
     }
 
     @Override
-    public void sift(byte[] name, Entry entry, MergedCursor cursor, RunWriter out) {
+    public boolean sift(byte[] name, Entry entry, MergedCursor cursor, RunWriter out) {
         if (!kept) {
             int at = cursor.fetch();
             if (!cursor.isIntact()) {
-                states.requireReplaced(entry);
+                states.requireReplaced(cursor);
             }
             out.copy(name, entry, cursor.buffer(), at);
             kept = true;
         }
         cursor.next();
+        return true;
     }
 }

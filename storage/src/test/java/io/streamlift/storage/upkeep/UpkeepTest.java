@@ -21,6 +21,7 @@ import io.streamlift.storage.table.Entry;
 import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.StoreSizes;
 import io.streamlift.storage.table.Table;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -184,6 +185,72 @@ class UpkeepTest {
     }
 
     @Test
+    void anUnreadableChunkSparesItsNeighboursAndIsReportedUntilItIsMended() {
+        seal(Samples.adding(STREAM, chunks(0, 3)));
+        refuseReadsOf(stored(Kind.CHUNK).get(1));
+        assertThat(readFrom(0)).hasSize(1);
+        assertThat(readFrom(2)).hasSize(1);
+        upkeep.scrub(reports::add);
+        tasks.runFor(A_SCRUB_MILLIS);
+        assertThat(reports).containsOnly(new DamagedRange(STREAM, 1, 2));
+
+        seal(Samples.adding(STREAM, chunks(1, 2)));
+        tasks.runFor(A_SCRUB_MILLIS);
+        assertThat(readFrom(0)).hasSize(3);
+        assertThat(stored(Kind.CHUNK)).allMatch(entry -> entry.value() != null);
+    }
+
+    @Test
+    void aMergeWaitsForADiskThatIsAway() {
+        seal(Samples.adding(STREAM, chunks(0, 3)));
+        Entry away = stored(Kind.CHUNK).get(1);
+        refuseReadsOf(away);
+        IntStream.range(0, 30).forEach(this::addToTenStreams);
+        tasks.runFor(60_000);
+
+        folder.refuseReads(away.table().toString(), -1);
+        tasks.idle();
+        assertThat(away.table().isRetired()).isTrue();
+        assertThat(readFrom(0)).hasSize(3);
+    }
+
+    @Test
+    void aMergeInTheEndGoesOnPastASectorThatStaysBad() {
+        seal(Samples.adding(STREAM, chunks(0, 3)));
+        refuseReadsOf(stored(Kind.CHUNK).get(1));
+        mergeWithOtherStreams();
+
+        assertThat(stored(Kind.CHUNK).stream().map(entry -> entry.value() != null))
+                .containsExactly(true, false, true);
+    }
+
+    @Test
+    void anUnreadableStateIsNotCalledDamagedAndSparesItsNeighbour() {
+        StreamName before = StreamName.of("a");
+        seal(Samples.adding(before, List.of()), Samples.adding(STREAM, List.of()));
+        refuseReadsOf(stored(Tree.STATES, Kind.STATE).getFirst());
+
+        assertThat(new States(store).scan(null, 1)).hasSize(1);
+        assertThatThrownBy(() -> new States(store).scan(null, 2)).isInstanceOf(UncheckedIOException.class);
+        assertThatThrownBy(this::mergeWithOtherStreams).isInstanceOf(UncheckedIOException.class);
+    }
+
+    @Test
+    void theSpareCopiesStandInForAnUnreadableManifestAndIndex() {
+        seal(Samples.adding(STREAM, chunks(0, 3)));
+        Table table = tables(Tree.HISTORY).getFirst();
+        folder.refuseReads(table.toString(), table.info().valueBytes());
+        folder.refuseReads("manifest-a", 0);
+        try (SealedStore reopened = new SealedStore(folder, StoreSizes.TINY)) {
+            assertThat(new History(reopened).read(STREAM, 0, 3, false, 1 << 20)).hasSize(3);
+        }
+
+        upkeep.scrub(reports::add);
+        tasks.runFor(A_SCRUB_MILLIS);
+        assertThat(tables(Tree.HISTORY)).isNotEmpty().allMatch(Table::copiesAgree);
+    }
+
+    @Test
     void theScrubRestoresTheSpareCopyOfAnIndex() {
         seal(Samples.adding(STREAM, chunks(0, 3)));
         Table table = tables(Tree.HISTORY).getFirst();
@@ -203,6 +270,14 @@ class UpkeepTest {
         nowMillis += Limits.ID_MEMORY_MILLIS + 1;
         mergeWithOtherStreams();
         assertThat(stored(Kind.IDS)).isEmpty();
+    }
+
+    private void refuseReadsOf(Entry entry) {
+        folder.refuseReads(entry.table().toString(), entry.offset());
+    }
+
+    private List<Chunk> readFrom(long position) {
+        return new History(store).read(STREAM, position, Long.MAX_VALUE, false, Integer.MAX_VALUE);
     }
 
     private void mergeWithOtherStreams() {
