@@ -13,6 +13,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [With TLS, no peer could connect](early-frames-decrypted-twice.md)
 - [gRPC's "stream exists" was checked, and then the write was unconditional](exists-checked-before-the-write.md)
 - [Expired events were shown from above damaged history](expired-above-damage.md)
+- [What had failed to flush was trusted after a restart](failed-flush-trusted.md)
 - [What the first 10,000 seeds found in the core](first-simulator-runs.md)
 - [A stamp from the future kept deleted events on disk](future-stamp-keeps-deleted-events.md)
 - [The gRPC server wrote frames inside a frame](frames-inside-a-frame.md)
@@ -24,12 +25,16 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [An append to a settled stream was answered after 9 s while the registry was down](late-answer-without-registry.md)
 - [A lone owner could forget what it had synced](lone-owner-forgets-its-sync.md)
 - [Streams lost in mid-move counted as moving for ever](lost-streams-count-as-moving.md)
+- [A merge made one wrong read permanent](merge-makes-a-misread-last.md)
+- [Names with one hash stalled a node](names-with-one-hash.md)
 - [Nine unfinished requests blocked every HTTP append](nine-requests-block-all-appends.md)
+- [A shortage of file descriptors stopped the node](no-descriptor-stops-storage.md)
 - [One client could run a node out of memory by reading](one-reader-exhausts-the-heap.md)
 - [Pausing a capped wave made it copy faster](pause-lifts-the-cap.md)
 - [A node was reported proven, and some of its streams then could not lose a peer](proven-before-every-replica-is.md)
 - [A forward read of a busy stream went on until it had its limit](read-chases-the-tail.md)
 - [A forced recovery could keep half of an append](recovery-inside-an-append.md)
+- [A start that was refused put a sound disk out of use](refused-start-sets-a-disk-aside.md)
 - [A node could lose the registry when its members were replaced](registry-link-missed-new-members.md)
 - [A restarted registry member never got back in](registry-member-deaf-after-cold-start.md)
 - [A linearizable read could stop a registry member for ever](registry-read-barrier-deadlock.md)
@@ -56,6 +61,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A cluster that fell behind never came back](the-idle-leader.md)
 - [Truncating before position -1 deleted the whole stream](truncating-before-minus-one.md)
 - [An unproven node could be promoted to be the whole quorum](unproven-sole-target.md)
+- [One unreadable sector stopped the node, each time](unreadable-sector.md)
 - [Tails on upgraded streams waited behind streams that were down](upgraded-tails-go-silent.md)
 - [A stream that was recovered with no events could not be recovered again](recovered-empty-and-lost-again.md)
 - [A home with no record of a stream holds its append for three seconds](new-home-waits-for-the-registry.md)
