@@ -60,3 +60,5 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A stream that was recovered with no events could not be recovered again](recovered-empty-and-lost-again.md)
 - [A home with no record of a stream holds its append for three seconds](new-home-waits-for-the-registry.md)
 - [A conflict was answered while its stream was still closed](answered-while-closed.md)
+- [One wrong clock deleted unexpired events, or had a retry stored twice](one-wrong-clock.md)
+- [A retry that began within two minutes outlasted the memory of ids](retry-outlasts-the-ids.md)

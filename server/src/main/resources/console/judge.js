@@ -124,6 +124,11 @@ function* ofNodes(cluster) {
       "A node is slow for a while after it starts. If that lasts, it is overloaded or its disk is slow.",
     ],
     [
+      (node) => node.state === "up" && node.readiness === "wrong_clock",
+      "running on a wrong clock",
+      "Its clock is over 30 s from the cluster's time, or from the registry's if no majority agrees. Check NTP.",
+    ],
+    [
       (node) => node.state === "up" && isNearlyFull(node),
       "nearly full",
       "A node stops when its disk is full. Add nodes, then `streamlift rebalance`.",

@@ -28,8 +28,14 @@ public final class Limits {
     /** How far apart the nodes' clocks may be. A time that is further ahead than this came from a wrong clock. */
     public static final long MAX_CLOCK_SKEW_MILLIS = 30_000;
 
-    /** How long event ids are remembered: the two minutes of P6, and slack for clocks that disagree. */
-    public static final long ID_MEMORY_MILLIS = 120_000 + MAX_CLOCK_SKEW_MILLIS;
+    /** The longest that a call may go on trying, on any API. */
+    public static final long MAX_DEADLINE_MILLIS = 90_000;
+
+    /**
+     * How long event ids are remembered: the two minutes within which P6 lets a retry begin, the time that it may then
+     * take, and slack for clocks that disagree.
+     */
+    public static final long ID_MEMORY_MILLIS = 120_000 + MAX_DEADLINE_MILLIS + MAX_CLOCK_SKEW_MILLIS;
 
     private Limits() {}
 

@@ -1,5 +1,6 @@
 package io.streamlift.client.core;
 
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ClusterView;
@@ -21,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Nothing is sent until {@link #poll}, so all that was asked since the last one leaves as one batch for each node.
  */
 public final class ClientCore {
-    /** The longest timeout. It leaves half a minute of P6's two for a last attempt that is slow to arrive. */
-    public static final long MAX_TIMEOUT_MILLIS = 90_000;
+    /** The longest timeout. Nodes remember ids for this much longer than P6's two minutes. */
+    public static final long MAX_TIMEOUT_MILLIS = Limits.MAX_DEADLINE_MILLIS;
 
     private final Transport transport;
     private final Dispatcher dispatcher;

@@ -100,7 +100,6 @@ public final class Checker {
         verdict.count(Verdict.STREAMS, 1);
         verdict.count(Verdict.UNREAD, check.wasReadBackWhole() ? 0 : 1);
         verdict.count("streams that ended as lost with a disk at factor 1 or 2", check.isExcusablyLost() ? 1 : 0);
-        verdict.count("appends stored twice while a clock was wrong", check.storedTwice());
         verdict.count("streams that a recovery shortened", check.wasShortened() ? 1 : 0);
         Set<Long> sent = new HashSet<>();
         for (Entry entry : history.entries()) {

@@ -7,7 +7,6 @@ import io.streamlift.faults.history.Entry.Trim;
 import io.streamlift.faults.history.Outcome;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -37,8 +36,8 @@ final class Floor {
     private final WrongClocks clocks;
     private final Ratchet gone = new Ratchet();
 
-    /** What may have gone by its age, which binds only until a clock is next wrong. The keys are those eras. */
-    private final Map<Integer, Ratchet> expired = new HashMap<>();
+    /** What may have gone by its age. */
+    private final Ratchet expired = new Ratchet();
 
     /** A change that may have been made. A limit was surely in force until one time, and surely not after another. */
     private record Effect(Trim trim, long heldUntil, long overAt) {}
@@ -70,15 +69,14 @@ final class Floor {
                         limit -> limit.start() < answer.end() && limit.change().seconds() != Change.UNLIMITED);
         if (!aged) {
             gone.raise(position, answer);
-        } else if (rivals(start, answer).noneMatch(limit -> limit.start() < answer.end())
-                && clocks.wereRight(start, answer.end())) {
-            expired.computeIfAbsent(clocks.eraAt(start), _ -> new Ratchet()).raise(position, answer);
+        } else if (rivals(start, answer).noneMatch(limit -> limit.start() < answer.end())) {
+            expired.raise(position, answer);
         }
     }
 
     /** What no request made at this time may be shown, and the answer that proves it. */
     Optional<Ratchet.Mark> goneBefore(long time) {
-        Ratchet.Mark highest = Stream.of(gone, expired.getOrDefault(clocks.eraAt(time), gone))
+        Ratchet.Mark highest = Stream.of(gone, expired)
                 .flatMap(ratchet -> ratchet.before(time).stream())
                 .max(Comparator.comparingLong(Ratchet.Mark::value))
                 .orElse(null);
@@ -87,9 +85,7 @@ final class Floor {
             long until = Math.min(time, effect.heldUntil());
             if (trim.kind() == Kind.LIMIT && trim.outcome() == Outcome.OK && trim.end() < until) {
                 long position = cut(
-                        trim.change(),
-                        sequence.lengthBefore(until),
-                        age -> clocks.wereRight(until, time) ? surelyOlderThan(until - age - SKEW_MICROS) : 0);
+                        trim.change(), sequence.lengthBefore(until), age -> surelyOlderThan(until - age - SKEW_MICROS));
                 if (highest == null || position > highest.value()) {
                     highest = new Ratchet.Mark(position, trim);
                 }
@@ -128,11 +124,7 @@ final class Floor {
                 change.hasCondition()
                         ? change.expected()
                         : trim.next() != Entry.NOWHERE ? trim.next() : longestAt(until);
-            case LIMIT ->
-                cut(
-                        change,
-                        longestAt(until),
-                        age -> longestAt(clocks.latestThatMaySeemBefore(until - age + SKEW_MICROS, until)));
+            case LIMIT -> cut(change, longestAt(until), age -> longestAt(until - age + SKEW_MICROS));
         };
     }
 
@@ -191,7 +183,7 @@ final class Floor {
 
     /** The stream is no longer than the appends sent so far can have made it. One that was never seen may lie on top. */
     private void measure() {
-        List<Write> stored = Stream.concat(sequence.writes().stream(), sequence.secondCopies().stream())
+        List<Write> stored = sequence.writes().stream()
                 .filter(write -> write.storingCall().isPresent())
                 .sorted(Comparator.comparingLong(Floor::sent))
                 .toList();

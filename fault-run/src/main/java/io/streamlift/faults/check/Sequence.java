@@ -7,7 +7,6 @@ import io.streamlift.faults.history.Entry.Read;
 import io.streamlift.faults.history.Entry.Seen;
 import io.streamlift.faults.history.Outcome;
 import io.streamlift.faults.history.Promise;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -24,18 +23,14 @@ import org.jspecify.annotations.Nullable;
 final class Sequence {
     private final Findings findings;
     private final boolean complete;
-    private final WrongClocks clocks;
     private final NavigableMap<Long, Write> byEvent = new TreeMap<>();
     private final NavigableMap<Long, Write> byPosition = new TreeMap<>();
-
-    private final List<Write> secondCopies = new ArrayList<>();
 
     /** The fewest events that the stream had, as its answers showed. */
     private final Ratchet growth = new Ratchet();
 
     /** The history is complete if the stream was read back whole, so that an event that nobody saw does not exist. */
-    Sequence(History history, boolean complete, WrongClocks clocks, Findings findings) {
-        this.clocks = clocks;
+    Sequence(History history, boolean complete, Findings findings) {
         this.findings = findings;
         this.complete = complete;
         List<Append> appends = history.all(Append.class);
@@ -57,11 +52,6 @@ final class Sequence {
 
     Collection<Write> writes() {
         return byEvent.values();
-    }
-
-    /** The appends that were stored again, as a wrong clock allows. Each takes positions of its own. */
-    List<Write> secondCopies() {
-        return secondCopies;
     }
 
     Optional<Ratchet.Mark> knownBefore(long time) {
@@ -117,12 +107,6 @@ final class Sequence {
         long position = seen.at() - (seen.event() - floor.getKey());
         if (!write.isPlaced()) {
             place(write, position, witness);
-        } else if (write.position() != position && clocks.excuseStoringTwice(write)) {
-            Write there = byPosition.get(position);
-            if (there == null || !there.first().equals(write.first())) {
-                secondCopies.add(write.duplicate());
-                place(secondCopies.getLast(), position, witness);
-            }
         } else if (write.position() != position) {
             String what = "an append is at position " + write.position() + " and at " + position;
             findings.add(Promise.P6, what, witness, write.witness());

@@ -35,8 +35,6 @@ final class StreamCheck {
     private final Findings findings;
     private final List<Integer> quorum;
 
-    private int storedTwice;
-
     StreamCheck(String stream, History history, RunFacts run) {
         this.run = run;
         this.history = history;
@@ -49,7 +47,6 @@ final class StreamCheck {
 
     Set<Violation> violations() {
         Sequence sequence = isTrimmed() ? checkTrimmed() : checkKept();
-        storedTwice = sequence.secondCopies().size();
         for (Call call : history.all(Call.class)) {
             checkOutcome(call);
             boolean inDoubt = call instanceof Append append && isConflictInDoubt(append, sequence);
@@ -134,7 +131,7 @@ final class StreamCheck {
         List<Entry> forks = history.forks();
         History branch =
                 RetentionChecks.withoutEmptyConflicts(forks.isEmpty() ? history : history.until(forks.getFirst()));
-        Sequence sequence = new Sequence(branch, false, run.clocks(), findings);
+        Sequence sequence = new Sequence(branch, false, findings);
         new AppendChecks(sequence, findings).run();
         RetentionChecks retention = new RetentionChecks(branch, sequence, run.clocks(), findings);
         retention.run();
@@ -145,7 +142,7 @@ final class StreamCheck {
     }
 
     private Sequence checkAnswers(History branch, boolean complete) {
-        Sequence sequence = new Sequence(branch, complete, run.clocks(), findings);
+        Sequence sequence = new Sequence(branch, complete, findings);
         new AppendChecks(sequence, findings).run();
         branch.all(Read.class).forEach(new ReadChecks(sequence, findings)::check);
         branch.all(TailOpened.class).stream()
@@ -218,11 +215,6 @@ final class StreamCheck {
         // An HTTP or gRPC request goes to one node, which may be the very one that is down.
         boolean toOneNode = call.via().startsWith("http") || call.via().startsWith(Entry.GRPC);
         return !toOneNode || (nodesAreUp && run.extended());
-    }
-
-    /** Known once {@link #violations} has run. */
-    int storedTwice() {
-        return storedTwice;
     }
 
     private void checkEnding() {

@@ -21,13 +21,6 @@ final class Write {
         return calls.getFirst();
     }
 
-    /** The same append, for a second place. */
-    Write duplicate() {
-        Write duplicate = new Write();
-        duplicate.calls.addAll(calls);
-        return duplicate;
-    }
-
     void place(long at, Entry shownBy) {
         position = at;
         witness = shownBy;

@@ -9,13 +9,16 @@ import java.util.SplittableRandom;
 
 /** The episodes that step a node's time of day. Each ends with a failover, so that retries meet another clock. */
 record ClockFaults(Stage stage) {
-    /** Twice this is still within the 30 s that P6 tolerates. */
+    /** Twice this is still within the 30 s by which clocks may differ and not count as wrong. */
     private static final long SMALL_MILLIS = 14_000;
 
     private static final long LARGE_MILLIS = Duration.ofDays(1).toMillis();
 
     /** A node reads its fault file every 20 ms, unless the machine is busy. */
     private static final int NOTICED_MILLIS = 1_000;
+
+    /** Long enough for the node to go round its streams once, looking for events to free. */
+    private static final int WRONG_BOOT_MILLIS = 35_000;
 
     /** The steps are timed as if there were no fault, since P4 trusts no clock. */
     void step(LocalProcess node, SplittableRandom random) throws InterruptedException, IOException {
@@ -32,16 +35,14 @@ record ClockFaults(Stage stage) {
         stage.load.survey().retryThoseAppends();
     }
 
-    /** Nothing that is sent after the correction is excused, so a node that keeps its wrong time is found out. */
+    /** Nothing is excused, since the node learns the time from the others as it boots. */
     void bootWrong(LocalProcess node, SplittableRandom random) throws InterruptedException, IOException {
         stage.stop(node);
         set(node, random.nextBoolean() ? LARGE_MILLIS : -LARGE_MILLIS);
-        long start = stage.recorder.now();
         stage.start(node);
-        Thread.sleep(random.nextInt(3_000));
+        Thread.sleep(WRONG_BOOT_MILLIS + random.nextInt(3_000));
         set(node, 0);
         Thread.sleep(NOTICED_MILLIS);
-        stage.recorder.add(new Entry.WrongClock(start, stage.recorder.now(), LARGE_MILLIS * 1000));
         if (stage.operator.awaitHealth()) {
             stage.load.survey().appendToSteadyStreams();
             stage.span(false, 3_000, () -> stage.stop(node));

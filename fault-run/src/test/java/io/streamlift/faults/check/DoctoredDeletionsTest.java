@@ -184,10 +184,10 @@ class DoctoredDeletionsTest {
     }
 
     @Test
-    void aWrongClockExcusesOnlyTheAgesThatItJudgedOrStamped() {
+    void aWrongClockExcusesOnlyTheLateExpiryOfWhatItStamped() {
         Entry wrong = new Entry.WrongClock(20 * SECOND, 25 * SECOND, 3600 * SECOND);
         Supplier<Story> young = () -> story().add(wrong).change(limit(UNLIMITED, 100), OK);
-        passes(ended(young.get().pass(21 * SECOND).read(0), 3));
+        breaks(TAKEN, young.get().pass(21 * SECOND).read(0));
         breaks(TAKEN, young.get().pass(19 * SECOND).read(0));
         breaks(TAKEN, young.get().pass(26 * SECOND).acknowledged(3, 1, ANY, 3).read(0));
 
@@ -195,7 +195,7 @@ class DoctoredDeletionsTest {
                 .change(limit(UNLIMITED, 5), OK)
                 .pass(7 * SECOND)
                 .read(0);
-        passes(ended(expired.get().pass(14 * SECOND).read(0, 0, 1, 2), 3));
+        breaks(SHOWN, expired.get().pass(14 * SECOND).read(0, 0, 1, 2));
         breaks(SHOWN, expired.get().pass(19 * SECOND).read(0, 0, 1, 2));
 
         Supplier<Story> stamped = () -> expired.get().pass(14 * SECOND).acknowledged(3, 1, ANY, 3);
@@ -203,19 +203,6 @@ class DoctoredDeletionsTest {
         breaks(
                 SHOWN,
                 from(stamped.get().pass(9 * SECOND).acknowledged(4, 1, ANY, 4).pass(60 * SECOND), 0, 3, 4));
-    }
-
-    @Test
-    void aSecondCopyCountsTowardsALimitFromWhenItWasSentAndNoEarlier() {
-        Supplier<Story> once = () -> story().add(new Entry.WrongClock(0, 100 * SECOND, 60 * SECOND))
-                .change(limit(2, UNLIMITED), OK)
-                .acknowledged(3, 1, ANY, 3);
-        Supplier<Story> twice = () -> once.get().acknowledged(3, 1, ANY, 4);
-
-        assertThat(twice.get().read(0, false, OK, run(3, 1, 3, 3)).violations())
-                .noneMatch(found -> found.startsWith("P8"));
-        breaks(TAKEN, twice.get().read(0, false, OK, run(4, 1, 3)));
-        breaks(TAKEN, once.get().read(0, false, OK, run(3, 1, 3)).acknowledged(3, 1, ANY, 4));
     }
 
     @Test

@@ -194,8 +194,8 @@ class DoctoredRecordsTest {
     }
 
     @Test
-    void aWrongClockExcusesADuplicateOnlyIfItWasFarOutMeanwhile() {
-        passes(storedTwice(ANY, new Entry.WrongClock(2 * SECOND, 3 * SECOND, 31 * SECOND)));
+    void aWrongClockExcusesNoDuplicate() {
+        breaks("P6", storedTwice(ANY, new Entry.WrongClock(2 * SECOND, 3 * SECOND, 31 * SECOND)));
         breaks("P6", storedTwice(ANY, new Entry.WrongClock(2 * SECOND, 3 * SECOND, 30 * SECOND)));
         breaks("P6", storedTwice(ANY, new Entry.WrongClock(0, SECOND / 2, 31 * SECOND)));
         breaks("P6", storedTwice(3, new Entry.WrongClock(2 * SECOND, 3 * SECOND, 31 * SECOND)));

@@ -82,7 +82,7 @@ final class Reaper {
                         .keepsEverything()) {
                     ReplicaState state = ReplicaState.of(sealed.stream(), sealed.state());
                     passesLeft = Math.max(passesLeft, Trimmer.mayComeDue(state) ? 1 : 0);
-                    if (Trimmer.isDue(state, home.host.wallMillis())) {
+                    if (Trimmer.isDue(state, home.steadyClock.earliestMillis())) {
                         due.add(sealed.stream());
                     }
                 }

@@ -20,7 +20,7 @@ public interface Host extends Executor {
     /** A monotonic clock, for every duration and timer. */
     long nanoTime();
 
-    /** The system's time of day, for stamping events and judging their age. It may step either way at any time. */
+    /** The system's time of day, which is only a vote on the cluster's. It may step either way at any time. */
     long wallMillis();
 
     /** Sends a frame, connecting if need be. It may be lost, but never reaches a node with another id. */

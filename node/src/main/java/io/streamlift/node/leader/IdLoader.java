@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  * Rebuilds a stream's {@link RecentIds} from its log: first what is in memory, and then sealed history, backward and a
  * page at a time, until it meets an event that is too old to be retried.
  *
- * <p>If a clock is or was wrong, the whole history may look recent. So it also adds up the time that passed between the
+ * <p>While the time is in doubt, the whole history may look recent. So it also adds up the time that passed between the
  * events themselves, and stops when that is long enough.
  */
 final class IdLoader {
@@ -38,7 +38,7 @@ final class IdLoader {
     IdLoader(ShardContext shard, Replica replica) {
         this.shard = shard;
         this.replica = replica;
-        sinceMillis = shard.steadyClock.millis() - Limits.ID_MEMORY_MILLIS;
+        sinceMillis = shard.steadyClock.retriesSinceMillis();
         begunMillis = shard.nowMillis();
         StreamLog log = replica.log();
         long end = log.last().position();

@@ -32,6 +32,7 @@ final class Keeper {
     private TimeSearch.Found unexpired = NOTHING_FOUND;
     private Retention searchedUnder;
     private long searchedMillis = Long.MIN_VALUE;
+    private long clockSetbacks;
     private boolean searching;
     private int changesOut;
 
@@ -40,6 +41,7 @@ final class Keeper {
         this.replica = replica;
         this.leader = leader;
         searchedUnder = replica.record().retention();
+        clockSetbacks = shard.steadyClock.setbacks();
     }
 
     /** What one age limit was found to hide, the next may keep. Another leader would show it, so this one must too. */
@@ -51,8 +53,18 @@ final class Keeper {
         }
     }
 
+    /** What had expired by a time that has since been taken back may be young. */
+    private void followClock() {
+        if (clockSetbacks != shard.steadyClock.setbacks()) {
+            clockSetbacks = shard.steadyClock.setbacks();
+            unexpired = NOTHING_FOUND;
+            searchedMillis = Long.MIN_VALUE;
+        }
+    }
+
     /** The position of the first event that may be shown, or the committed end. */
     long firstKept() {
+        followClock();
         StreamLog log = replica.log();
         long end = log.committed().position();
         long first = Math.max(replica.record().retention().firstKept(end), Math.max(log.floor(), unexpired.position()));
@@ -69,7 +81,8 @@ final class Keeper {
             return true;
         }
         long now = shard.nowMillis();
-        long wallMillis = shard.host.wallMillis();
+        long wallMillis = shard.steadyClock.earliestMillis();
+        followClock();
         if (searchedMillis > now - call.ageMillis(now)
                 || !TimeSearch.mayFindMore(unexpired.timeMillis(), retention.maxAgeMillis(), wallMillis)) {
             return true;
@@ -92,7 +105,8 @@ final class Keeper {
         if (retention.maxAgeMillis() == Retention.UNLIMITED) {
             return true;
         }
-        long arrivedMillis = shard.host.wallMillis() - call.ageMillis(shard.nowMillis());
+        followClock();
+        long arrivedMillis = shard.steadyClock.earliestMillis() - call.ageMillis(shard.nowMillis());
         long kept = position;
         for (int offset = 0;
                 offset < events.sizeBytes()
@@ -113,10 +127,11 @@ final class Keeper {
         long began = shard.nowMillis();
         long since = retention.maxAgeMillis() == Retention.UNLIMITED
                 ? 0
-                : shard.host.wallMillis() - retention.maxAgeMillis();
+                : shard.steadyClock.earliestMillis() - retention.maxAgeMillis();
+        long setbacks = shard.steadyClock.setbacks();
         TimeSearch.run(shard, replica, firstKept(), since, found -> {
             searching = false;
-            if (retention.equals(searchedUnder)) {
+            if (retention.equals(searchedUnder) && setbacks == shard.steadyClock.setbacks()) {
                 searchedMillis = began;
                 unexpired = found.position() >= unexpired.position() ? found : unexpired;
             }

@@ -2,72 +2,170 @@ package io.streamlift.node.replica;
 
 import io.streamlift.node.host.Host;
 import io.streamlift.protocol.Limits;
-import java.util.ArrayDeque;
+import io.streamlift.protocol.registry.ClusterTime;
 
 /**
- * The time of day by which ids are forgotten and events are freed, neither of which can be undone. It follows the
- * system's clock back at once, but follows a step forward only once that has lasted {@link Limits#ID_MEMORY_MILLIS}.
- * So whatever this process stamped within that long is still recent by this clock.
+ * A shard's time of day: an interval that the cluster's clocks have agreed on, carried forward by the monotonic clock.
+ * Events are stamped by its late end and judged by its early end, so doubt about the time can only keep them longer.
+ *
+ * <p>The interval spans all that was agreed within {@link Limits#ID_MEMORY_MILLIS}, so even a step of every clock counts
+ * only once it has lasted that long. Until there has been an agreement, it spans every clock that has been heard from.
+ *
+ * <p>Times are kept as offsets: how far they are ahead of the monotonic clock.
  */
 public final class SteadyClock {
-    /** How far the system's clock was ahead of the monotonic one, at a time on the monotonic one. */
-    private record Reading(long offsetMillis, long atMillis) {}
+    /** The system's clock is used as it is while it is this close, since it is finer than a time from the network. */
+    private static final long CLOSE_MILLIS = 1_000;
+
+    /** The most that one answer counts for, so that a pause or an outage does not pass for time in agreement. */
+    private static final long MAX_COUNTED_MILLIS = 2_000;
+
+    /** A peer's time may seem this far behind by the delay of its frame alone. The memory of ids has slack for it. */
+    private static final long PEER_SLACK_MILLIS = Limits.MAX_CLOCK_SKEW_MILLIS / 3;
+
+    /** The registry's answer, with the times on the monotonic clock between which it was true. */
+    public record Reading(ClusterTime time, long askedMillis, long answeredMillis) {
+        /** An answer that took longer is too vague to be agreed with. */
+        public boolean isPrompt() {
+            return answeredMillis - askedMillis <= MAX_COUNTED_MILLIS;
+        }
+    }
 
     private final Host host;
+    private final SlidingMinimum earliest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
+    private final SlidingMinimum negatedLatest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
+    private final SlidingMinimum slowest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
+    private final long bootedMillis;
+    private final long inheritedSinceMillis;
 
-    /** A sliding minimum: the readings that no later one has undercut, oldest and lowest first. */
-    private final ArrayDeque<Reading> readings = new ArrayDeque<>();
+    private long earliestOffset;
+    private long latestOffset;
 
-    /** The first reading counts as a step back, since nothing is known of the clock before this process started. */
-    private long lastWallMillis = Long.MAX_VALUE;
+    /** The lowest by which this shard, or a peer that it hears from, has lately stamped. */
+    private long slowestOffset;
 
-    private long steppedBackMillis = Long.MIN_VALUE;
+    /** The system's, when the registry last answered. */
+    private long comparedOffset;
 
-    public SteadyClock(Host host) {
+    private boolean agreed;
+    private long agreedForMillis;
+    private long agreedAtMillis;
+    private long setbacks;
+    private long stampedOffset;
+    private long sawFutureMillis;
+
+    /** {@code inheritedSinceMillis} is {@link #retriesSinceMillis} of the node's last process, or less. */
+    public SteadyClock(Host host, Reading first, long inheritedSinceMillis) {
         this.host = host;
+        this.inheritedSinceMillis = inheritedSinceMillis;
+        bootedMillis = monotonicMillis(host);
+        sawFutureMillis = bootedMillis;
+        take(first);
     }
 
-    /** Reads the system's clock. A step that is undone between two ticks goes unnoticed, unless it stamped something. */
-    public void tick() {
-        long now = monotonicMillis();
-        long wall = host.wallMillis();
-        if (wall < lastWallMillis) {
-            steppedBackMillis = now;
-        }
-        lastWallMillis = wall;
-        long offset = wall - now;
-        while (!readings.isEmpty() && readings.getLast().offsetMillis() >= offset) {
-            readings.removeLast();
-        }
-        readings.add(new Reading(offset, now));
-        while (now - readings.getFirst().atMillis() > Limits.ID_MEMORY_MILLIS) {
-            readings.removeFirst();
-        }
-    }
-
-    public long millis() {
-        long wall = host.wallMillis();
-        return readings.isEmpty()
-                ? wall
-                : Math.min(wall, monotonicMillis() + readings.getFirst().offsetMillis());
-    }
-
-    /** Reads the system's clock for an event's stamp. */
-    public long stampMillis() {
-        long wall = host.wallMillis();
-        if (wall < lastWallMillis) {
-            tick();
-        }
-        lastWallMillis = wall;
-        return wall;
-    }
-
-    /** Whether something that this node stamped within {@link Limits#ID_MEMORY_MILLIS} may now lie in the future. */
-    public boolean hasSteppedBack() {
-        return steppedBackMillis >= monotonicMillis() - Limits.ID_MEMORY_MILLIS || host.wallMillis() < lastWallMillis;
-    }
-
-    private long monotonicMillis() {
+    public static long monotonicMillis(Host host) {
         return Math.floorDiv(host.nanoTime(), 1_000_000);
+    }
+
+    /** Takes what the registry says of the time. */
+    public void take(Reading reading) {
+        long now = monotonicMillis(host);
+        long own = host.wallMillis() - now;
+        long before = earliestOffset;
+        ClusterTime time = reading.time();
+        long low =
+                isClose(own, time.earliestMillis(), reading) ? own : time.earliestMillis() - reading.answeredMillis();
+        long high = isClose(own, time.latestMillis(), reading) ? own : time.latestMillis() - reading.askedMillis();
+        if (time.agreed() && reading.isPrompt()) {
+            agreedForMillis += agreed ? Math.min(now - agreedAtMillis, MAX_COUNTED_MILLIS) : 0;
+            agreedAtMillis = now;
+            agreed = true;
+            earliestOffset = earliest.add(low, agreedForMillis);
+            latestOffset = -negatedLatest.add(-high, agreedForMillis);
+            comparedOffset = own;
+        } else if (!agreed) {
+            earliestOffset = Math.min(own, low);
+            latestOffset = Math.max(own, high);
+            comparedOffset = own;
+        }
+        setbacks += earliestOffset < before - CLOSE_MILLIS ? 1 : 0;
+        tick();
+    }
+
+    public void tick() {
+        slowestOffset = slowest.add(earliestOffset, monotonicMillis(host));
+        var _ = stampMillis(); // Notices if earlier stamps have come to lie in the future.
+    }
+
+    /** Notes the time by which a peer stamps. It may be another than this node's, if one of the two is out of touch. */
+    public void heard(long peerStampMillis) {
+        long now = monotonicMillis(host);
+        long offset = peerStampMillis - now;
+        if (offset < earliestOffset - PEER_SLACK_MILLIS) {
+            slowestOffset = slowest.add(offset, now);
+        } else if (offset > latestOffset + PEER_SLACK_MILLIS) {
+            sawFutureMillis = now;
+        }
+    }
+
+    /** It is at least this late. Ages are judged by it. */
+    public long earliestMillis() {
+        return read(earliestOffset);
+    }
+
+    /** It is no later than this. */
+    public long latestMillis() {
+        return read(latestOffset);
+    }
+
+    /**
+     * The time for an event's stamp. A step forward of the system's clock is followed until the others have overruled it,
+     * since it may be the monotonic clock that is wrong: that stands still while a machine is suspended.
+     */
+    public long stampMillis() {
+        long now = monotonicMillis(host);
+        long own = host.wallMillis() - now;
+        boolean followed = own > Math.max(comparedOffset + CLOSE_MILLIS, latestOffset)
+                || Math.abs(own - latestOffset) <= CLOSE_MILLIS;
+        long offset = followed ? own : latestOffset;
+        if (Math.max(offset, stampedOffset) > latestOffset + PEER_SLACK_MILLIS) {
+            sawFutureMillis = now;
+        }
+        stampedOffset = offset;
+        return now + offset;
+    }
+
+    /** Whatever was stored within {@link Limits#ID_MEMORY_MILLIS} has a stamp from this time on, whichever clock was right. */
+    public long retriesSinceMillis() {
+        long now = monotonicMillis(host);
+        long since = now + slowestOffset - Limits.ID_MEMORY_MILLIS;
+        return now - bootedMillis < Limits.ID_MEMORY_MILLIS ? Math.min(since, inheritedSinceMillis) : since;
+    }
+
+    /** Whether something that was stamped within {@link Limits#ID_MEMORY_MILLIS} may lie in the future. */
+    public boolean mayHaveFutureStamps() {
+        return monotonicMillis(host) - sawFutureMillis <= Limits.ID_MEMORY_MILLIS;
+    }
+
+    /** Whether the clocks have agreed for long enough that events may be freed by their age, which cannot be undone. */
+    public boolean isSettled() {
+        return agreedForMillis >= Limits.ID_MEMORY_MILLIS;
+    }
+
+    /** How often {@link #earliestMillis} has gone back. What was found to have expired before then may not have. */
+    public long setbacks() {
+        return setbacks;
+    }
+
+    private long read(long offset) {
+        long wall = host.wallMillis();
+        long carried = monotonicMillis(host) + offset;
+        return Math.abs(wall - carried) <= CLOSE_MILLIS ? wall : carried;
+    }
+
+    private static boolean isClose(long offset, long timeMillis, Reading reading) {
+        return reading.isPrompt()
+                && offset >= timeMillis - reading.answeredMillis() - CLOSE_MILLIS
+                && offset <= timeMillis - reading.askedMillis() + CLOSE_MILLIS;
     }
 }

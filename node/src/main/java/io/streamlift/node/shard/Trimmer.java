@@ -69,12 +69,13 @@ public final class Trimmer {
      * asked after the time was taken, still has its epoch. A count needs no such care: an old epoch commits nothing.
      */
     public void trim(List<StreamName> streams, Runnable done) {
-        long now = shard.steadyClock.millis();
+        long now = shard.steadyClock.earliestMillis();
         Map<StreamName, StreamRecord> confirmed = new HashMap<>();
         Runnable one = Countdown.of(streams.size(), () -> trimInTurn(streams, now, confirmed, done));
         for (StreamName stream : streams) {
             shard.cache.with(stream, replica -> {
                 if (replica.record().retention().maxAgeMillis() == Retention.UNLIMITED
+                        || !shard.steadyClock.isSettled()
                         || shard.registrar.isOverloaded()) {
                     one.run();
                     return;
@@ -106,7 +107,8 @@ public final class Trimmer {
 
     private void trim(Replica replica, long begunMillis, boolean confirmed, Runnable done) {
         // The clock may have stepped back since the batch began.
-        long now = Math.min(begunMillis, shard.steadyClock.millis());
+        long now = Math.min(begunMillis, shard.steadyClock.earliestMillis());
+        long recentSince = shard.steadyClock.retriesSinceMillis();
         StreamLog log = replica.log();
         Retention retention = replica.record().retention();
         long end = log.committed().position();
@@ -121,7 +123,7 @@ public final class Trimmer {
         }
         boolean byAge = confirmed && retention.maxAgeMillis() != Retention.UNLIMITED;
         long keptSince = byAge ? now - retention.maxAgeMillis() : 0;
-        TimeSearch.runForRetries(shard, replica, 0, now - Limits.ID_MEMORY_MILLIS, recent -> {
+        TimeSearch.runForRetries(shard, replica, 0, recentSince, recent -> {
             TimeSearch.run(shard, replica, 0, keptSince, unexpired -> {
                 long gone = Math.max(retention.firstKept(end), unexpired.position());
                 if (log.equals(replica.log())) {
@@ -131,7 +133,7 @@ public final class Trimmer {
                             Math.min(gone, recent.position()),
                             byIds ? recent.timeMillis() : unexpired.timeMillis());
                     if (recent.blocked() && recent.position() < gone) {
-                        trimOverDamage(replica, gone, now - Limits.ID_MEMORY_MILLIS, done);
+                        trimOverDamage(replica, gone, recentSince, done);
                         return;
                     }
                 }

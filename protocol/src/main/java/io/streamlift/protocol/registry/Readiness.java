@@ -10,5 +10,7 @@ public enum Readiness {
     CATCHING_UP,
     /** It is not {@linkplain Fitness fit} to lead. */
     BACKLOGGED,
+    /** Its clock is far from the time that the others agree on or, if no majority agrees, from the registry's. */
+    WRONG_CLOCK,
     READY
 }

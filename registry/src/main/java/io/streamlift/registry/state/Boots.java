@@ -34,11 +34,13 @@ final class Boots {
     private final NodeTable nodes;
     private final Roster roster;
     private final JobBoard jobs;
+    private final Clocks clocks;
 
-    Boots(Tables tables, Roster roster, JobBoard jobs) {
+    Boots(Tables tables, Roster roster, JobBoard jobs, Clocks clocks) {
         this.tables = tables;
         this.roster = roster;
         this.jobs = jobs;
+        this.clocks = clocks;
         nodes = tables.nodes;
     }
 
@@ -173,7 +175,14 @@ final class Boots {
         }
         NodeList toCompare =
                 NodeList.of(peers.stream().mapToInt(Integer::intValue).toArray());
-        return new Booted(node.id(), node.boot, toCompare, node.shunned, nodes.view());
+        return new Booted(
+                node.id(),
+                node.boot,
+                toCompare,
+                node.shunned,
+                nodes.view(),
+                clocks.time(),
+                clocks.retriesSinceMillis(node.id()));
     }
 
     RegistryReply heartbeat(Heartbeat beat) {

@@ -6,6 +6,8 @@ import io.streamlift.protocol.registry.AdminRequest.ListStreams;
 import io.streamlift.protocol.registry.AdminRequest.ListStreamsOn;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.ClusterStatus.NodeStatus;
+import io.streamlift.protocol.registry.ClusterTime;
+import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.protocol.registry.RegistryReply.Cluster;
 import io.streamlift.protocol.registry.RegistryReply.Streams;
 import io.streamlift.protocol.registry.StreamCondition;
@@ -24,8 +26,10 @@ import java.util.List;
 final class ClusterReports {
     private final Tables tables;
     private final NodeTable nodes;
+    private final Clocks clocks;
 
-    ClusterReports(Tables tables) {
+    ClusterReports(Tables tables, Clocks clocks) {
+        this.clocks = clocks;
         this.tables = tables;
         nodes = tables.nodes;
     }
@@ -41,11 +45,14 @@ final class ClusterReports {
             leads[shape.quorum().get(0)] += count;
             byFactor[shape.quorum().size() - 1] += count;
         });
+        ClusterTime time = clocks.time();
         List<NodeStatus> statuses = nodes.all().stream()
                 .map(node -> new NodeStatus(
                         node.info,
                         node.draining,
-                        availability.of(node.id()),
+                        availability.of(node.id()) == Readiness.READY && clocks.isFarOff(node.id(), time)
+                                ? Readiness.WRONG_CLOCK
+                                : availability.of(node.id()),
                         node.health.unreachable(),
                         replicas[node.id()],
                         leads[node.id()],

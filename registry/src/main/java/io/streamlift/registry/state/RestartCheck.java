@@ -131,7 +131,7 @@ final class RestartCheck {
             case UNREACHABLE -> "cannot be reached by some of its peers";
             case CATCHING_UP -> "has replicas that are still catching up";
             case BACKLOGGED -> "is slow, or working off a backlog";
-            case READY -> missingLink(member, others);
+            case WRONG_CLOCK, READY -> missingLink(member, others);
         };
     }
 

@@ -37,8 +37,10 @@ public final class StreamHistory {
 
     private record Duplicate(Append append, long firstPosition) {}
 
-    private static final Duration RETRY_WINDOW = Duration.ofMinutes(2);
-    /** P6 is promised while no two clocks are further apart than this. */
+    /** A retry may begin within two minutes, and then take as long as any call may. */
+    private static final Duration RETRY_WINDOW = Duration.ofMinutes(2).plusSeconds(90);
+
+    /** Clocks that are no further apart than this count as right. */
     public static final Duration CLOCK_AGREEMENT = Duration.ofSeconds(30);
 
     private final World world;
@@ -123,7 +125,7 @@ public final class StreamHistory {
             keeping.saidAbsent(append, end);
             boolean wasStored = isStored(append) && append.firstPosition < endBefore;
             require(
-                    !wasStored || !isRemembered(append) || !clocksAgreedFor(append),
+                    !wasStored || !isRemembered(append),
                     "P6",
                     "%s is stored, but a retry of it met a conflict",
                     append);
@@ -131,8 +133,7 @@ public final class StreamHistory {
             return;
         }
         // Once its id is forgotten, a retry is known only by its event, and not at all if that has been deleted.
-        boolean recognisable = (isRemembered(append) && clocksAgreedFor(append))
-                || !keeping.mayBeGoneBelow(append.expected + 1, append.begunNanos);
+        boolean recognisable = isRemembered(append) || !keeping.mayBeGoneBelow(append.expected + 1, append.begunNanos);
         append.lostItsRace |= end > append.expected && recognisable;
         requireFirstAnswer(append);
         refused(append);
@@ -191,7 +192,7 @@ public final class StreamHistory {
         for (Duplicate duplicate : lateDuplicates) {
             Long first = times.get(duplicate.append.firstPosition);
             Long second = times.get(duplicate.firstPosition);
-            if (first != null && second != null) {
+            if (first != null && second != null && clocks.wereAlwaysRight()) {
                 boolean late = Math.abs(second - first)
                         > RETRY_WINDOW.plus(CLOCK_AGREEMENT).toMillis();
                 require(late, "P6", "%s was stored again %d ms later", duplicate.append, Math.abs(second - first));
@@ -298,7 +299,7 @@ public final class StreamHistory {
 
     /** There is no bound if an append may have been stored twice, or the end has moved back. */
     long highestPossibleEnd() {
-        return clocks.wereAlwaysRight() && !isForgiven() && lateDuplicates.isEmpty()
+        return !isForgiven() && lateDuplicates.isEmpty()
                 ? Math.max(knownEnd, uncheckedEnd) + eventsInDoubt
                 : Long.MAX_VALUE;
     }
@@ -364,7 +365,7 @@ public final class StreamHistory {
         if (append.firstPosition == Append.UNPLACED) {
             append.firstPosition = first;
             requireFirstAnswer(append);
-        } else if (fresh && clocksAgreedFor(append) && isStored(append)) {
+        } else if (fresh && isStored(append)) {
             require(!isRemembered(append), "P6", "%s is stored at both %d and %d", append, append.firstPosition, first);
             lateDuplicates.add(new Duplicate(append, first));
         }
@@ -390,10 +391,6 @@ public final class StreamHistory {
 
     private boolean isRemembered(Append append) {
         return world.nowNanos() - append.begunNanos <= RETRY_WINDOW.toNanos();
-    }
-
-    private boolean clocksAgreedFor(Append append) {
-        return !clocks.excuseForgetting(append.begunNanos);
     }
 
     private boolean isStored(Append append) {

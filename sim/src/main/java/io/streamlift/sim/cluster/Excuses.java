@@ -1,11 +1,8 @@
 package io.streamlift.sim.cluster;
 
-import io.streamlift.node.log.Run;
-import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.sim.check.WrongClocks;
 import io.streamlift.storage.DamagedException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -13,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.stream.IntStream;
 
 /**
  * Every exception that the checks make, in one place. Each is earned by a fault that was really injected, and reaches
@@ -23,6 +19,7 @@ final class Excuses {
     private record Replica(int node, StreamName stream) {}
 
     private final SimulatedCluster cluster;
+    private final ClockExcuses clocks;
     /** Ids whose disk may lack what it confirmed. Only these may be retired. */
     private final Set<Integer> harmed = new HashSet<>();
 
@@ -37,6 +34,7 @@ final class Excuses {
 
     Excuses(SimulatedCluster cluster) {
         this.cluster = cluster;
+        this.clocks = new ClockExcuses(cluster);
     }
 
     /** The id's disk is wiped, or the operator has given it up. */
@@ -88,57 +86,8 @@ final class Excuses {
         shortened.keySet().removeIf(replica -> replica.node == node);
     }
 
-    /** A wrong clock excuses something only for the streams that its node holds. See {@link WrongClocks}. */
-    void clockStepped(SimNode machine, boolean forward) {
-        for (SimStream stream : streamsOn(machine)) {
-            noteClocks(stream);
-            if (forward) {
-                stream.history().clocks().steppedForward();
-            }
-        }
-    }
-
-    void started(SimNode machine) {
-        streamsOn(machine).forEach(this::nodesChanged);
-    }
-
-    void nodesChanged(SimStream stream) {
-        stream.history().clocks().processesChanged(stream.record().nodes().size() == 1);
-        noteClocks(stream);
-    }
-
-    /** A leader that the record has just dropped goes on stamping events until it hears so. Its clock counts for those. */
-    void sent(StreamMessage message) {
-        if (message.body() instanceof StreamMessage.Replicate replicate) {
-            SimStream stream = cluster.stream(message.stream());
-            NodeList nodes = stream.record().nodes();
-            int leader = replicate.ballot().node();
-            if (!nodes.contains(leader) && replicate.piece().runs().stream().anyMatch(Excuses::hasEvents)) {
-                noteClocks(stream, IntStream.concat(nodes.stream(), IntStream.of(leader)));
-                nodesChanged(stream);
-            }
-        }
-    }
-
-    private static boolean hasEvents(Run run) {
-        return run.events().count() > 0;
-    }
-
-    private void noteClocks(SimStream stream) {
-        noteClocks(stream, stream.record().nodes().stream());
-    }
-
-    private void noteClocks(SimStream stream, IntStream nodes) {
-        long[] skewsMillis =
-                nodes.mapToLong(id -> cluster.machineOf(id).clock.skewMillis()).toArray();
-        stream.history().clocks().are(skewsMillis);
-    }
-
-    private List<SimStream> streamsOn(SimNode machine) {
-        return cluster.streams().stream()
-                .filter(stream -> stream.record().nodes().stream()
-                        .anyMatch(id -> cluster.machineOf(id).equals(machine)))
-                .toList();
+    ClockExcuses clocks() {
+        return clocks;
     }
 
     /** No answer from before a rollback is on its way any more, so what came after it is held to every promise. */

@@ -87,7 +87,7 @@ public final class SimNode implements CopyHolder {
         powered = true;
         if (life == null) {
             world.note(this, "starts");
-            cluster.excuses().started(this);
+            cluster.excuses().clocks().started(this);
             life = new Life(this);
         }
     }
@@ -153,7 +153,7 @@ public final class SimNode implements CopyHolder {
         if (stepMillis != 0) {
             world.note(this, "has a clock that is off by " + skew);
             clock.skewBy(skew);
-            cluster.excuses().clockStepped(this, stepMillis > 0);
+            cluster.excuses().clocks().stepped(this);
         }
     }
 

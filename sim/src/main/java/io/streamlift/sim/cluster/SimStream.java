@@ -241,7 +241,7 @@ public final class SimStream {
         boolean moved = !record.nodes().equals(changed.nodes());
         record = changed;
         if (moved) {
-            cluster.excuses().nodesChanged(this);
+            cluster.excuses().clocks().nodesChanged(this);
         }
         if (existed) {
             history.keeping().recorded(changed.retention());

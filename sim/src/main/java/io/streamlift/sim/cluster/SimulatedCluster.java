@@ -61,7 +61,7 @@ public final class SimulatedCluster {
         this.registry = new SimRegistry(this);
         this.durability = new Durability(this);
         onSentTo(durability::sent);
-        onSentTo((_, message) -> excuses.sent(message));
+        onSentTo((_, message) -> excuses.clocks().sent(message));
         world.every(PATROL_PERIOD, this::patrol);
     }
 
@@ -228,6 +228,7 @@ public final class SimulatedCluster {
         heals++;
         network.heal();
         endPassingFaults();
+        registry.skewClock(Duration.ZERO);
         for (SimNode node : nodes()) {
             node.skewClock(Duration.ZERO);
             node.resume();

@@ -27,7 +27,7 @@ enum Fault {
     FAILING_DISK,
     /** Within what P6 allows. */
     CLOCK_SKEW,
-    /** A running node's clock steps by up to days, either way, and later steps back. */
+    /** The clock of a running node, or of the registry, steps by up to days, either way, and later steps back. */
     CLOCK_JUMP,
     /** A node boots with a clock that is off by up to years, which is corrected while it runs. */
     BOOT_WITH_WRONG_CLOCK

@@ -14,6 +14,7 @@ import io.streamlift.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Knows how to inflict each fault and each disk loss. The {@link Nemesis} decides which, where and when. */
 final class Saboteur {
@@ -73,11 +74,11 @@ final class Saboteur {
             }
             case STALLED_DISK -> until(victim.disk()::stall, victim.disk()::recover);
             case FAILING_DISK -> failDisk(victim);
-            case CLOCK_SKEW -> skew(victim, StreamHistory.CLOCK_AGREEMENT.dividedBy(2));
-            case CLOCK_JUMP -> skew(victim, Duration.ofDays(3));
+            case CLOCK_SKEW -> skew(victim::skewClock, StreamHistory.CLOCK_AGREEMENT.dividedBy(2));
+            case CLOCK_JUMP -> skew(dice.chance(0.25) ? registry::skewClock : victim::skewClock, Duration.ofDays(3));
             case BOOT_WITH_WRONG_CLOCK -> {
                 victim.crash();
-                Runnable correction = skew(victim, Duration.ofDays(3_650));
+                Runnable correction = skew(victim::skewClock, Duration.ofDays(3_650));
                 victim.start();
                 yield correction;
             }
@@ -185,8 +186,8 @@ final class Saboteur {
         return weather;
     }
 
-    private Runnable skew(SimNode victim, Duration limit) {
+    private Runnable skew(Consumer<Duration> clock, Duration limit) {
         Duration skew = dice.spread(Duration.ofSeconds(1), limit).multipliedBy(dice.chance(0.5) ? 1 : -1);
-        return until(() -> victim.skewClock(skew), () -> victim.skewClock(Duration.ZERO));
+        return until(() -> clock.accept(skew), () -> clock.accept(Duration.ZERO));
     }
 }

@@ -82,13 +82,13 @@ class StreamHistoryTest {
     }
 
     @Test
-    void aRetryThatIsStoredAgainUnlessClocksDisagreed() {
+    void aRetryThatIsStoredAgainWhateverTheClocksSay() {
         Append append = call(Request.ANY_POSITION);
         history.acknowledged(append, 0, 1);
 
         breaks("P6", () -> history.acknowledged(append, 1, 2));
         history.clocks().are(60_000);
-        history.acknowledged(append, 2, 3);
+        breaks("P6", () -> history.acknowledged(append, 2, 3));
     }
 
     @Test
@@ -158,18 +158,6 @@ class StreamHistoryTest {
         Append later = call(Request.ANY_POSITION);
         history.acknowledged(later, 1, 2);
         breaks("P6", () -> history.acknowledged(later, 2, 3));
-    }
-
-    @Test
-    void aWildClockDoesNotExcuseAProcessThatHasHadTheStreamToItself() {
-        history.clocks().processesChanged(true);
-        world.runFor(Duration.ofMillis(1));
-        Append append = call(Request.ANY_POSITION);
-        history.acknowledged(append, 0, 1);
-        history.clocks().are(3_600_000);
-        history.clocks().steppedForward();
-
-        breaks("P6", () -> history.acknowledged(append, 1, 2));
     }
 
     @Test

@@ -157,9 +157,13 @@ class ClocksTest {
         write(3, LARGE);
         cluster.runFor(ofMinutes(8));
         write(2, LARGE);
-        a.skewClock(ofDays(-365));
+        // Only a node that boots while most clocks are slow stamps in the past.
+        a.kill();
+        cluster.nodes().forEach(node -> node.skewClock(ofDays(-365)));
+        cluster.registry().skewClock(ofDays(-365));
+        a.start();
         write(20, LARGE);
-        a.skewClock(Duration.ZERO);
+        cluster.heal();
 
         cluster.runFor(ofMinutes(6));
 

@@ -76,7 +76,7 @@ class SalvageTest {
     void aStreamWhoseEventsHaveAllExpiredGoesOnAtItsEnd() {
         stream.appendAndAwaitAck("one", "two", "three");
         stream.retainAndAwait(new RetentionChange(0, new RetentionChange.Limits(5_000, Retention.UNLIMITED), false));
-        cluster.runFor(ofMinutes(4));
+        cluster.runFor(ofMinutes(4).plusSeconds(90));
         OldDisk.Copy copy = setAside(a);
         assertThat(copy.parts()).isEmpty();
 

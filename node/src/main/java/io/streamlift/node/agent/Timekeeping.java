@@ -1,0 +1,53 @@
+package io.streamlift.node.agent;
+
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.replica.SteadyClock;
+import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import java.util.Arrays;
+
+/** Tells the registry what this node's clock says, and tells the shards what time the cluster's clocks agree on. */
+final class Timekeeping {
+    private static final int BEATS_BETWEEN = 2;
+
+    private final Shards shards;
+    private final ShardContext home;
+    private SteadyClock.Reading last;
+    private long beats;
+
+    Timekeeping(Shards shards, SteadyClock.Reading first) {
+        this.shards = shards;
+        this.home = shards.home();
+        this.last = first;
+    }
+
+    /** Runs at each heartbeat. */
+    void tick() {
+        if (beats++ % BEATS_BETWEEN == 0) {
+            long[] since = new long[shards.count()];
+            shards.ask(
+                    (shard, done) -> {
+                        since[shard.context().index] =
+                                shard.context().steadyClock.retriesSinceMillis();
+                        done.run();
+                    },
+                    () -> compare(Arrays.stream(since).min().orElseThrow()));
+        }
+    }
+
+    private void compare(long retriesSinceMillis) {
+        long asked = SteadyClock.monotonicMillis(home.host);
+        long registryMillis = last.time().registryMillis() + asked - (last.askedMillis() + last.answeredMillis()) / 2;
+        var request =
+                new NodeRequest.CompareClocks(home.self(), home.host.wallMillis(), registryMillis, retriesSinceMillis);
+        home.host.ask(request, reply -> {
+            if (reply instanceof RegistryReply.Time(var time) && asked >= last.askedMillis()) {
+                var reading = new SteadyClock.Reading(time, asked, SteadyClock.monotonicMillis(home.host));
+                if (reading.isPrompt()) {
+                    last = reading;
+                    shards.tell(shard -> shard.context().steadyClock.take(reading));
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,29 @@
+package io.streamlift.node.replica;
+
+import java.util.ArrayDeque;
+
+/** The least of the values that were added within a span of time before the last one. */
+final class SlidingMinimum {
+    private record Reading(long value, long atMillis) {}
+
+    private final long spanMillis;
+
+    /** The readings that no later one has undercut, oldest and lowest first. */
+    private final ArrayDeque<Reading> readings = new ArrayDeque<>();
+
+    SlidingMinimum(long spanMillis) {
+        this.spanMillis = spanMillis;
+    }
+
+    /** Returns the minimum, with this value. */
+    long add(long value, long atMillis) {
+        while (!readings.isEmpty() && readings.getLast().value() >= value) {
+            readings.removeLast();
+        }
+        readings.add(new Reading(value, atMillis));
+        while (atMillis - readings.getFirst().atMillis() > spanMillis) {
+            readings.removeFirst();
+        }
+        return readings.getFirst().value();
+    }
+}

@@ -1,0 +1,24 @@
+package io.streamlift.protocol.registry;
+
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+
+/**
+ * The time of day as the cluster's clocks tell it: an interval that holds the true time.
+ *
+ * @param registryMillis the clock of the registry's leader, against which nodes measure theirs
+ * @param agreed whether more than half of all clocks stand behind each bound, and the bounds are close. If not, the
+ *     interval spans every clock that has been heard from
+ */
+public record ClusterTime(long registryMillis, long earliestMillis, long latestMillis, boolean agreed) {
+    static ClusterTime read(WireReader in) {
+        return new ClusterTime(in.fixed64(), in.fixed64(), in.fixed64(), in.bool());
+    }
+
+    void write(WireWriter out) {
+        out.fixed64(registryMillis);
+        out.fixed64(earliestMillis);
+        out.fixed64(latestMillis);
+        out.bool(agreed);
+    }
+}

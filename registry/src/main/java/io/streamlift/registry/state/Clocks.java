@@ -1,0 +1,94 @@
+package io.streamlift.registry.state;
+
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.registry.ClusterTime;
+import io.streamlift.protocol.registry.NodeRequest.CompareClocks;
+import io.streamlift.registry.table.NodeTable;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.LongStream;
+
+/**
+ * Finds the time of day that a majority of the cluster's clocks agree on. Each node that is not retired has a vote, and
+ * so has the registry's leader. A member often shares a machine with a node, so two votes that agree are not enough.
+ *
+ * <p>Votes are not stored, and decide nothing that is. A member that restarts has them all again within seconds.
+ */
+final class Clocks {
+    /** A vote that took longer to arrive, or was measured against another leader's clock, says nothing. */
+    private static final long MAX_DELAY_MILLIS = 3_000;
+
+    private static final long VOTE_MILLIS = 5_000;
+
+    /** How far a node's clock was ahead of the leader's, and when by the leader's. */
+    private record Vote(long aheadMillis, long atMillis) {}
+
+    private final NodeTable nodes;
+    private final Map<Integer, Vote> votes = new HashMap<>();
+    private final Map<Integer, Long> retriesSince = new HashMap<>();
+    private long leaderMillis;
+
+    Clocks(NodeTable nodes) {
+        this.nodes = nodes;
+    }
+
+    /** Takes the stamp of the next command. */
+    void tick(long wallMillis) {
+        if (Math.abs(wallMillis - leaderMillis) > MAX_DELAY_MILLIS) {
+            votes.clear();
+        }
+        leaderMillis = wallMillis;
+    }
+
+    ClusterTime compare(CompareClocks report) {
+        if (nodes.exists(report.node()) && Math.abs(report.registryMillis() - leaderMillis) <= MAX_DELAY_MILLIS) {
+            votes.put(report.node(), new Vote(report.wallMillis() - report.registryMillis(), leaderMillis));
+            retriesSince.put(report.node(), report.retriesSinceMillis());
+        }
+        return time();
+    }
+
+    /** What the node last reported as {@link CompareClocks#retriesSinceMillis}, or 0 if this member does not know. */
+    long retriesSinceMillis(int node) {
+        return retriesSince.getOrDefault(node, 0L);
+    }
+
+    ClusterTime time() {
+        int[] voters = nodes.all().stream()
+                .filter(node -> !node.isRetired())
+                .mapToInt(node -> node.id())
+                .toArray();
+        LongStream ahead = Arrays.stream(voters)
+                .filter(this::hasVoted)
+                .mapToLong(node -> votes.get(node).aheadMillis());
+        long[] times = LongStream.concat(LongStream.of(0), ahead)
+                .map(each -> leaderMillis + each)
+                .sorted()
+                .toArray();
+        int majority = (voters.length + 1) / 2 + 1;
+        if (times.length >= majority) {
+            long earliest = times[times.length - majority];
+            long latest = times[majority - 1];
+            if (latest - earliest <= Limits.MAX_CLOCK_SKEW_MILLIS) {
+                return new ClusterTime(leaderMillis, earliest, latest, true);
+            }
+        }
+        return new ClusterTime(leaderMillis, times[0], times[times.length - 1], false);
+    }
+
+    /** Whether the node's clock is far from that time or, if that is not agreed, from the leader's clock. */
+    boolean isFarOff(int node, ClusterTime time) {
+        if (!hasVoted(node)) {
+            return false;
+        }
+        long own = leaderMillis + votes.get(node).aheadMillis();
+        long right = time.agreed() ? Math.clamp(own, time.earliestMillis(), time.latestMillis()) : leaderMillis;
+        return Math.abs(own - right) > Limits.MAX_CLOCK_SKEW_MILLIS;
+    }
+
+    private boolean hasVoted(int node) {
+        Vote vote = votes.get(node);
+        return vote != null && leaderMillis - vote.atMillis() <= VOTE_MILLIS;
+    }
+}

@@ -1,0 +1,160 @@
+package io.streamlift.sim.cluster;
+
+import static io.streamlift.sim.check.WrongClocks.TOLERANCE_MILLIS;
+
+import io.streamlift.node.log.Run;
+import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.ClusterTime;
+import io.streamlift.sim.check.WrongClocks;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/**
+ * Follows which nodes cannot know the time, and tells {@link WrongClocks}. A wrong clock counts only until the registry
+ * has told its node what a majority of the clocks says.
+ */
+final class ClockExcuses {
+    /** How long a clock's vote may outlast its correction. */
+    private static final long VOTE_MILLIS = 15_000;
+
+    /** A node does not go by an answer that took longer. */
+    private static final long PROMPT_MILLIS = 2_000;
+
+    /** One process's doubt: the errors of the times that it cannot rule out. */
+    private static final class Doubt {
+        final Set<Long> errorsMillis = new TreeSet<>();
+        boolean agreed;
+        long askedMillis;
+    }
+
+    private final SimulatedCluster cluster;
+    private final Map<String, Doubt> doubts = new HashMap<>();
+
+    /** When each clock that has been wrong was corrected. */
+    private final Map<String, Long> wrongUntilMillis = new HashMap<>();
+
+    private long earlyMillis;
+    private long lateMillis;
+
+    ClockExcuses(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    void started(SimNode machine) {
+        doubts.put(machine.name(), new Doubt());
+        doubt(machine, machine.clock.skewMillis());
+    }
+
+    void stepped(SimNode machine) {
+        long skewMillis = machine.clock.skewMillis();
+        stepped(machine.name(), skewMillis);
+        if (skewMillis > 0 || !doubtOf(machine).agreed) {
+            doubt(machine, skewMillis);
+        }
+    }
+
+    void stepped(String clock, long skewMillis) {
+        if (Math.abs(skewMillis) > TOLERANCE_MILLIS) {
+            wrongUntilMillis.put(clock, Long.MAX_VALUE);
+        } else {
+            wrongUntilMillis.computeIfPresent(clock, (_, until) -> Math.min(until, nowMillis()));
+        }
+    }
+
+    /** The node has had the registry's answer, which was given at that true time of day. */
+    void told(SimNode machine, ClusterTime time, long trueMillis, long askedMillis) {
+        Doubt doubt = doubtOf(machine);
+        long earliest = time.earliestMillis() - trueMillis;
+        long latest = time.latestMillis() - trueMillis;
+        if (Math.max(Math.abs(earliest), Math.abs(latest)) > TOLERANCE_MILLIS && mayBeMisled(time.agreed())) {
+            earlyMillis = Math.max(
+                    earlyMillis, Math.max(earliest, -latest) > TOLERANCE_MILLIS ? Math.max(earliest, -latest) : 0);
+            lateMillis = Math.max(lateMillis, time.agreed() ? Math.max(-earliest, latest) : 0);
+            cluster.streams().forEach(this::nodesChanged);
+        }
+        if (time.agreed() && nowMillis() - askedMillis <= PROMPT_MILLIS && askedMillis >= doubt.askedMillis) {
+            doubt.agreed = true;
+            if (!doubt.errorsMillis.isEmpty()) {
+                doubt.errorsMillis.clear();
+                changed(machine);
+            }
+        } else if (!doubt.agreed && countLatelyWrong() > 0) {
+            doubt(machine, earliest);
+            doubt(machine, latest);
+        }
+        doubt.askedMillis = Math.max(doubt.askedMillis, askedMillis);
+    }
+
+    void nodesChanged(SimStream stream) {
+        note(stream, stream.record().nodes().stream());
+    }
+
+    /** A leader that the record has just dropped goes on stamping events until it hears so. Its clock counts for those. */
+    void sent(StreamMessage message) {
+        if (message.body() instanceof StreamMessage.Replicate replicate) {
+            SimStream stream = cluster.stream(message.stream());
+            NodeList nodes = stream.record().nodes();
+            int leader = replicate.ballot().node();
+            if (!nodes.contains(leader) && replicate.piece().runs().stream().anyMatch(ClockExcuses::hasEvents)) {
+                note(stream, IntStream.concat(nodes.stream(), IntStream.of(leader)));
+                nodesChanged(stream);
+            }
+        }
+    }
+
+    /** Never by a single clock. An agreement takes half of them all. */
+    private boolean mayBeMisled(boolean agreed) {
+        long clocks = 1
+                + cluster.registry().view().nodes().stream()
+                        .filter(node -> node.state() != NodeInfo.State.RETIRED)
+                        .count();
+        long wrong = countLatelyWrong();
+        return wrong >= 2 && (!agreed || 2 * wrong >= clocks);
+    }
+
+    private long countLatelyWrong() {
+        return wrongUntilMillis.values().stream()
+                .filter(until -> until >= nowMillis() - VOTE_MILLIS)
+                .count();
+    }
+
+    private void doubt(SimNode machine, long errorMillis) {
+        if (Math.abs(errorMillis) > TOLERANCE_MILLIS) {
+            doubtOf(machine).errorsMillis.add(errorMillis);
+        }
+        changed(machine);
+    }
+
+    private void changed(SimNode machine) {
+        cluster.streams().stream()
+                .filter(stream -> stream.record().nodes().stream()
+                        .anyMatch(id -> cluster.machineOf(id).equals(machine)))
+                .forEach(this::nodesChanged);
+    }
+
+    private void note(SimStream stream, IntStream nodes) {
+        WrongClocks clocks = stream.history().clocks();
+        clocks.misled(earlyMillis, lateMillis);
+        clocks.are(nodes.boxed()
+                .flatMap(id -> doubtOf(cluster.machineOf(id)).errorsMillis.stream())
+                .mapToLong(Long::longValue)
+                .toArray());
+    }
+
+    private Doubt doubtOf(SimNode machine) {
+        return doubts.computeIfAbsent(machine.name(), _ -> new Doubt());
+    }
+
+    private static boolean hasEvents(Run run) {
+        return run.events().count() > 0;
+    }
+
+    private long nowMillis() {
+        return cluster.world().nowNanos() / 1_000_000;
+    }
+}

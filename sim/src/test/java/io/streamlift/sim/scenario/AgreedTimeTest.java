@@ -1,0 +1,230 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.Readiness;
+import io.streamlift.sim.check.Append;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import io.streamlift.sim.world.Wire;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No single wrong clock hides or deletes an unexpired event, and no number of them has a retry stored twice. */
+class AgreedTimeTest {
+    private static final String LARGE = "x".repeat(20_000);
+
+    private SimulatedCluster cluster = SimulatedCluster.of(4, "a", "b", "c");
+    private SimNode a = cluster.node("a");
+    private SimStream stream = cluster.createStreamOn("a");
+
+    @ParameterizedTest
+    @CsvSource({"365, false", "-365, false", "365, true", "-365, true"})
+    void aNodeThatBootsWithAWrongClockLosesNoEvent(int days, boolean alone) {
+        if (alone) {
+            useOneNode();
+        }
+        keepFor(ofDays(90));
+        stream.appendAndAwaitAck("before");
+        restart(ofDays(days));
+
+        requireNothingGoes(() -> a.skewClock(Duration.ZERO));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"365, false", "-365, false", "365, true", "-365, true"})
+    void aWrongClockInTheRegistryLosesNoEvent(int days, boolean alone) {
+        if (alone) {
+            useOneNode();
+        }
+        keepFor(ofDays(90));
+        stream.appendAndAwaitAck("before");
+        cluster.registry().skewClock(ofDays(days));
+        restart(Duration.ZERO);
+
+        requireNothingGoes(() -> cluster.registry().skewClock(Duration.ZERO));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {365, -365})
+    void aClockThatANodeSharesWithTheRegistryLosesNoEvent(int days) {
+        keepFor(ofDays(90));
+        stream.appendAndAwaitAck("before");
+        cluster.registry().skewClock(ofDays(days));
+        a.skewClock(ofDays(days));
+
+        requireNothingGoes(cluster::heal);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {365, -365})
+    void aStepWhileTheRegistryIsDownLosesNoEvent(int days) {
+        keepFor(ofDays(90));
+        stream.appendAndAwaitAck("before");
+        cluster.registry().stop();
+        a.skewClock(ofDays(days));
+        stream.appendAndAwaitAck("during");
+        cluster.runFor(ofMinutes(10));
+        assertThat(stream.readAll()).containsExactly("before", "during");
+
+        cluster.heal();
+        cluster.runFor(ofMinutes(10));
+
+        assertThat(stream.readAll()).containsExactly("before", "during");
+    }
+
+    @Test
+    void aBriefStepOfEveryClockLosesNoEventEvenAcrossAPause() {
+        keepFor(ofDays(90));
+        stream.appendAndAwaitAck("before");
+        cluster.runFor(ofMinutes(5));
+        a.pause();
+        cluster.runFor(ofMinutes(10));
+        stepEveryClock(ofDays(365));
+        a.resume();
+        cluster.runFor(ofMinutes(2));
+        assertThat(stream.readAll()).containsExactly("before");
+
+        stepEveryClock(Duration.ZERO);
+
+        assertThat(stream.readAll()).containsExactly("before");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {365, -365})
+    void eventsExpireOnTimeUnderOneWrongClock(int days) {
+        keepFor(ofMinutes(1));
+        restart(ofDays(days));
+        stream.appendAndAwaitAck("expires");
+        cluster.runFor(ofSeconds(55));
+        assertThat(stream.readAll()).containsExactly("expires");
+
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(stream.readAll()).isEmpty();
+    }
+
+    @Test
+    void aClockThatIsFarOffShowsInTheStatus() {
+        cluster.runUntil(() -> cluster.registry().status().isHealthy());
+        a.skewClock(ofMinutes(1));
+        cluster.runFor(ofSeconds(3));
+        ClusterStatus status = cluster.registry().status();
+        assertThat(status.isHealthy()).isFalse();
+        assertThat(status.nodes())
+                .extracting(ClusterStatus.NodeStatus::readiness)
+                .containsExactly(Readiness.WRONG_CLOCK, Readiness.READY, Readiness.READY);
+
+        a.skewClock(Duration.ZERO);
+        cluster.runFor(ofSeconds(3));
+
+        assertThat(cluster.registry().status().isHealthy()).isTrue();
+    }
+
+    @Test
+    void aRetryIsStoredOnceAfterASlowLeaderHasDied() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        a.skewClock(ofMinutes(-10));
+
+        requireStoredOnce(a::kill);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRetryIsStoredOnceAfterARestartWithEveryClockWrong(boolean registryRestarts) {
+        requireStoredOnce(() -> {
+            a.kill();
+            stepEveryClock(ofHours(1));
+            if (registryRestarts) {
+                cluster.registry().stop();
+                cluster.registry().start();
+            }
+            cluster.runFor(ofSeconds(5));
+            a.start();
+            cluster.runFor(ofSeconds(70));
+        });
+    }
+
+    @Test
+    void aRetryIsStoredOnceAfterTheDeathOfALeaderThatMissedAStepOfEveryOtherClock() {
+        cluster = SimulatedCluster.of(4, "a", "b", "c", "d");
+        a = cluster.node("a");
+        stream = cluster.createStreamOn("a");
+        stream.moveAndAwaitSettled("a", "b", "c");
+        a.endpoint().to(cluster.registry().endpoint()).cut(Wire.Cut.DROPS);
+        stepEveryClock(ofHours(1));
+        a.skewClock(Duration.ZERO);
+        for (int i = 0; i < 60; i++) {
+            cluster.runFor(ofSeconds(10));
+            stream.readAll();
+        }
+        assertThat(stream.inspectOn("a").leading()).isTrue();
+
+        requireStoredOnce(a::kill);
+    }
+
+    /** The retry begins within two minutes, and gets through at the end of the longest deadline. */
+    @Test
+    void aRetryIsStoredOnceThoughItTakesAsLongAsACallMay() {
+        requireStoredOnce(() -> {
+            a.kill();
+            a.start();
+            cluster.runFor(ofSeconds(120 + 85));
+        });
+    }
+
+    private void requireStoredOnce(Runnable between) {
+        Append payment = stream.prepare(Request.ANY_POSITION, LARGE);
+        cluster.await(stream.send(payment));
+        between.run();
+        cluster.await(stream.send(payment));
+
+        assertThat(stream.readAll()).hasSize(1);
+    }
+
+    private void requireNothingGoes(Runnable correction) {
+        stream.appendAndAwaitAck("during");
+        cluster.runFor(ofMinutes(10));
+        assertThat(stream.readAll()).containsExactly("before", "during");
+        keepFor(ofDays(180));
+
+        correction.run();
+        cluster.runFor(ofMinutes(10));
+
+        assertThat(stream.readAll()).containsExactly("before", "during");
+    }
+
+    private void useOneNode() {
+        cluster = SimulatedCluster.of(4, "a");
+        a = cluster.node("a");
+        stream = cluster.createStreamOn("a");
+    }
+
+    private void restart(Duration skew) {
+        a.kill();
+        a.skewClock(skew);
+        a.start();
+    }
+
+    private void stepEveryClock(Duration skew) {
+        cluster.nodes().forEach(node -> node.skewClock(skew));
+        cluster.registry().skewClock(skew);
+    }
+
+    private void keepFor(Duration age) {
+        stream.retainAndAwait(
+                new RetentionChange(0, new RetentionChange.Limits(age.toMillis(), Retention.UNLIMITED), false));
+    }
+}
