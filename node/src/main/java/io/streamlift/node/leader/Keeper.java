@@ -4,6 +4,7 @@ import io.streamlift.node.call.Call;
 import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.replica.SteadyClock;
 import io.streamlift.node.replica.TimeSearch;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.client.ErrorCode;
@@ -13,6 +14,7 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
+import java.util.function.LongSupplier;
 
 /**
  * A leader's part in retention: where the kept events begin, and changing what is kept.
@@ -71,8 +73,12 @@ final class Keeper {
         return Math.min(first, end);
     }
 
-    /** Whether {@link #firstKept} has left out all that had gone when the call arrived. If not, it will be seen to. */
-    boolean isUpToDateFor(Call call) {
+    /**
+     * Whether {@link #firstKept} has left out all that had gone when the call arrived. If not, it will be seen to.
+     *
+     * @param confirmedMillis when the latest call arrived whose round has been confirmed, which is this one or a later
+     */
+    boolean isUpToDateFor(Call call, LongSupplier confirmedMillis) {
         if (shard.proposals.holdsReads(replica.state())) {
             return false;
         }
@@ -83,14 +89,15 @@ final class Keeper {
         long now = shard.nowMillis();
         long wallMillis = shard.steadyClock.earliestMillis();
         followClock();
-        if (searchedMillis > now - call.ageMillis(now)
+        if (searchedMillis >= now - call.ageMillis(now)
                 || !TimeSearch.mayFindMore(unexpired.timeMillis(), retention.maxAgeMillis(), wallMillis)) {
             return true;
         }
         if (!searching) {
             searching = true;
-            // In a later millisecond than the call's arrival, and outside the loop that asks.
-            shard.host.schedule(1, this::search);
+            long asOfMillis = confirmedMillis.getAsLong();
+            // Outside the loop that asks.
+            shard.host.schedule(1, () -> search(asOfMillis));
         }
         return false;
     }
@@ -106,7 +113,7 @@ final class Keeper {
             return true;
         }
         followClock();
-        long arrivedMillis = shard.steadyClock.earliestMillis() - call.ageMillis(shard.nowMillis());
+        long arrivedMillis = earliestAt(shard.nowMillis() - call.ageMillis(shard.nowMillis()));
         long kept = position;
         for (int offset = 0;
                 offset < events.sizeBytes()
@@ -122,21 +129,25 @@ final class Keeper {
         return kept == position;
     }
 
-    private void search() {
+    /** Goes by a time at which a round has shown the record to hold. Since then the limit may have been lifted. */
+    private void search(long asOfMillis) {
         Retention retention = replica.record().retention();
-        long began = shard.nowMillis();
-        long since = retention.maxAgeMillis() == Retention.UNLIMITED
-                ? 0
-                : shard.steadyClock.earliestMillis() - retention.maxAgeMillis();
+        long since =
+                retention.maxAgeMillis() == Retention.UNLIMITED ? 0 : earliestAt(asOfMillis) - retention.maxAgeMillis();
         long setbacks = shard.steadyClock.setbacks();
         TimeSearch.run(shard, replica, firstKept(), since, found -> {
             searching = false;
             if (retention.equals(searchedUnder) && setbacks == shard.steadyClock.setbacks()) {
-                searchedMillis = began;
+                searchedMillis = asOfMillis;
                 unexpired = found.position() >= unexpired.position() ? found : unexpired;
             }
             leader.progressed();
         });
+    }
+
+    /** The time of day at an earlier moment. The clocks are read in this order so that a pause between them makes it early. */
+    private long earliestAt(long monotonicMillis) {
+        return shard.steadyClock.earliestMillis() - (SteadyClock.monotonicMillis(shard.host) - monotonicMillis);
     }
 
     /** Serves a request whose round has been confirmed. */
