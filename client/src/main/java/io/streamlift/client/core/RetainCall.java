@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * A change of retention: it asks how the stream stands, then proposes an outcome for that very epoch, until the stream
  * stands as wanted. A change has no id by which a repeat could be known. This way a repeated "delete everything" takes
  * no later events, and an attempt that lingers cannot undo a later change.
+ *
+ * <p>It is answered only from a later epoch than it first saw, even if the stream already stood as wanted. An earlier
+ * call that ended unknown may still have an attempt on its way, and only a new epoch shuts that out.
  */
 final class RetainCall extends StreamCall {
     private static final Response.Retained ABSENT = new Response.Retained(0, StreamRecord.NONE, 0, 0);
@@ -52,9 +55,11 @@ final class RetainCall extends StreamCall {
             failOn(response);
         } else if (basis == null) {
             begin(now, dispatcher);
-        } else if (isDoneIn(now)) {
+        } else if (epochOf(now) > epochOf(basis) && isDoneIn(now)) {
             finish(now);
-        } else if (inDoubt && change.isMetBy(now.record().retention())) {
+        } else if (inDoubt
+                && epochOf(now) > epochOf(basis)
+                && change.isMetBy(now.record().retention())) {
             fail(
                     ErrorCode.UNKNOWN,
                     "the stream has events, but an earlier attempt may have deleted it before they came");
@@ -106,7 +111,7 @@ final class RetainCall extends StreamCall {
             fail(
                     ErrorCode.INVALID,
                     "cannot truncate before " + change.before() + ", since the stream ends at " + now.nextPosition());
-        } else if (change.isMetBy(now.record().retention())) {
+        } else if (change.equals(RetentionChange.NONE)) {
             finish(now);
         } else {
             basis = now;

@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
@@ -15,6 +16,7 @@ import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -157,6 +159,28 @@ class ChangeInDoubtTest {
     }
 
     /** The caller is then cut off, since its retry would settle the matter. */
+    @Test
+    void aRetractionIsNotAnsweredWhileTheLimitIsStillOnItsWay() {
+        cluster.registry().slowBy(ofSeconds(30));
+        CompletableFuture<Response> tightened = new CompletableFuture<>();
+        deleter.retain(stream, Request.ANY_POSITION, count(1), tightened::complete);
+        assertThat(cluster.await(tightened)).isInstanceOf(Response.Failure.class);
+
+        CompletableFuture<Response> retracted = new CompletableFuture<>();
+        deleter.retain(stream, Request.ANY_POSITION, count(2), retracted::complete);
+        Response answer = cluster.await(retracted);
+        cluster.runFor(ofMinutes(1));
+        cluster.registry().slowBy(Duration.ZERO);
+        cluster.runFor(ofSeconds(10));
+
+        // The registry takes changes in order, so the first does land. The second can only be "unknown".
+        assertThat(stream.readAll()).containsExactly("1");
+        assertThat(answer)
+                .isInstanceOfSatisfying(
+                        Response.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNKNOWN));
+    }
+
     private void askUntilTheRegistryHears(Kind kind) {
         AtomicBoolean heard = new AtomicBoolean();
         cluster.registry().onAsked(change -> heard.compareAndSet(false, change instanceof RecordChange.Retain));
