@@ -55,10 +55,9 @@ record Streams(StreamliftClient client, Pass pass) {
         if (events.isEmpty()) {
             return kept(stream).thenApply(kept -> outcome(expected.isMetBy(kept), kept));
         }
-        return write(stream, expected.nextPosition(), events)
-                .thenCompose(first -> first.accepted() || expected.nextPosition() != 0
-                        ? completedFuture(first)
-                        : recreate(stream, events));
+        return expected.nextPosition() == 0
+                ? new NoStreamAppend(stream, at -> client.append(stream, at, events), () -> kept(stream)).run()
+                : write(stream, expected.nextPosition(), events);
     }
 
     CompletableFuture<Outcome> delete(String stream, Expectation expected, boolean forGood) {
@@ -98,17 +97,6 @@ record Streams(StreamliftClient client, Pass pass) {
                 });
     }
 
-    /**
-     * For a writer that expected no stream, and found one that has had events. If the stream exists, those may be the
-     * writer's own, stored a moment ago by an earlier attempt. Only the leader can tell, by their ids, so it is asked again.
-     */
-    private CompletableFuture<Outcome> recreate(String stream, List<Event> events) {
-        return kept(stream)
-                .thenCompose(kept -> exists(kept)
-                        ? write(stream, 0, events).thenApply(again -> again.accepted() ? again : outcome(false, kept))
-                        : write(stream, kept.nextPosition(), events));
-    }
-
     private CompletableFuture<Outcome> deleteAt(String stream, long expected, boolean forGood) {
         var keeper = client.retention(stream).expecting(expected);
         return (forGood ? keeper.deleteForGood() : keeper.delete())
@@ -122,7 +110,11 @@ record Streams(StreamliftClient client, Pass pass) {
     }
 
     private CompletableFuture<Outcome> write(String stream, long expected, List<Event> events) {
-        return client.append(stream, expected, events).thenApply(result -> switch (result) {
+        return client.append(stream, expected, events).thenApply(result -> outcome(stream, expected, result));
+    }
+
+    static Outcome outcome(String stream, long expected, AppendResult result) {
+        return switch (result) {
             case AppendResult.Appended(long _, long next) -> new Outcome(true, next);
             case AppendResult.WrongPosition(long next) -> conflict(expected, next);
             case AppendResult.Refused(String reason) -> throw Problem.refused(reason);
@@ -132,7 +124,7 @@ record Streams(StreamliftClient client, Pass pass) {
             case AppendResult.Lost(String reason) -> throw Problem.lost(reason);
             case AppendResult.Invalid(String reason, boolean tooLarge) ->
                 throw tooLarge ? Problem.tooLarge(reason) : Problem.malformed(reason);
-        });
+        };
     }
 
     private static Outcome conflict(long expected, long nextPosition) {

@@ -413,7 +413,7 @@ final class Dispatcher {
 
     private void failed(Call call, Response.Failure failure, int node) {
         boolean unknown = failure.code() == ErrorCode.UNKNOWN;
-        if (!unknown && failure.code() != ErrorCode.REFUSED) {
+        if (unknown ? failure.isUnknownForGood() : failure.code() != ErrorCode.REFUSED) {
             call.rejected(failure, this);
             return;
         }

@@ -52,7 +52,15 @@ public sealed interface Response {
     record Redirect(long id, StreamRecord record, int leader, boolean maybeStored) implements Response {}
 
     /** The request failed here. Ends a subscription. */
-    record Failure(long id, ErrorCode code, String message) implements Response {}
+    record Failure(long id, ErrorCode code, String message) implements Response {
+        /** The message of an "unknown" that no retry can settle. */
+        public static final String PLACE_IS_GONE =
+                "the stream is past the expected position, and the event there has been deleted, so nobody can tell whether it was this append's";
+
+        public boolean isUnknownForGood() {
+            return code == ErrorCode.UNKNOWN && message.equals(PLACE_IS_GONE);
+        }
+    }
 
     /**
      * One node's copy of a stream.

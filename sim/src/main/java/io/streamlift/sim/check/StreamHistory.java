@@ -132,9 +132,7 @@ public final class StreamHistory {
             refused(append);
             return;
         }
-        // Once its id is forgotten, a retry is known only by its event, and not at all if that has been deleted.
-        boolean recognisable = isRemembered(append) || !keeping.mayBeGoneBelow(append.expected + 1, append.begunNanos);
-        append.lostItsRace |= end > append.expected && recognisable;
+        append.lostItsRace |= end > append.expected;
         requireFirstAnswer(append);
         refused(append);
     }
