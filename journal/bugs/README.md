@@ -65,3 +65,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A paused leader made a tail skip events that were kept](paused-leader-skips-a-tail.md)
 - [A limit that had been lifted, with an answer, landed afterwards](lifted-limit-lands-later.md)
 - [The winner of a position was told that it had lost](winner-is-told-conflict.md)
+- [A conditional deletion was not refused while the registry was down](deletion-not-refused-without-registry.md)

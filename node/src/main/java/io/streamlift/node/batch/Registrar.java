@@ -86,13 +86,16 @@ public final class Registrar {
         return silent;
     }
 
+    /** Whether the registry has answered nothing for some heartbeats. */
+    public boolean isOutOfTouch() {
+        return turn.nowMillis() - heardMillis > OUT_OF_TOUCH_MILLIS;
+    }
+
     /** How long a request should wait for an answer that is asked for now. */
     public long patienceMillis() {
         // A lookup waits for no commit, so one that is overdue is the first sign of an outage.
         boolean overdue = lookups.batchesOut > 0 && turn.nowMillis() - lookups.lastSentMillis > PATIENCE_MILLIS;
-        return silent || overdue || turn.nowMillis() - heardMillis > OUT_OF_TOUCH_MILLIS
-                ? SPENT_PATIENCE_MILLIS
-                : PATIENCE_MILLIS;
+        return silent || overdue || isOutOfTouch() ? SPENT_PATIENCE_MILLIS : PATIENCE_MILLIS;
     }
 
     /** Notes that the registry has just answered this node. */

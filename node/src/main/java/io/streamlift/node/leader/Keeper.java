@@ -178,6 +178,9 @@ final class Keeper {
                             "damaged history hides which events have expired; truncate past it, or retry"));
         } else if (shard.registrar.isOverloaded()) {
             call.fail(ErrorCode.REFUSED, "the node is overloaded");
+        } else if ((conditional || loosensCount(request)) && shard.registrar.isOutOfTouch()) {
+            // At once, or the client's time would run out with this attempt still waiting, and so "unknown".
+            call.fail(ErrorCode.REFUSED, "the registry does not answer");
         } else if (replica.state().isClosed() || !(conditional || loosensCount(request))) {
             // What the old limits have taken must stay gone under the new.
             change(call, request.wanted().from(deletesAll ? end : firstKept()));
@@ -218,6 +221,9 @@ final class Keeper {
             changesOut--;
             if (record == null) {
                 call.fail(ErrorCode.REFUSED, "the registry did not answer");
+                return;
+            }
+            if (call.timeOutIfOverdue(shard.nowMillis(), replica.record())) {
                 return;
             }
             if (replica.record().epoch() == epoch) {

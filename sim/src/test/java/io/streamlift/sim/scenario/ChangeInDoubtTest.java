@@ -16,6 +16,7 @@ import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import io.streamlift.sim.world.Wire;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -179,6 +180,24 @@ class ChangeInDoubtTest {
                 .isInstanceOfSatisfying(
                         Response.Failure.class,
                         failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNKNOWN));
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "TRUNCATE")
+    void aChangeThatWouldHoldAppendsIsRefusedWhileTheRegistryIsSilent(Kind kind) {
+        cluster.nodes()
+                .forEach(node ->
+                        node.endpoint().to(cluster.registry().endpoint()).cut(Wire.Cut.HOLDS));
+        cluster.runFor(ofSeconds(10));
+        CompletableFuture<Response> answer = new CompletableFuture<>();
+        deleter.retain(stream, kind.expected(), kind.change(), answer::complete);
+
+        assertThat(cluster.await(answer))
+                .isInstanceOfSatisfying(
+                        Response.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.REFUSED));
+        cluster.healAndVerify();
+        assertThat(stream.record().retention()).isEqualTo(new Retention(0, Retention.UNLIMITED, 2, false));
     }
 
     private void askUntilTheRegistryHears(Kind kind) {
