@@ -90,3 +90,9 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Streams that served were listed as waiting](serving-stream-listed-as-waiting.md)
 - [An accepted drain left a wave, or itself, unable to end](drain-that-blocks-a-wave.md)
 - [A wave never ended while streams were being created](wave-never-ends-while-streams-are-created.md)
+- [One wrong clock deleted unexpired events, or had a retry stored twice](one-wrong-clock.md)
+- [A retry that began within two minutes outlasted the memory of ids](retry-outlasts-the-ids.md)
+- [A paused leader made a tail skip events that were kept](paused-leader-skips-a-tail.md)
+- [A limit that had been lifted, with an answer, landed afterwards](lifted-limit-lands-later.md)
+- [The winner of a position was told that it had lost](winner-is-told-conflict.md)
+- [A conditional deletion was not refused while the registry was down](deletion-not-refused-without-registry.md)

@@ -4,6 +4,7 @@ import io.streamlift.node.call.Call;
 import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.replica.SteadyClock;
 import io.streamlift.node.replica.TimeSearch;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.client.ErrorCode;
@@ -13,6 +14,7 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
+import java.util.function.LongSupplier;
 
 /**
  * A leader's part in retention: where the kept events begin, and changing what is kept.
@@ -32,6 +34,7 @@ final class Keeper {
     private TimeSearch.Found unexpired = NOTHING_FOUND;
     private Retention searchedUnder;
     private long searchedMillis = Long.MIN_VALUE;
+    private long clockSetbacks;
     private boolean searching;
     private int changesOut;
 
@@ -40,6 +43,7 @@ final class Keeper {
         this.replica = replica;
         this.leader = leader;
         searchedUnder = replica.record().retention();
+        clockSetbacks = shard.steadyClock.setbacks();
     }
 
     /** What one age limit was found to hide, the next may keep. Another leader would show it, so this one must too. */
@@ -51,16 +55,30 @@ final class Keeper {
         }
     }
 
+    /** What had expired by a time that has since been taken back may be young. */
+    private void followClock() {
+        if (clockSetbacks != shard.steadyClock.setbacks()) {
+            clockSetbacks = shard.steadyClock.setbacks();
+            unexpired = NOTHING_FOUND;
+            searchedMillis = Long.MIN_VALUE;
+        }
+    }
+
     /** The position of the first event that may be shown, or the committed end. */
     long firstKept() {
+        followClock();
         StreamLog log = replica.log();
         long end = log.committed().position();
         long first = Math.max(replica.record().retention().firstKept(end), Math.max(log.floor(), unexpired.position()));
         return Math.min(first, end);
     }
 
-    /** Whether {@link #firstKept} has left out all that had gone when the call arrived. If not, it will be seen to. */
-    boolean isUpToDateFor(Call call) {
+    /**
+     * Whether {@link #firstKept} has left out all that had gone when the call arrived. If not, it will be seen to.
+     *
+     * @param confirmedMillis when the latest call arrived whose round has been confirmed, which is this one or a later
+     */
+    boolean isUpToDateFor(Call call, LongSupplier confirmedMillis) {
         if (shard.proposals.holdsReads(replica.state())) {
             return false;
         }
@@ -69,15 +87,17 @@ final class Keeper {
             return true;
         }
         long now = shard.nowMillis();
-        long wallMillis = shard.host.wallMillis();
-        if (searchedMillis > now - call.ageMillis(now)
+        long wallMillis = shard.steadyClock.earliestMillis();
+        followClock();
+        if (searchedMillis >= now - call.ageMillis(now)
                 || !TimeSearch.mayFindMore(unexpired.timeMillis(), retention.maxAgeMillis(), wallMillis)) {
             return true;
         }
         if (!searching) {
             searching = true;
-            // In a later millisecond than the call's arrival, and outside the loop that asks.
-            shard.host.schedule(1, this::search);
+            long asOfMillis = confirmedMillis.getAsLong();
+            // Outside the loop that asks.
+            shard.host.schedule(1, () -> search(asOfMillis));
         }
         return false;
     }
@@ -92,7 +112,8 @@ final class Keeper {
         if (retention.maxAgeMillis() == Retention.UNLIMITED) {
             return true;
         }
-        long arrivedMillis = shard.host.wallMillis() - call.ageMillis(shard.nowMillis());
+        followClock();
+        long arrivedMillis = earliestAt(shard.nowMillis() - call.ageMillis(shard.nowMillis()));
         long kept = position;
         for (int offset = 0;
                 offset < events.sizeBytes()
@@ -108,20 +129,25 @@ final class Keeper {
         return kept == position;
     }
 
-    private void search() {
+    /** Goes by a time at which a round has shown the record to hold. Since then the limit may have been lifted. */
+    private void search(long asOfMillis) {
         Retention retention = replica.record().retention();
-        long began = shard.nowMillis();
-        long since = retention.maxAgeMillis() == Retention.UNLIMITED
-                ? 0
-                : shard.host.wallMillis() - retention.maxAgeMillis();
+        long since =
+                retention.maxAgeMillis() == Retention.UNLIMITED ? 0 : earliestAt(asOfMillis) - retention.maxAgeMillis();
+        long setbacks = shard.steadyClock.setbacks();
         TimeSearch.run(shard, replica, firstKept(), since, found -> {
             searching = false;
-            if (retention.equals(searchedUnder)) {
-                searchedMillis = began;
+            if (retention.equals(searchedUnder) && setbacks == shard.steadyClock.setbacks()) {
+                searchedMillis = asOfMillis;
                 unexpired = found.position() >= unexpired.position() ? found : unexpired;
             }
             leader.progressed();
         });
+    }
+
+    /** The time of day at an earlier moment. The clocks are read in this order so that a pause between them makes it early. */
+    private long earliestAt(long monotonicMillis) {
+        return shard.steadyClock.earliestMillis() - (SteadyClock.monotonicMillis(shard.host) - monotonicMillis);
     }
 
     /** Serves a request whose round has been confirmed. */
@@ -152,6 +178,9 @@ final class Keeper {
                             "damaged history hides which events have expired; truncate past it, or retry"));
         } else if (shard.registrar.isOverloaded()) {
             call.fail(ErrorCode.REFUSED, "the node is overloaded");
+        } else if ((conditional || loosensCount(request)) && shard.registrar.isOutOfTouch()) {
+            // At once, or the client's time would run out with this attempt still waiting, and so "unknown".
+            call.fail(ErrorCode.REFUSED, "the registry does not answer");
         } else if (replica.state().isClosed() || !(conditional || loosensCount(request))) {
             // What the old limits have taken must stay gone under the new.
             change(call, request.wanted().from(deletesAll ? end : firstKept()));
@@ -191,6 +220,9 @@ final class Keeper {
             changesOut--;
             if (record == null) {
                 call.fail(ErrorCode.REFUSED, "the registry did not answer");
+                return;
+            }
+            if (call.timeOutIfOverdue(shard.nowMillis(), replica.record())) {
                 return;
             }
             if (replica.record().epoch() == epoch) {

@@ -39,6 +39,7 @@ import io.streamlift.protocol.wire.WireReader;
 final class AdminRequestCodec {
     /** Set in the epoch of a recovery that names a boot. Those in a log from an earlier version do not. */
     private static final int HAS_BOOT = Integer.MIN_VALUE;
+
     private static final int FORCE = 1;
     private static final int ACCEPT_DATA_LOSS = 2;
 

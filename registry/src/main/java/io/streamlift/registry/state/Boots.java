@@ -33,11 +33,13 @@ final class Boots {
     private final Roster roster;
     private final JobBoard jobs;
     private final Claims claims;
+    private final Clocks clocks;
 
-    Boots(Tables tables, Roster roster, JobBoard jobs) {
+    Boots(Tables tables, Roster roster, JobBoard jobs, Clocks clocks) {
         this.tables = tables;
         this.roster = roster;
         this.jobs = jobs;
+        this.clocks = clocks;
         nodes = tables.nodes;
         claims = new Claims(tables);
     }
@@ -98,7 +100,7 @@ final class Boots {
                         + (replacesLostDisk ? "" : "start once with --replace-lost-disk, or ")
                         + "run `streamlift node retire " + old.name() + " --force` first");
         require(
-                dependents.lost + dependents.unproven == 0,
+                dependents.total() == dependents.doomed,
                 "this is not the data directory that node '" + old.name() + "' last ran on, and that one is needed: "
                         + dependents.describe()
                         + ". If its volume is not mounted, mount it and start again. If the disk"
@@ -172,7 +174,14 @@ final class Boots {
         }
         NodeList toCompare =
                 NodeList.of(peers.stream().mapToInt(Integer::intValue).toArray());
-        return new Booted(node.id(), node.boot, toCompare, node.shunned, nodes.view());
+        return new Booted(
+                node.id(),
+                node.boot,
+                toCompare,
+                node.shunned,
+                nodes.view(),
+                clocks.time(),
+                clocks.retriesSinceMillis(node.id()));
     }
 
     RegistryReply heartbeat(Heartbeat beat) {

@@ -69,7 +69,7 @@ final class ClusterCommands {
     }
 
     private static String consequences(Dependents dependents, boolean acceptDataLoss) {
-        long goingOn = acceptDataLoss ? dependents.unproven : 0;
+        long goingOn = dependents.unasked + (acceptDataLoss ? dependents.unproven : 0);
         long lost = dependents.total() - goingOn;
         return (lost == 0
                         ? ""

@@ -29,6 +29,12 @@ final class Dependents {
     /** Streams whose remaining majority includes a member that has crashed, and may have forgotten what this disk has. */
     long unproven;
 
+    /** Streams that were being copied to it from a lone owner that has crashed, and may have forgotten what this disk has. */
+    long unasked;
+
+    /** At most how many lost streams it still has a copy of, from before they left it. */
+    long leftOver;
+
     /** Whether that number cannot be told until the peers have reported again. */
     boolean pending;
 
@@ -42,10 +48,12 @@ final class Dependents {
         nodes = tables.nodes;
         nowMillis = tables.globals.nowMillis;
         tables.census.forEach(this::add);
+        leftOver = Math.min(
+                node.toDrop, tables.census.sum(shape -> !shape.lists(node.id()) && nodes.isLost(shape.quorum())));
     }
 
     long total() {
-        return doomed + lost + unproven;
+        return doomed + lost + unproven + unasked + leftOver;
     }
 
     /** The members of the {@link #unproven} streams that need the node's word. */
@@ -67,6 +75,14 @@ final class Dependents {
             counts.add(unproven + " streams may have events that are only on " + name + ", which has yet to vouch for "
                     + unvouched.stream().map(id -> nodes.get(id).name()).collect(Collectors.joining(", "))
                     + " after a crash");
+        }
+        if (unasked > 0) {
+            counts.add(unasked + " streams were being copied to " + name
+                    + " when their only node crashed, and may have events that are only there");
+        }
+        if (leftOver > 0) {
+            counts.add(name + " may have the last copy of " + leftOver
+                    + " lost streams that had left it, which `streamlift stream recover` can use");
         }
         return String.join("; ", counts);
     }
@@ -91,6 +107,8 @@ final class Dependents {
                 unproven += streams;
                 others.filter(id -> !independent.contains(id)).stream().forEach(unvouched::add);
             }
+        } else if (quorum.size() == 1 && needsItsWord(nodes.get(quorum.get(0)))) {
+            unasked += streams;
         }
     }
 

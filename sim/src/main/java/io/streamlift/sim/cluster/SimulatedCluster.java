@@ -63,7 +63,8 @@ public final class SimulatedCluster {
         this.durability = new Durability(this);
         onSentTo(durability::sent);
         onSentTo((_, message) -> otherCopies.sent(message));
-        onSentTo((_, message) -> excuses.sent(message));
+
+        onSentTo((_, message) -> excuses.clocks().sent(message));
         world.every(PATROL_PERIOD, this::patrol);
     }
 
@@ -230,6 +231,7 @@ public final class SimulatedCluster {
         heals++;
         network.heal();
         endPassingFaults();
+        registry.skewClock(Duration.ZERO);
         for (SimNode node : nodes()) {
             node.skewClock(Duration.ZERO);
             node.resume();
