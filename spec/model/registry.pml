@@ -17,6 +17,9 @@
 #ifndef SUSPEND            /* whether a leader may take C's vote; A then starts as the leader of term 1 */
 #define SUSPEND 0
 #endif
+#ifndef IMPOSE             /* whether A, as one of two voters, may write an entry with no election */
+#define IMPOSE 0
+#endif
 #ifndef SURVEYS            /* those after the first can only lower the floor */
 #define SURVEYS 1
 #endif
@@ -28,6 +31,7 @@
 #define FOLLOWS_PAST_LEADER 5
 #define UNCOMMITTED_SUSPENSION 6
 #define VOTES_BEFORE_COPYING 7
+#define IMPOSES_AMONG_THREE 8
 #ifndef BREAK
 #define BREAK 0
 #endif
@@ -119,6 +123,13 @@ inline write(n) {
          && committedLength > 0 && committed[committedLength - 1] == disk[n].term -> \
        write(n); disk[n].suspension = disk[n].length; printf("> %c suspends C\n", name(n)) }
 
+/* Survey.votersAfterMove. The entry gives B a new id; the model lets the old one vote on, which is worse. */
+#define impose(n) \
+  :: d_step { IMPOSE && disk[n].term < TERMS && disk[n].length < ENTRIES \
+         && (disk[n].settled || BREAK == IMPOSES_AMONG_THREE) -> \
+       disk[n].term++; disk[n].vote = 0; write(n); become(n, FOLLOWER); \
+       printf("> %c writes entry %d with no election\n", name(n), disk[n].length) }
+
 #define follow(n, l) \
   :: d_step { role[l] == LEADER && role[n] != WAITING && disk[l].term >= disk[n].term \
          && (n != B || allowsLeader(disk[l].term)) -> \
@@ -170,7 +181,7 @@ init {
 #endif
   do
   member(A, B, C) member(B, A, C) member(C, A, B) suspend(A) suspend(B) hear(A) hear(C)
-  copyFrom(A) copyFrom(C)
+  copyFrom(A) copyFrom(C) impose(A)
 
   /* A disk that was never backed up comes back empty. */
   :: d_step { surveys == 0 && !backedUp -> copy(backup, disk[B]); backedUp = true; printf("> B's disk is copied\n") }

@@ -21,6 +21,10 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -34,6 +38,7 @@ import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageImpl;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
@@ -112,6 +117,34 @@ public final class RaftDivision implements AutoCloseable {
         return new Copier(division, machine, carrier, donor);
     }
 
+    /**
+     * Appends new voters to the log in a new term, with no election, and returns once that is on disk. As for a {@link Copier},
+     * the member must be standing by, and be started again afterwards.
+     */
+    public void imposeVoters(List<Peer> voters, long term) throws IOException {
+        LogEnd end = Logs.end(division);
+        AppendEntriesRequestProto.Builder request = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(Transport.header(division, RaftPeerId.valueOf("nobody"), division.getId()))
+                .setLeaderTerm(term)
+                .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+                .setInitializing(true)
+                .addEntries(LogEntryProto.newBuilder()
+                        .setTerm(term)
+                        .setIndex(end.length())
+                        .setConfigurationEntry(RaftConfigurationProto.newBuilder()
+                                .addAllPeers(toRatis(voters).stream()
+                                        .map(RaftPeer::getRaftPeerProto)
+                                        .toList())));
+        if (end.length() > 0) {
+            request.setPreviousLog(
+                    TermIndex.valueOf(end.term(), end.length() - 1).toProto());
+        }
+        AppendEntriesReplyProto reply = Transport.await(server.appendEntriesAsync(request.build()));
+        if (reply.getResult() != AppendEntriesReplyProto.AppendResult.SUCCESS) {
+            throw new IOException("Ratis refused the new voters: " + reply.getResult());
+        }
+    }
+
     public Floor floor() {
         return transport.floor();
     }
@@ -159,11 +192,12 @@ public final class RaftDivision implements AutoCloseable {
     }
 
     /** The log of this member, as that peer's. */
-    public Standing standing(Peer peer, Standing.Phase phase) {
+    public Standing standing(Peer peer, long process, Standing.Phase phase) {
         RaftConfiguration configuration = division.getRaftConf();
         RaftConfiguration settled = ((RaftStorageImpl) division.getRaftStorage()).readRaftConfiguration();
         return new Standing(
                 peer,
+                process,
                 phase,
                 group(),
                 division.getInfo().getCurrentTerm(),

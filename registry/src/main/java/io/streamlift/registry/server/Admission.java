@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
  * a leader counts it as no voter, or it is blank     have the leader end any old membership; catch up, join under a new id
  * otherwise                                          wait for every voter, which gives it a floor; see Survey
  * below its floor, and there is no leader            copy the best log first; see Copier
+ * the other of two voters has moved                  give it a new id at its new address; see Survey
  * it leads, and a voter has long been silent         suspend that voter, so that no restart has to wait for it
  * a majority runs, and commits nothing               start Ratis again with longer timeouts; see Patience
  * left out, or closed by Ratis                       begin again
@@ -39,6 +40,8 @@ import org.slf4j.LoggerFactory;
 final class Admission implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
     private static final String CATCHING_UP = "it is catching up";
+    private static final String DISPLACED =
+            "its address leads to another process of the same name. Stop one of the two";
     private static final long RETRY_MILLIS = 100;
     private static final long WATCH_MILLIS = 500;
     private static final long COMPLAINT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -85,15 +88,24 @@ final class Admission implements Runnable {
     public void run() {
         try {
             if (directory.membership() != null && settings.vouched()) {
-                LOG.warn("voting on the operator's word that {} is not an old copy", directory.path());
-                member.resume(Floor.NONE);
-                voting();
+                resumeOnTrust();
             }
             do {
                 step();
             } while (!stopped.await(obstacle.isEmpty() ? WATCH_MILLIS : RETRY_MILLIS, TimeUnit.MILLISECONDS));
         } catch (IOException | RuntimeException | InterruptedException e) {
             onFailure.accept("member '" + settings.name() + "' cannot take part in the registry", e);
+        }
+    }
+
+    /** The operator's word is about the directory. It gives no vote at another address than the id's own. */
+    private void resumeOnTrust() throws IOException {
+        standBy();
+        Standing own = requireNonNull(member.standing());
+        if (own.allVoters().anyMatch(own.peer()::equals) && !Standings.isDisplaced(own, neighbours.probe(own))) {
+            LOG.warn("voting on the operator's word that {} is not an old copy", directory.path());
+            member.resume(Floor.NONE);
+            voting();
         }
     }
 
@@ -142,11 +154,14 @@ final class Admission implements Runnable {
                 .filter(other -> other.voters().contains(own.peer()))
                 .findAny();
         Optional<Standing> leader = Standings.leaderAmong(answers);
-        if (foundedWithUs.isPresent()) {
+        if (Standings.isDisplaced(own, answers)) {
+            waitFor(DISPLACED);
+        } else if (foundedWithUs.isPresent()) {
             found(foundedWithUs.get().group(), foundedWithUs.get().voters());
         } else if (leader.isPresent()) {
             member.enter(leader.get().group());
         } else if (answers.size() == settings.members().size()
+                && answers.stream().map(other -> other.peer().name()).distinct().count() == answers.size()
                 && answers.stream().allMatch(other -> other.phase() == Standing.Phase.FOUNDING)) {
             List<Peer> founders = answers.stream().map(Standing::peer).toList();
             String ids = founders.stream().map(Peer::id).sorted().collect(Collectors.joining(","));
@@ -156,6 +171,7 @@ final class Admission implements Runnable {
             if (survey.floor().isPresent() && survey.seatFor(own).isPresent()) {
                 member.enter(survey.best().group());
             } else {
+                neighbours.introduce(own, answers);
                 waitFor(survey.obstacle());
             }
         } else {
@@ -171,6 +187,10 @@ final class Admission implements Runnable {
         Collection<Standing> everyone = neighbours.probe(own);
         List<Standing> answers = Standings.ofSameRegistry(own, everyone);
         Optional<Standing> leader = Standings.leaderAmong(answers);
+        if (Standings.isDisplaced(own, answers)) {
+            waitFor(DISPLACED);
+            return;
+        }
         if (leader.isPresent() && !leader.get().voters().contains(own.peer())) {
             // The old id is given up only once it counts no more.
             if (join(leader.get(), run, false)) {
@@ -187,7 +207,13 @@ final class Admission implements Runnable {
         Survey survey = new Survey(answers);
         Optional<Floor> floor = survey.floor();
         Optional<Peer> seat = survey.seatFor(own);
-        if (floor.isEmpty() || seat.isEmpty()) {
+        Optional<List<Peer>> moved = leader.isPresent() ? Optional.empty() : survey.votersAfterMove(own);
+        if (moved.isPresent()) {
+            LOG.warn("a voter has moved while there is no leader, so the voters become {}", moved.get());
+            run.raft().imposeVoters(moved.get(), survey.term() + 1);
+            standBy();
+        } else if (floor.isEmpty() || seat.isEmpty()) {
+            neighbours.introduce(own, answers);
             waitFor(survey.obstacle());
         } else if ((leader.isPresent() && survey.isVoter(own))
                 || copy(run, survey.best().peer(), floor.get().log())) {
@@ -225,8 +251,10 @@ final class Admission implements Runnable {
         // The log that set the floor may have lost its unflushed end since, or its disk.
         survey.floor().map(run.raft().floor()::lowest).ifPresent(run.raft()::setFloor);
         Optional<Standing> leader = Standings.leaderAmong(answers);
-        if (leader.isEmpty()) {
-            if (mustCopy(own, run, survey)) {
+        if (Standings.isDisplaced(own, answers)) {
+            standBy();
+        } else if (leader.isEmpty()) {
+            if (mustCopy(own, run, survey) || survey.votersAfterMove(own).isPresent()) {
                 standBy();
             } else if (!obstacle.isEmpty()) {
                 waitFor(survey.obstacle());

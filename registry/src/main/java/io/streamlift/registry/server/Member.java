@@ -38,6 +38,7 @@ final class Member implements AutoCloseable {
     /** Never stored before it is used, so it has certainly never voted. */
     private final Peer founder;
 
+    private final long process = UUID.randomUUID().getLeastSignificantBits();
     private volatile @Nullable Run run;
     private int slowness = 1;
 
@@ -96,7 +97,7 @@ final class Member implements AutoCloseable {
         Standing.Phase phase = !current.admitted()
                 ? Standing.Phase.WAITING
                 : current.raft().isLeader() ? Standing.Phase.LEADING : Standing.Phase.RUNNING;
-        return current.raft().standing(new Peer(membership.id(), settings.advertised()), phase);
+        return current.raft().standing(new Peer(membership.id(), settings.advertised()), process, phase);
     }
 
     /** Starts a blank directory as one of the first members. */

@@ -8,13 +8,13 @@ import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.Connection;
 import io.streamlift.registry.wire.Standing;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -29,32 +29,52 @@ final class Neighbours {
     private final @Nullable SslContext tls;
     private final Set<String> addresses;
 
+    /** Only the latest is kept, since a member that waits introduces itself again and again. */
+    private volatile @Nullable String introduced;
+
     Neighbours(EventLoopGroup loops, @Nullable SslContext tls, List<String> seeds) {
         this.tls = tls;
         this.loops = loops;
         addresses = new LinkedHashSet<>(seeds);
     }
 
-    /** The standing of every member that answers in time, this one's among them. */
+    /** Any thread. Has later probes ask at that address too. */
+    void alsoProbe(String address) {
+        introduced = address;
+    }
+
+    /** Asks the others to probe this member, whose address their logs may not have. */
+    void introduce(Standing own, Collection<Standing> answers) {
+        answers.stream()
+                .filter(other -> other.hasData() && !other.isSameProcessAs(own))
+                .map(other -> call(other.peer().address(), new Call.Introduce(own.peer()), PROBE_MILLIS))
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
+    /** The standing of every process that answers in time, this one's among them. Two may have one name, or even one id. */
     Collection<Standing> probe(Standing own) {
         return probe(own, PROBE_MILLIS);
     }
 
     Collection<Standing> probe(Standing own, long timeoutMillis) {
         Stream.concat(own.allVoters(), own.settledVoters().stream()).forEach(peer -> addresses.add(peer.address()));
-        List<CompletableFuture<Optional<Answer>>> calls = addresses.stream()
+        List<CompletableFuture<Optional<Answer>>> calls = Stream.concat(
+                        addresses.stream(), Stream.ofNullable(introduced))
+                .distinct()
                 .map(address -> call(address, new Call.Probe(), timeoutMillis))
                 .toList();
-        Map<String, Standing> byName = new TreeMap<>();
+        List<Standing> answers = new ArrayList<>(List.of(own));
         for (CompletableFuture<Optional<Answer>> call : calls) {
-            if (call.join().orElse(null) instanceof Standing other) {
-                byName.put(other.peer().name(), other);
+            if (call.join().orElse(null) instanceof Standing other
+                    && answers.stream().noneMatch(other::isSameProcessAs)) {
+                answers.add(other);
                 Stream.concat(other.allVoters(), other.settledVoters().stream())
                         .forEach(peer -> addresses.add(peer.address()));
             }
         }
-        byName.put(own.peer().name(), own);
-        return byName.values();
+        answers.sort(Comparator.comparing(answer -> answer.peer().id()));
+        return answers;
     }
 
     RegistryReply join(String leader, Call.Join request) {

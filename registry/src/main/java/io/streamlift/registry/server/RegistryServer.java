@@ -43,14 +43,14 @@ public final class RegistryServer implements AutoCloseable {
         this.onFailure = onFailure;
         SslContext calling = RegistryTls.calling(settings.tls());
         member = new Member(settings, directory, new Wires(raftLoop.next(), calling), this::fail);
+        Neighbours neighbours = new Neighbours(loops, calling, settings.members());
         try {
-            port = new Port(settings.listen(), settings.tls(), loops, new Service(member)::answer);
+            port = new Port(settings.listen(), settings.tls(), loops, new Service(member, neighbours)::answer);
         } catch (IOException e) {
             stopNetwork();
             throw e;
         }
-        admission = new Admission(
-                settings, directory, member, new Neighbours(loops, calling, settings.members()), this::fail);
+        admission = new Admission(settings, directory, member, neighbours, this::fail);
         admissionThread =
                 Thread.ofPlatform().name("registry-admission").daemon().start(admission);
     }

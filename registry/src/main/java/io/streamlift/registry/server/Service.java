@@ -21,8 +21,10 @@ final class Service {
     private static final Answer NOT_HERE = new Answer.Directions(false, List.of());
 
     private final Member member;
+    private final Neighbours neighbours;
 
-    Service(Member member) {
+    Service(Member member, Neighbours neighbours) {
+        this.neighbours = neighbours;
         this.member = member;
     }
 
@@ -33,6 +35,10 @@ final class Service {
             case Call.Raft message -> deliver(message);
             case Call.Probe _ ->
                 CompletableFuture.completedFuture(Objects.requireNonNullElse(member.standing(), NOT_HERE));
+            case Call.Introduce(Peer peer) -> {
+                neighbours.alsoProbe(peer.address());
+                yield CompletableFuture.completedFuture(NOT_HERE);
+            }
             case Call.Locate(UUID cluster)
             when run != null && serves(run, cluster) ->
                 CompletableFuture.completedFuture(

@@ -26,4 +26,12 @@ final class Standings {
                 .filter(other -> other.phase() == Standing.Phase.LEADING)
                 .max(Comparator.comparingLong(Standing::term));
     }
+
+    /** Whether this member's own address leads to another process of its name, as when a host name has moved to a new machine. */
+    static boolean isDisplaced(Standing own, Collection<Standing> answers) {
+        return answers.stream()
+                .anyMatch(other -> !other.isSameProcessAs(own)
+                        && other.peer().name().equals(own.peer().name())
+                        && other.peer().address().equals(own.peer().address()));
+    }
 }

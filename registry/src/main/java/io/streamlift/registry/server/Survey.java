@@ -35,17 +35,36 @@ final class Survey {
 
     /** The names that have yet to answer. A removal that may still be undone excuses nobody. */
     List<String> missing() {
-        return Stream.concat(best.allVoters(), best.settledVoters().stream())
+        List<Peer> voters =
+                Stream.concat(best.allVoters(), best.settledVoters().stream()).toList();
+        List<String> heard = voters.stream()
+                .filter(voter -> answers.stream().anyMatch(answer -> speaksFor(answer, voter)))
                 .map(Peer::name)
-                .filter(name -> answers.stream()
-                        .noneMatch(answer -> answer.peer().name().equals(name)))
+                .toList();
+        return voters.stream()
+                .map(Peer::name)
+                .filter(name -> !heard.contains(name))
                 .distinct()
                 .toList();
     }
 
+    /** A replacement shows that a voter's disk is gone. A predecessor that has come back elsewhere shows nothing of the kind. */
+    private static boolean speaksFor(Standing answer, Peer voter) {
+        return answer.peer().name().equals(voter.name())
+                && (answer.peer().id().equals(voter.id())
+                        || answer.peer().address().equals(voter.address())
+                        || answer.log().length() == 0);
+    }
+
     /** Empty while a member is missing, or if a majority may have committed entries that no disk holds any more. */
     Optional<Floor> floor() {
-        if (!missing().isEmpty() || !holdsForEach(voters -> 2 * holders(voters).count() >= voters.size())) {
+        if (!missing().isEmpty()
+                || !holdsForEach(voters -> 2
+                                * holders(voters)
+                                        .map(holder -> holder.peer().id())
+                                        .distinct()
+                                        .count()
+                        >= voters.size())) {
             return Optional.empty();
         }
         List<Standing> holders = holders(Stream.concat(best.allVoters(), best.settledVoters().stream())
@@ -67,32 +86,87 @@ final class Survey {
                     + ". Start them, even on empty directories. If they have been replaced, restart it with the present"
                     + " members in --registry. Only if neither can be done, vouch for this directory";
         }
-        return floor().isEmpty() ? "no majority of the members has its data" : "it waits for a leader to be elected";
+        if (floor().isEmpty()) {
+            return "no majority of the members has its data";
+        }
+        return canElect()
+                ? "it waits for a leader to be elected"
+                : "it waits for a majority of the voters to run at "
+                        + best.allVoters().map(Peer::address).distinct().toList();
     }
 
+    /** An id votes at one address only. A copy of its directory may run elsewhere, and nothing shows which is the original. */
     boolean isVoter(Standing answer) {
-        return answer.hasData() && names(best, answer.peer());
+        return answer.hasData() && best.allVoters().anyMatch(answer.peer()::equals);
     }
 
     /**
      * The id under which this member may vote while there is no leader, once it has caught up. That is its own, if it is a
-     * voter. Otherwise it is that of its namesake, whose data is gone, but only if no leader can be elected without it, as
-     * with two voters.
+     * voter. Otherwise it is that of its namesake at the same address, whose data is gone, but only if no leader can be
+     * elected without it, as with two voters.
      */
     Optional<Peer> seatFor(Standing own) {
         if (isVoter(own)) {
             return Optional.of(own.peer());
         }
-        if (holdsForEach(voters -> 2 * holders(voters).count() > voters.size())) {
+        if (canElect()) {
             return Optional.empty();
         }
         return best.allVoters()
-                .filter(voter -> voter.name().equals(own.peer().name()))
+                .filter(voter -> voter.name().equals(own.peer().name())
+                        && voter.address().equals(own.peer().address()))
                 .findAny();
     }
 
-    private static boolean names(Standing answer, Peer peer) {
-        return answer.allVoters().anyMatch(voter -> voter.id().equals(peer.id()));
+    /**
+     * The voters that this member should write to its own log, because a voter has moved and no leader can be elected to record
+     * that. Only a member that is in every majority may: one of two voters, or the only one. Nothing can have been committed
+     * without it, and no term won. The other voter gets a new id, so that the old one is dead wherever it may run.
+     */
+    Optional<List<Peer>> votersAfterMove(Standing own) {
+        if (floor().filter(floor -> own.log().reaches(floor.log())).isEmpty() || !isInEveryMajority(own)) {
+            return Optional.empty();
+        }
+        if (own.voters().size() == 1) {
+            boolean cloned = holders(own.voters()).count() > 1;
+            return isVoter(own) || cloned ? Optional.empty() : Optional.of(List.of(own.peer()));
+        }
+        Peer other = own.voters().stream()
+                .filter(voter -> !voter.id().equals(own.peer().id()))
+                .findAny()
+                .orElseThrow();
+        List<String> addresses = answers.stream()
+                .filter(answer -> speaksFor(answer, other))
+                .map(answer -> answer.peer().address())
+                .toList();
+        return !isVoter(own) || addresses.isEmpty() || addresses.contains(other.address())
+                ? Optional.empty()
+                : Optional.of(List.of(own.peer(), Peer.fresh(other.name(), addresses.getFirst())));
+    }
+
+    /** The latest term that any of the answers has seen. */
+    long term() {
+        return answers.stream().mapToLong(Standing::term).max().orElseThrow();
+    }
+
+    private static boolean isInEveryMajority(Standing own) {
+        Predicate<List<Peer>> needsIt = voters -> voters.size() <= 2
+                && voters.stream()
+                        .anyMatch(voter -> voter.id().equals(own.peer().id()));
+        return own.formerVoters().isEmpty()
+                && needsIt.test(own.voters())
+                && (own.settledVoters().isEmpty() || needsIt.test(own.settledVoters()));
+    }
+
+    /** Whether a majority answers with its data, each at its own address. */
+    private boolean canElect() {
+        return holdsForEach(voters -> 2
+                        * holders(voters)
+                                .map(Standing::peer)
+                                .filter(voters::contains)
+                                .distinct()
+                                .count()
+                > voters.size());
     }
 
     private boolean holdsForEach(Predicate<List<Peer>> test) {

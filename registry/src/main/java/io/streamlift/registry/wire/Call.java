@@ -18,6 +18,9 @@ public sealed interface Call {
     /** From another member. Answered {@code Standing}. */
     record Probe() implements Call {}
 
+    /** From a member that is not where the voters expect it, so that they probe it too. Answered {@code Directions}. */
+    record Introduce(Peer peer) implements Call {}
+
     /**
      * From a member to the leader: ends any other membership of the same name and, if the caller is {@code listening}
      * for Raft, makes it a voter. Answered by a {@code Reply} of {@code Done} once that is committed.
@@ -70,6 +73,7 @@ public sealed interface Call {
             case 3 -> new Probe();
             case 4 -> new Join(in.uuid(), Peer.read(in), in.bool());
             case 5 -> new Raft(in.string(), in.oneOf(Raft.Kind.values()), in.bytes());
+            case 6 -> new Introduce(Peer.read(in));
             default -> throw new MalformedException("unknown call " + code);
         };
     }
@@ -91,6 +95,10 @@ public sealed interface Call {
                 out.uuid(group);
                 peer.write(out);
                 out.bool(listening);
+            }
+            case Introduce(Peer peer) -> {
+                out.u8(6);
+                peer.write(out);
             }
             case Raft raft -> {
                 out.u8(5);

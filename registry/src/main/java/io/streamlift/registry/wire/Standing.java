@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 /**
  * What one member tells another that is deciding how it may start.
  *
+ * @param process made up at each start, to tell apart two processes that claim one id and address; 0 without data
  * @param group the Raft group, which names the registry; meaningless while it is {@code FOUNDING} or {@code BLANK}
  * @param term the latest term that it has seen
  * @param voters the members by the latest configuration in its log
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
  */
 public record Standing(
         Peer peer,
+        long process,
         Phase phase,
         UUID group,
         long term,
@@ -39,7 +41,7 @@ public record Standing(
     }
 
     public static Standing withoutData(Peer peer, Phase phase) {
-        return new Standing(peer, phase, new UUID(0, 0), 0, LogEnd.EMPTY, List.of(), List.of(), List.of());
+        return new Standing(peer, 0, phase, new UUID(0, 0), 0, LogEnd.EMPTY, List.of(), List.of(), List.of());
     }
 
     public boolean hasData() {
@@ -50,6 +52,10 @@ public record Standing(
         return phase == Phase.RUNNING || phase == Phase.LEADING;
     }
 
+    public boolean isSameProcessAs(Standing other) {
+        return peer.equals(other.peer) && process == other.process;
+    }
+
     public Stream<Peer> allVoters() {
         return Stream.concat(voters.stream(), formerVoters.stream()).distinct();
     }
@@ -57,6 +63,7 @@ public record Standing(
     static Standing readFields(WireReader in) {
         return new Standing(
                 Peer.read(in),
+                in.fixed64(),
                 in.oneOf(Phase.values()),
                 in.uuid(),
                 in.varlong(),
@@ -68,6 +75,7 @@ public record Standing(
 
     void writeFields(WireWriter out) {
         peer.write(out);
+        out.fixed64(process);
         out.u8(phase.ordinal());
         out.uuid(group);
         out.varint(term);

@@ -110,9 +110,9 @@ class ReplicatedRegistryTest {
         Peer peer = PEERS.get(2);
 
         cutOff.add(peer.address());
-        long term = follower.standing(peer, Standing.Phase.RUNNING).term();
+        long term = follower.standing(peer, 1, Standing.Phase.RUNNING).term();
         await(() -> lostVoteRequests.get() >= 8);
-        assertThat(follower.standing(peer, Standing.Phase.RUNNING).term()).isEqualTo(term);
+        assertThat(follower.standing(peer, 1, Standing.Phase.RUNNING).term()).isEqualTo(term);
     }
 
     @Test

@@ -88,6 +88,7 @@ class CatchingUpTest {
     private void assertNoVoteWhileTheLogIsWithheld(Members members, Standing was) throws IOException {
         Standing candidate = new Standing(
                 was.peer(),
+                was.process(),
                 Standing.Phase.RUNNING,
                 was.group(),
                 was.term(),

@@ -92,6 +92,11 @@ final class Members implements AutoCloseable {
         });
     }
 
+    /** Gives the name another address. Only that member is told of it. */
+    void move(String name) {
+        addresses.remove(name);
+    }
+
     RegistrySettings settings(String name, boolean create) {
         return tuning.apply(RegistrySettings.of(name, root.resolve(name), address(name), founders, create));
     }

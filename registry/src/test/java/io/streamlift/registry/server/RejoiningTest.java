@@ -2,6 +2,9 @@ package io.streamlift.registry.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.registry.link.RegistryLink;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,6 +12,8 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Members that come back, in the ways that once left them out or stopped the registry. */
 @Timeout(180)
@@ -140,6 +145,80 @@ class RejoiningTest {
             members.start("a");
             members.assertExist("precious", 5);
             members.awaitAllVoting();
+        }
+    }
+
+    private static String listedAddress(Members members, String name) {
+        return members.status().members().stream()
+                .filter(member -> member.name().equals(name))
+                .findAny()
+                .orElseThrow()
+                .address();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oneOfTwoVotersThatMovesGetsANewIdAndItsOldMachineNoVote(boolean wiped) throws IOException {
+        try (Members members = quickToSuspend()) {
+            members.stop("c");
+            awaitSuspension(members, "c");
+            members.create("s", 5);
+            members.stop("a");
+            members.backUp("a");
+            RegistrySettings oldMachine = RegistrySettings.of(
+                    "a", root.resolve("a.old"), members.address("a"), List.of(members.address("b")), false);
+            if (wiped) {
+                members.wipe("a");
+            }
+            members.move("a");
+
+            members.start("a", "c");
+            members.awaitAllVoting();
+            assertThat(listedAddress(members, "a")).isEqualTo(members.address("a"));
+            try (RegistryServer old = RegistryServer.start(oldMachine, members.failures::add)) {
+                members.await(
+                        "the old machine to be kept out", () -> old.obstacle().contains("named 'a' is running"));
+                members.assertExist("s", 5);
+            }
+            assertThat(members.failures).isEmpty();
+        }
+    }
+
+    @Test
+    void theOnlyMemberMovesWithItsDirectory() throws IOException {
+        try (Members members = new Members(root, "a")) {
+            members.create("s", 5);
+            members.stop("a");
+            members.move("a");
+            members.start("a");
+            members.awaitAllVoting();
+            try (RegistryLink link = new RegistryLink(List.of(members.address("a")))) {
+                members.await(
+                        "the new address to be listed",
+                        () -> link.ask(new AdminRequest.Status()).join() instanceof RegistryReply.Cluster(var status)
+                                && status.streams() == 5
+                                && status.members().getFirst().address().equals(members.address("a")));
+            }
+        }
+    }
+
+    @Test
+    void aCopyOfADirectoryDoesNotVoteWhileItsAddressLeadsToTheOriginal() throws IOException {
+        try (Members members = new Members(root, "a", "b", "c")) {
+            members.stop("a");
+            members.backUp("a");
+            members.start("a");
+            members.awaitAllVoting();
+            RegistrySettings twin = RegistrySettings.of(
+                    "a",
+                    root.resolve("a.old"),
+                    members.address("twin"),
+                    members.address("a"),
+                    List.of(members.address("b")),
+                    false);
+            try (RegistryServer copy = RegistryServer.start(twin, members.failures::add)) {
+                members.await("the copy to stand aside", () -> copy.obstacle().contains("another process"));
+            }
         }
     }
 }

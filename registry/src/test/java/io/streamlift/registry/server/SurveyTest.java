@@ -21,7 +21,7 @@ class SurveyTest {
 
     private static Standing member(
             String name, long term, LogEnd log, List<Peer> voters, List<Peer> former, List<Peer> settled) {
-        return new Standing(peer(name), Phase.WAITING, new UUID(1, 1), term, log, voters, former, settled);
+        return new Standing(peer(name), 1, Phase.WAITING, new UUID(1, 1), term, log, voters, former, settled);
     }
 
     private static Standing member(String name, long term, LogEnd log) {
@@ -84,5 +84,53 @@ class SurveyTest {
         Standing wiped = blank("c");
         Survey survey = new Survey(List.of(member("a", 1, new LogEnd(1, 9)), member("b", 1, new LogEnd(1, 5)), wiped));
         assertThat(survey.seatFor(wiped)).isEmpty();
+    }
+
+    private static Standing as(Peer peer, Standing was) {
+        return new Standing(
+                peer,
+                2,
+                was.phase(),
+                was.group(),
+                was.term(),
+                was.log(),
+                was.voters(),
+                was.formerVoters(),
+                was.settledVoters());
+    }
+
+    @Test
+    void neitherAReplacementNorACopyOfTheDirectoryVotesUnderTheIdAtAnotherAddress() {
+        Standing a = member("a", 1, new LogEnd(1, 9), TWO, List.of(), TWO);
+        Standing replacement = Standing.withoutData(Peer.fresh("b", "elsewhere:1"), Phase.BLANK);
+        Standing copy = as(new Peer("b@1", "elsewhere:1"), a);
+        for (Standing b : List.of(replacement, copy)) {
+            Survey survey = new Survey(List.of(a, b));
+            assertThat(survey.seatFor(b)).isEmpty();
+            assertThat(survey.votersAfterMove(b)).isEmpty();
+            Peer successor = survey.votersAfterMove(a).orElseThrow().getLast();
+            assertThat(successor.address()).isEqualTo("elsewhere:1");
+            assertThat(successor.id()).startsWith("b@").isNotEqualTo("b@1");
+            assertThat(new Survey(List.of(a, b, as(peer("b"), a))).votersAfterMove(a))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void aMemberThatTheOthersCouldOutvoteChangesNoVotersByItself() {
+        LogEnd log = new LogEnd(1, 9);
+        Standing replacement = Standing.withoutData(Peer.fresh("b", "elsewhere:1"), Phase.BLANK);
+        for (Standing a : List.of(member("a", 1, log), member("a", 1, log, TWO, List.of(), THREE))) {
+            assertThat(new Survey(List.of(a, replacement, member("c", 1, log))).votersAfterMove(a))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void aPredecessorThatHasComeBackDoesNotAnswerForItsSuccessor() {
+        Standing a = member("a", 1, new LogEnd(1, 9));
+        Standing predecessor = as(new Peer("b@0", "elsewhere:1"), member("b", 1, new LogEnd(1, 5)));
+        assertThat(new Survey(List.of(a, predecessor, member("c", 1, new LogEnd(1, 9)))).missing())
+                .containsExactly("b");
     }
 }
