@@ -36,6 +36,11 @@ public final class MembersFile {
         latest = Files.exists(path) ? read(path) : Contents.NONE;
     }
 
+    /** Where the node keeps its {@link MarkFile}. */
+    Path markPath() {
+        return path.resolveSibling(path.getFileName() + ".mark");
+    }
+
     Contents contents() {
         return latest;
     }

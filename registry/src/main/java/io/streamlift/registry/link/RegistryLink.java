@@ -2,9 +2,11 @@ package io.streamlift.registry.link;
 
 import io.netty.channel.EventLoop;
 import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.tls.Tls;
+import io.streamlift.registry.state.Registry;
 import io.streamlift.registry.wire.Addresses;
 import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
@@ -26,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 public final class RegistryLink implements AutoCloseable {
     private static final long DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long TIMER_MILLIS = 50;
+
+    /** A disk that is slower than this must not stop its streams from being moved away. */
+    private static final long SAVE_MILLIS = 250;
+
     private static final int MAX_OPEN = 4096;
 
     private static final class Question {
@@ -43,6 +49,7 @@ public final class RegistryLink implements AutoCloseable {
     private final boolean ownsThreads;
     private final EventLoop loop;
     private final Members members;
+    private final @Nullable MarkFile marks;
 
     /** Oldest first. */
     private final Set<Question> open = new LinkedHashSet<>();
@@ -75,6 +82,7 @@ public final class RegistryLink implements AutoCloseable {
         ownsThreads = shared == null;
         threads = shared == null ? new LinkThreads(1) : shared;
         loop = threads.next();
+        marks = file == null ? null : new MarkFile(file.markPath());
         members = new Members(loop, RegistryTls.calling(tls), List.copyOf(addresses), file, this::dispatch);
     }
 
@@ -105,6 +113,11 @@ public final class RegistryLink implements AutoCloseable {
             if (ownsThreads) {
                 threads.close();
             }
+            if (marks != null) {
+                marks.save()
+                        .completeOnTimeout(null, SAVE_MILLIS, TimeUnit.MILLISECONDS)
+                        .join();
+            }
         }
     }
 
@@ -133,14 +146,15 @@ public final class RegistryLink implements AutoCloseable {
             unsent.add(question);
             return;
         }
-        connection.call(new Call.Ask(members.cluster(), question.request), answer -> {
-            if (answer instanceof Answer.Reply(RegistryReply reply, int membersHash)) {
+        RegistryMark seen = marks == null ? RegistryMark.NONE : marks.latest();
+        connection.call(new Call.Ask(members.cluster(), seen, question.request), answer -> {
+            if (answer instanceof Answer.Reply(RegistryReply reply, int membersHash, RegistryMark mark)) {
                 members.compare(connection, membersHash);
                 if (reply instanceof RegistryReply.Booted booted) {
                     members.belongTo(booted.view().cluster());
                 }
                 open.remove(question);
-                question.reply.complete(reply);
+                deliver(question, reply, mark);
             } else {
                 members.doesNotLead(connection);
                 if (open.contains(question)) {
@@ -148,6 +162,34 @@ public final class RegistryLink implements AutoCloseable {
                 }
             }
         });
+    }
+
+    /**
+     * A node acts on a boot or a changed record only once its disk can show that the registry had them. Other marks are saved in
+     * the background, with each heartbeat and each command of an operator.
+     */
+    private void deliver(Question question, RegistryReply reply, RegistryMark mark) {
+        if (marks != null && mark.cluster().equals(members.cluster())) {
+            marks.advanceTo(mark);
+            RegistryRequest request = question.request;
+            if (request instanceof NodeRequest.Boot
+                    || (request instanceof NodeRequest.Change change
+                            && !change.changes().isEmpty())
+                    || (request instanceof NodeRequest.Lookup lookup && lookup.fresh())) {
+                var _ = marks.save()
+                        .completeOnTimeout(null, SAVE_MILLIS, TimeUnit.MILLISECONDS)
+                        .thenRunAsync(() -> question.reply.complete(reply), loop)
+                        .exceptionally(_ -> {
+                            unavailable(question, "the link to the registry is closed");
+                            return null;
+                        });
+                return;
+            }
+            if (!Registry.isQuery(request)) {
+                var _ = marks.save();
+            }
+        }
+        question.reply.complete(reply);
     }
 
     /** Followers take the scans off the leader, and answer lookups that may be stale while there is no leader. */

@@ -1,11 +1,14 @@
 package io.streamlift.registry.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.registry.kv.RocksStore;
 import io.streamlift.registry.state.Command;
 import io.streamlift.registry.state.Registry;
+import io.streamlift.registry.table.History;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,6 +37,7 @@ final class LiveState {
     private final ReadWriteLock commands = new ReentrantReadWriteLock();
     private @Nullable Open open;
     private volatile @Nullable UUID cluster;
+    private volatile @Nullable History history;
 
     void open(Path directory) {
         lifetime.writeLock().lock();
@@ -42,6 +46,7 @@ final class LiveState {
             try {
                 open = new Open(store, new Registry(store));
                 cluster = open.registry().cluster();
+                history = open.registry().history();
             } catch (RuntimeException e) {
                 store.close();
                 throw e;
@@ -67,6 +72,11 @@ final class LiveState {
     @Nullable
     UUID cluster() {
         return cluster;
+    }
+
+    /** Never waits. The state must have been opened once. */
+    History history() {
+        return requireNonNull(history);
     }
 
     /** Skips a command that the snapshot already held, or that one being installed will. Nobody waits for those. */

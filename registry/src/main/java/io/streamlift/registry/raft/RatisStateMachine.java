@@ -3,6 +3,7 @@ package io.streamlift.registry.raft;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.registry.state.Command;
+import io.streamlift.registry.table.History;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -66,6 +67,10 @@ final class RatisStateMachine extends BaseStateMachine {
         this.onFailure = onFailure;
         liveDirectory = directory.resolve("state");
         snapshots = new Snapshots(directory.resolve("checkpoint"));
+    }
+
+    History history() {
+        return state.history();
     }
 
     /** While a member is sent a snapshot, neither it nor the log after it may go. */

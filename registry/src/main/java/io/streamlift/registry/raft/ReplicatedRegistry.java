@@ -1,15 +1,18 @@
 package io.streamlift.registry.raft;
 
 import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.registry.state.Command;
 import io.streamlift.registry.state.Registry;
+import io.streamlift.registry.table.History;
 import io.streamlift.storage.DamagedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +23,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The registry as one member serves it: commands through the log, queries from its own copy, and the leader's ticks. */
@@ -79,19 +83,40 @@ public final class ReplicatedRegistry implements AutoCloseable {
         return state.read(Registry::invitedMembers).orElse(List.of());
     }
 
+    public History history() {
+        return state.history();
+    }
+
+    /** Why the registry refuses everything, if a node has shown that it is behind. */
+    public Optional<String> failure() {
+        return state.read(Registry::failure);
+    }
+
+    /**
+     * Serves a caller that has seen that command. If it is not among all that are committed, the registry is behind that caller, and
+     * commits the evidence instead.
+     */
+    public CompletableFuture<RegistryReply> serve(RegistryRequest request, RegistryMark seen) {
+        if (history().holds(seen)) {
+            return serve(request);
+        }
+        Supplier<CompletableFuture<RegistryReply>> checked = () ->
+                barrier.pass().thenCompose(_ -> serve(history().holds(seen) ? request : new NodeRequest.Saw(seen)));
+        try {
+            boolean mayLag = !raft.isLeader() && history().latest().position() < seen.position();
+            return mayLag ? readStale(request, checked) : checked.get();
+        } catch (RejectedExecutionException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
     /** Completes exceptionally if the request should be taken to another member. */
     public CompletableFuture<RegistryReply> serve(RegistryRequest request) {
         try {
             if (!Registry.isQuery(request)) {
                 return proposer.propose(request);
             }
-            if (request instanceof NodeRequest.Lookup lookup && !lookup.fresh()) {
-                return CompletableFuture.supplyAsync(() -> query(request), queryThreads)
-                        .thenCompose(reply -> Registry.mayBeStale(request, reply)
-                                ? CompletableFuture.completedFuture(reply)
-                                : readLinearizably(request));
-            }
-            return readLinearizably(request);
+            return readStale(request, () -> readLinearizably(request));
         } catch (RejectedExecutionException e) {
             return CompletableFuture.failedFuture(e);
         }
@@ -106,6 +131,17 @@ public final class ReplicatedRegistry implements AutoCloseable {
             barrierThread.shutdown();
             queryThreads.shutdown();
         }
+    }
+
+    private CompletableFuture<RegistryReply> readStale(
+            RegistryRequest request, Supplier<CompletableFuture<RegistryReply>> otherwise) {
+        if (request instanceof NodeRequest.Lookup lookup && !lookup.fresh()) {
+            return CompletableFuture.supplyAsync(() -> query(request), queryThreads)
+                    .thenCompose(reply -> Registry.mayBeStale(request, reply)
+                            ? CompletableFuture.completedFuture(reply)
+                            : otherwise.get());
+        }
+        return otherwise.get();
     }
 
     private CompletableFuture<RegistryReply> readLinearizably(RegistryRequest request) {
@@ -131,9 +167,6 @@ public final class ReplicatedRegistry implements AutoCloseable {
         var _ = raft.commit(Command.tick(clusterIfFirst, System.currentTimeMillis()))
                 .whenCompleteAsync(
                         (_, _) -> {
-                            state.read(Registry::failure)
-                                    .ifPresent(reason -> onFailure.accept(
-                                            "the leader must stop", new IllegalStateException(reason)));
                             state.read(Registry::view).ifPresent(chronicle::observe);
                             scheduleTick(Math.max(
                                     state.read(Registry::tickDelayMillis).orElse(FOLLOWER_CHECK_MILLIS),

@@ -2,6 +2,7 @@ package io.streamlift.registry.server;
 
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.registry.raft.Copier;
 import io.streamlift.registry.raft.Floor;
@@ -34,6 +35,8 @@ import org.slf4j.LoggerFactory;
  * the other of two voters has moved                  give it a new id at its new address; see Survey
  * it leads, and a voter has long been silent         suspend that voter, so that no restart has to wait for it
  * a majority runs, and commits nothing               start Ratis again with longer timeouts; see Patience
+ * the log to follow lacks what it knew committed     wait, and say so: following would overwrite the newer copy
+ * a node shows that the registry is behind           mark the directory unfit, and stop; it then counts as lost
  * left out, or closed by Ratis                       begin again
  * </pre>
  */
@@ -45,6 +48,9 @@ final class Admission implements Runnable {
     private static final long RETRY_MILLIS = 100;
     private static final long WATCH_MILLIS = 500;
     private static final long COMPLAINT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** How long a member of a registry that is behind stays, so that the others learn of it too. */
+    private static final long FAREWELL_MILLIS = 1_500;
 
     /** Members that are too slow to elect a leader are too slow for the usual probe as well. */
     private static final long SLOW_PROBE_MILLIS = 8_000;
@@ -87,7 +93,7 @@ final class Admission implements Runnable {
     @Override
     public void run() {
         try {
-            if (directory.membership() != null && settings.vouched()) {
+            if (directory.membership() != null && directory.unfit() == null && settings.vouched()) {
                 resumeOnTrust();
             }
             do {
@@ -109,10 +115,16 @@ final class Admission implements Runnable {
         }
     }
 
-    private void step() throws IOException {
+    private void step() throws IOException, InterruptedException {
         Standing own = member.standing();
         Member.Run run = member.run();
-        if (own == null) {
+        if (run != null) {
+            keepEvidence(run);
+        }
+        String unfit = directory.unfit();
+        if (unfit != null) {
+            waitFor("its data directory must not be used again, since " + unfit);
+        } else if (own == null) {
             standBy();
         } else if (run == null) {
             stepWithoutData(own);
@@ -129,6 +141,39 @@ final class Admission implements Runnable {
         } else if (!obstacle.isEmpty() || !run.raft().knowsLeader()) {
             stepRunning(own, run);
         }
+    }
+
+    private void keepEvidence(Member.Run run) throws IOException, InterruptedException {
+        directory.committed().advanceTo(run.registry().history().latest());
+        var _ = directory.committed().save();
+        Optional<String> failure = run.registry().failure();
+        if (failure.isPresent()) {
+            obstacle = failure.get();
+            directory.markUnfit(failure.get());
+            var _ = stopped.await(FAREWELL_MILLIS, TimeUnit.MILLISECONDS);
+            throw new IOException(failure.get());
+        }
+    }
+
+    /**
+     * Raft ranks logs by their terms, and members that were started on old copies soon have a higher one. Following them would
+     * cut committed entries from this log, which may be the only one that has them.
+     */
+    private boolean mayFollow(Standing own, Standing other) {
+        RegistryMark mark = directory.committed().latest();
+        if (mark.position() == 0 || other.isSameProcessAs(own)) {
+            return true;
+        }
+        Optional<Boolean> holds = neighbours.holds(other.peer(), mark);
+        String name = other.peer().name();
+        if (holds.isEmpty()) {
+            waitFor("it waits to compare logs with [" + name + "]");
+        } else if (!holds.get()) {
+            waitFor("'" + name + "' lacks position " + mark.position() + ", which this member knows to be committed,"
+                    + " so one of them was started on an old copy. Keep a copy of both directories, and start the members"
+                    + " that have the wrong history on empty ones");
+        }
+        return holds.orElse(false);
     }
 
     private boolean adjustTimeouts(Standing own, Member.Run run) {
@@ -193,7 +238,7 @@ final class Admission implements Runnable {
         }
         if (leader.isPresent() && !leader.get().voters().contains(own.peer())) {
             // The old id is given up only once it counts no more.
-            if (join(leader.get(), run, false)) {
+            if (mayFollow(own, leader.get()) && join(leader.get(), run, false)) {
                 member.admit(leader.get().log());
                 joining = true;
                 stepRunning(requireNonNull(member.standing()), run);
@@ -215,8 +260,9 @@ final class Admission implements Runnable {
         } else if (floor.isEmpty() || seat.isEmpty()) {
             neighbours.introduce(own, answers);
             waitFor(survey.obstacle());
-        } else if ((leader.isPresent() && survey.isVoter(own))
-                || copy(run, survey.best().peer(), floor.get().log())) {
+        } else if (mayFollow(own, leader.orElse(survey.best()))
+                && ((leader.isPresent() && survey.isVoter(own))
+                        || copy(run, survey.best().peer(), floor.get().log()))) {
             obstacle = CATCHING_UP;
             member.resumeAs(seat.get(), survey.best(), floor.get());
         }

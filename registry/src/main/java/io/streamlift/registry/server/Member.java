@@ -73,7 +73,11 @@ final class Member implements AutoCloseable {
     Run holding(String id) {
         Run current = run;
         Membership membership = directory.membership();
-        return membership != null && membership.id().equals(id) ? current : null;
+        return membership != null
+                        && directory.unfit() == null
+                        && membership.id().equals(id)
+                ? current
+                : null;
     }
 
     /** Null unless it takes part in Raft and has caught up (P5). */
@@ -88,6 +92,9 @@ final class Member implements AutoCloseable {
     Standing standing() {
         Run current = run;
         Membership membership = directory.membership();
+        if (directory.unfit() != null) {
+            return Standing.withoutData(founder, Standing.Phase.BLANK);
+        }
         if (membership == null) {
             return Standing.withoutData(founder, settings.create() ? Standing.Phase.FOUNDING : Standing.Phase.BLANK);
         }
@@ -149,6 +156,7 @@ final class Member implements AutoCloseable {
         Run current = run;
         run = null;
         if (current != null) {
+            directory.committed().advanceTo(current.registry().history().latest());
             current.registry().close();
         }
     }

@@ -1,11 +1,13 @@
 package io.streamlift.registry.server;
 
+import io.streamlift.registry.link.MarkFile;
 import io.streamlift.registry.wire.Peer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class MemberDirectory implements AutoCloseable {
     private static final String LOCK = "lock";
     private static final String NOTE = "member.properties";
+    private static final String MARK = "committed.mark";
+    private static final String UNFIT = "unfit.txt";
 
     /**
      * The membership under which the log was last written.
@@ -31,11 +35,14 @@ final class MemberDirectory implements AutoCloseable {
 
     private final Path path;
     private final FileChannel lock;
+    private final MarkFile committed;
     private volatile @Nullable Membership membership;
+    private volatile @Nullable String unfit;
 
     private MemberDirectory(Path path, FileChannel lock) {
         this.path = path;
         this.lock = lock;
+        committed = new MarkFile(path.resolve(MARK));
     }
 
     static MemberDirectory open(Path given, String name) throws IOException {
@@ -48,6 +55,9 @@ final class MemberDirectory implements AutoCloseable {
         try {
             directory.takeLock();
             directory.membership = Files.exists(path.resolve(NOTE)) ? read(path, name) : null;
+            if (Files.exists(path.resolve(UNFIT))) {
+                directory.unfit = new String(Files.readAllBytes(path.resolve(UNFIT)), StandardCharsets.UTF_8).strip();
+            }
             return directory;
         } catch (IOException e) {
             directory.close();
@@ -65,6 +75,26 @@ final class MemberDirectory implements AutoCloseable {
         return membership;
     }
 
+    /** The last command that this directory's member knew to be committed. Ratis keeps no such thing. */
+    MarkFile committed() {
+        return committed;
+    }
+
+    /** Why the data must not be used or given to another member, or null if it may. */
+    @Nullable
+    String unfit() {
+        return unfit;
+    }
+
+    /** From now on, and after a restart too, the member counts as one that has lost its disk. Nothing is deleted. */
+    synchronized void markUnfit(String reason) throws IOException {
+        unfit = reason;
+        try (OutputStream out = new AtomicFileOutputStream(path.resolve(UNFIT).toFile())) {
+            out.write((reason + "\n").getBytes(StandardCharsets.UTF_8));
+        }
+        forceEntries();
+    }
+
     void save(Membership next) throws IOException {
         Properties note = new Properties();
         note.setProperty("group", next.group().toString());
@@ -73,14 +103,19 @@ final class MemberDirectory implements AutoCloseable {
         try (OutputStream out = new AtomicFileOutputStream(path.resolve(NOTE).toFile())) {
             note.store(out, "A member of a Streamlift registry. Do not edit.");
         }
+        forceEntries();
+        membership = next;
+    }
+
+    private void forceEntries() throws IOException {
         try (FileChannel entries = FileChannel.open(path, StandardOpenOption.READ)) {
             entries.force(true);
         }
-        membership = next;
     }
 
     @Override
     public void close() throws IOException {
+        committed.save().join();
         lock.close();
     }
 

@@ -3,12 +3,16 @@ package io.streamlift.registry.server;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
+import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.Connection;
+import io.streamlift.registry.wire.Peer;
 import io.streamlift.registry.wire.Standing;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -75,6 +79,18 @@ final class Neighbours {
         }
         answers.sort(Comparator.comparing(answer -> answer.peer().id()));
         return answers;
+    }
+
+    /** Whether that member has the command, in its log or its snapshot. Empty if it does not say. */
+    Optional<Boolean> holds(Peer other, RegistryMark mark) {
+        WireWriter out = new WireWriter();
+        mark.write(out);
+        return call(other.address(), new Call.Raft(other.id(), Call.Raft.Kind.HOLDS, out.toByteArray()), JOIN_MILLIS)
+                                .join()
+                                .orElse(null)
+                        instanceof Answer.Raft reply
+                ? Optional.of(Arrays.equals(reply.payload(), new byte[] {1}))
+                : Optional.empty();
     }
 
     RegistryReply join(String leader, Call.Join request) {

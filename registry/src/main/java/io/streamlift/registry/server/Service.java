@@ -3,11 +3,13 @@ package io.streamlift.registry.server;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.registry.RequestLimits;
 import io.streamlift.protocol.wire.Hello;
 import io.streamlift.registry.state.Registry;
+import io.streamlift.registry.table.History;
 import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.Peer;
@@ -43,17 +45,20 @@ final class Service {
             when run != null && serves(run, cluster) ->
                 CompletableFuture.completedFuture(
                         new Answer.Directions(run.raft().isLeader(), addresses(run)));
-            case Call.Ask(UUID cluster, RegistryRequest request)
-            when run != null && serves(run, cluster) && canServe(run, request) -> wrap(run, ask(run, request));
+            case Call.Ask(UUID cluster, RegistryMark seen, RegistryRequest request)
+            when run != null && serves(run, cluster) && canServe(run, request) ->
+                wrap(run, seen, ask(run, seen, request));
             case Call.Join join
-            when run != null && run.raft().isLeader() -> wrap(run, run.changes().join(join));
+            when run != null && run.raft().isLeader() ->
+                wrap(run, RegistryMark.NONE, run.changes().join(join));
             default -> CompletableFuture.completedFuture(NOT_HERE);
         };
     }
 
     private CompletableFuture<Answer> deliver(Call.Raft message) {
-        Member.Run run =
-                message.kind() == Call.Raft.Kind.COPY ? member.holding(message.to()) : member.admittedAs(message.to());
+        Member.Run run = message.kind() == Call.Raft.Kind.COPY || message.kind() == Call.Raft.Kind.HOLDS
+                ? member.holding(message.to())
+                : member.admittedAs(message.to());
         if (run == null) {
             return CompletableFuture.completedFuture(NOT_HERE);
         }
@@ -72,16 +77,19 @@ final class Service {
         return run.raft().isLeader() || (request instanceof NodeRequest && Registry.isQuery(request));
     }
 
-    private static CompletableFuture<RegistryReply> ask(Member.Run run, RegistryRequest request) {
+    private static CompletableFuture<RegistryReply> ask(Member.Run run, RegistryMark seen, RegistryRequest request) {
         String problem = RequestLimits.problemWith(request);
         if (problem != null) {
             return CompletableFuture.completedFuture(new RegistryReply.Rejected(problem));
         }
         if (request instanceof AdminRequest.RemoveMember remove) {
+            if (!run.registry().history().holds(seen)) {
+                return run.registry().serve(new NodeRequest.Saw(seen));
+            }
             return run.changes().remove(remove);
         }
         return run.registry()
-                .serve(request)
+                .serve(request, seen)
                 .thenCompose(reply -> reply instanceof RegistryReply.Cluster(ClusterStatus status)
                         ? run.changes()
                                 .statuses()
@@ -93,8 +101,13 @@ final class Service {
         return run.raft().voters().stream().map(Peer::address).toList();
     }
 
-    private static CompletableFuture<Answer> wrap(Member.Run run, CompletableFuture<RegistryReply> reply) {
-        return reply.handle((value, failure) ->
-                failure == null ? new Answer.Reply(value, addresses(run).hashCode()) : NOT_HERE);
+    /** A caller keeps its own mark unless this member holds it, or the evidence against a registry that is behind would be lost. */
+    private static CompletableFuture<Answer> wrap(
+            Member.Run run, RegistryMark seen, CompletableFuture<RegistryReply> reply) {
+        return reply.handle((value, failure) -> {
+            History history = run.registry().history();
+            RegistryMark mark = history.holds(seen) ? history.latest() : RegistryMark.NONE;
+            return failure == null ? new Answer.Reply(value, addresses(run).hashCode(), mark) : NOT_HERE;
+        });
     }
 }

@@ -22,7 +22,8 @@ public final class Meta {
         WAVE,
         WAVE_TALLY,
         TOKEN,
-        PLANS
+        PLANS,
+        AUTHOR
     }
 
     private final KeyValueStore store;

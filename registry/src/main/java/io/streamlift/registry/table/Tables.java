@@ -11,6 +11,7 @@ public final class Tables {
 
     public final Meta meta;
     public final Globals globals;
+    public final History history;
     public final NodeTable nodes;
     public final RecordTable records;
     public final DropTable drops;
@@ -25,6 +26,7 @@ public final class Tables {
         writes = new Writes(store);
         meta = new Meta(store, writes);
         globals = new Globals(meta);
+        history = new History(meta, globals);
         nodes = new NodeTable(meta, globals);
         census = new Tally(meta, Meta.key(Meta.Kind.CENSUS, 0));
         records = new RecordTable(store, writes, meta, MovingRows.LIMIT);

@@ -1,6 +1,7 @@
 package io.streamlift.registry.wire;
 
 import io.streamlift.protocol.registry.RegistryCodec;
+import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
@@ -9,10 +10,10 @@ import java.util.List;
 
 /** What a member says to a {@link Call}. */
 public sealed interface Answer permits Answer.Reply, Answer.Directions, Answer.Raft, Standing {
-    /** {@code members} is the hash of the list that {@link Directions} would give, or 0, so that a change is noticed at once. */
-    record Reply(RegistryReply reply, int members) implements Answer {
+    /** {@code members} is the hash of the list that {@link Directions} would give, or 0, so that a change is noticed at once. {@code mark} covers all that the reply tells of. */
+    record Reply(RegistryReply reply, int members, RegistryMark mark) implements Answer {
         public Reply(RegistryReply reply) {
-            this(reply, 0);
+            this(reply, 0, RegistryMark.NONE);
         }
     }
 
@@ -35,7 +36,7 @@ public sealed interface Answer permits Answer.Reply, Answer.Directions, Answer.R
     static Answer read(WireReader in) {
         int code = in.u8();
         return switch (code) {
-            case 1 -> new Reply(RegistryCodec.readReply(in), in.fixed32());
+            case 1 -> new Reply(RegistryCodec.readReply(in), in.fixed32(), RegistryMark.read(in));
             case 2 -> new Directions(in.bool(), in.list(WireReader::string));
             case 3 -> Standing.readFields(in);
             case 4 -> new Raft(in.bytes());
@@ -45,10 +46,11 @@ public sealed interface Answer permits Answer.Reply, Answer.Directions, Answer.R
 
     default void write(WireWriter out) {
         switch (this) {
-            case Reply(RegistryReply reply, int members) -> {
+            case Reply(RegistryReply reply, int members, RegistryMark mark) -> {
                 out.u8(1);
                 RegistryCodec.writeReply(reply, out);
                 out.fixed32(members);
+                mark.write(out);
             }
             case Directions(boolean leads, List<String> members) -> {
                 out.u8(2);

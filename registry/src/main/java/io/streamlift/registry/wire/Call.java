@@ -1,6 +1,7 @@
 package io.streamlift.registry.wire;
 
 import io.streamlift.protocol.registry.RegistryCodec;
+import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
@@ -9,8 +10,8 @@ import java.util.UUID;
 
 /** What a member can be asked. A cluster of {@link Hello#ANY_CLUSTER} means that the caller does not know its own. */
 public sealed interface Call {
-    /** Answered {@code Reply}, or {@code Directions} if this member cannot serve it. */
-    record Ask(UUID cluster, RegistryRequest request) implements Call {}
+    /** Answered {@code Reply}, or {@code Directions} if this member cannot serve it. {@code seen} is the last command that the caller knows of. */
+    record Ask(UUID cluster, RegistryMark seen, RegistryRequest request) implements Call {}
 
     /** Answered {@code Directions} at once, which also shows that the process is running. */
     record Locate(UUID cluster) implements Call {}
@@ -39,7 +40,9 @@ public sealed interface Call {
             /** Empty, and answered with an index. */
             READ,
             /** Asks any member for a piece of its log. */
-            COPY
+            COPY,
+            /** Asks any member whether it has the command of a {@link RegistryMark}. Answered with one byte, 1 if so. */
+            HOLDS
         }
 
         private final String to;
@@ -68,7 +71,7 @@ public sealed interface Call {
     static Call read(WireReader in) {
         int code = in.u8();
         return switch (code) {
-            case 1 -> new Ask(in.uuid(), RegistryCodec.readRequest(in));
+            case 1 -> new Ask(in.uuid(), RegistryMark.read(in), RegistryCodec.readRequest(in));
             case 2 -> new Locate(in.uuid());
             case 3 -> new Probe();
             case 4 -> new Join(in.uuid(), Peer.read(in), in.bool());
@@ -80,9 +83,10 @@ public sealed interface Call {
 
     default void write(WireWriter out) {
         switch (this) {
-            case Ask(UUID cluster, RegistryRequest request) -> {
+            case Ask(UUID cluster, RegistryMark seen, RegistryRequest request) -> {
                 out.u8(1);
                 out.uuid(cluster);
+                seen.write(out);
                 RegistryCodec.writeRequest(request, out);
             }
             case Locate(UUID cluster) -> {

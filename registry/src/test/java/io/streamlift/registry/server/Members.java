@@ -161,6 +161,24 @@ final class Members implements AutoCloseable {
         }
     }
 
+    Standing standing(String name) {
+        EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+        try {
+            Neighbours caller = new Neighbours(loops, null, List.of());
+            while (true) {
+                if (caller.call(address(name), new Call.Probe(), PATIENCE.toMillis())
+                                .join()
+                                .orElseThrow()
+                        instanceof Standing standing) {
+                    return standing;
+                }
+                pause();
+            }
+        } finally {
+            var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        }
+    }
+
     void wipe(String name) throws IOException {
         FileUtils.deleteFully(root.resolve(name));
     }

@@ -1,0 +1,154 @@
+package io.streamlift.registry.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RecordChange;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.registry.Witness;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.link.MembersFile;
+import io.streamlift.registry.link.RegistryLink;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every member is started on an old copy, so that only the nodes and the newest directories know better. */
+@Timeout(240)
+class OldCopiesTest {
+    private static final StreamName LATE = StreamName.of("late");
+
+    @TempDir
+    Path root;
+
+    private RegistryLink nodeLink(Members members) {
+        return new RegistryLink(List.of(members.address("a")), null, new MembersFile(root.resolve("registry-members")));
+    }
+
+    private static RegistryReply insist(Members members, RegistryLink link, RegistryRequest request) {
+        RegistryReply[] reply = new RegistryReply[1];
+        members.await("an answer", () -> {
+            reply[0] = link.ask(request).join();
+            return !(reply[0] instanceof RegistryReply.Unavailable);
+        });
+        return reply[0];
+    }
+
+    private static void createAsANode(Members members, RegistryLink link) {
+        var booted = (RegistryReply.Booted) insist(
+                members,
+                link,
+                new NodeRequest.Boot(
+                        UUID.randomUUID(), UUID.randomUUID(), null, "m", "z", "m:1", "", 0, 0, false, 0, false));
+        Witness disk = new Witness(booted.node(), booted.boot(), 0);
+        assertThat(insist(members, link, new NodeRequest.Change(disk, List.of(new RecordChange.Create(LATE)))))
+                .isInstanceOf(RegistryReply.Records.class);
+    }
+
+    private static void restartAndKeepCopies(Members members, String... names) throws IOException {
+        members.stop(names);
+        for (String name : names) {
+            members.backUp(name);
+        }
+        members.start(names);
+        members.awaitAllVoting();
+    }
+
+    private void restartOnOldCopies(Members members, String... names) throws IOException {
+        members.stop(names);
+        for (String name : names) {
+            Files.move(root.resolve(name), root.resolve(name + ".newest"));
+            members.rollBack(name);
+        }
+        members.start(names);
+        members.awaitAllVoting();
+    }
+
+    private void putBackNewest(Members members, String... names) throws IOException {
+        for (String name : names) {
+            members.wipe(name);
+            Files.move(root.resolve(name + ".newest"), root.resolve(name));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300})
+    void aNodeThatStartsAgainExposesTheRegistryWithItsFirstRequestHoweverFarTheLogHasGrown(int commands)
+            throws IOException {
+        try (Members members = new Members(root, "a")) {
+            restartAndKeepCopies(members, "a");
+            members.create("s", 30);
+            try (RegistryLink link = nodeLink(members)) {
+                createAsANode(members, link);
+            }
+            restartOnOldCopies(members, "a");
+            members.create("other", commands);
+
+            try (RegistryLink link = nodeLink(members)) {
+                members.await("the alarm", () -> {
+                    assertThat(link.ask(new NodeRequest.Lookup(List.of(LATE), false))
+                                    .join())
+                            .isInstanceOf(RegistryReply.Unavailable.class);
+                    return !members.failures.isEmpty();
+                });
+            }
+            assertThat(members.failures.getFirst()).contains("has lost data");
+        }
+    }
+
+    @Test
+    void aMemberThatWasFoundBehindCountsAsLostSoTheNewestDirectoriesServeAgain() throws IOException {
+        try (Members members = new Members(root, "a", "b", "c");
+                RegistryLink link = nodeLink(members)) {
+            restartAndKeepCopies(members, "a", "b", "c");
+            createAsANode(members, link);
+            members.create("s", 20);
+            restartOnOldCopies(members, "a", "b", "c");
+            members.await("c to be found behind", () -> {
+                link.ask(new NodeRequest.Lookup(List.of(LATE), true)).join();
+                return members.server("c").obstacle().contains("has lost data");
+            });
+            members.stop("a", "b", "c");
+
+            putBackNewest(members, "a", "b");
+            members.start("a", "b", "c");
+            members.assertExist("s", 20);
+            members.await("c to say why", () -> members.server("c").obstacle().contains("must not be used again"));
+        }
+    }
+
+    @Test
+    void theNewestDirectoriesAreNotOverwrittenByAnOldOneWithAHigherTermThatNobodyHasExposed() throws IOException {
+        try (Members members = new Members(root, UnaryOperator.identity(), "a", "b", "c")) {
+            restartAndKeepCopies(members, "a", "b", "c");
+            members.create("s", 20);
+            long newestTerm = members.standing(members.leader()).term();
+            restartOnOldCopies(members, "a", "b", "c");
+            while (members.standing("c").log().term() <= newestTerm) {
+                String leader = members.leader();
+                members.stop(leader);
+                members.start(leader);
+                members.awaitAllVoting();
+                members.create("other", 3);
+            }
+            members.stop("a", "b", "c");
+
+            putBackNewest(members, "a", "b");
+            members.start("a", "b", "c");
+            members.await("a to refuse", () -> members.server("a").obstacle().contains("'c' lacks position"));
+            members.stop("c");
+            members.wipe("c");
+            members.start("c");
+            members.assertExist("s", 20);
+        }
+    }
+}
