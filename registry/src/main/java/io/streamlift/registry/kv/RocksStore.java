@@ -55,6 +55,15 @@ public final class RocksStore implements KeyValueStore {
         } catch (IOException e) {
             throw new UncheckedIOException("cannot create " + directory + ": " + e, e);
         }
+        return open(directory, families, memoryBytes, false);
+    }
+
+    /** Opens a checkpoint, and changes nothing in it. */
+    public static RocksStore openReadOnly(Path directory, List<Family> families, long memoryBytes) {
+        return open(directory, families, memoryBytes, true);
+    }
+
+    private static RocksStore open(Path directory, List<Family> families, long memoryBytes, boolean readOnly) {
         RocksSettings settings = new RocksSettings(memoryBytes);
         List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
         for (Family family : families) {
@@ -67,7 +76,9 @@ public final class RocksStore implements KeyValueStore {
         DBOptions options = settings.database();
         List<ColumnFamilyHandle> handles = new ArrayList<>();
         try {
-            RocksDB db = RocksDB.open(options, directory.toString(), descriptors, handles);
+            RocksDB db = readOnly
+                    ? RocksDB.openReadOnly(options, directory.toString(), descriptors, handles)
+                    : RocksDB.open(options, directory.toString(), descriptors, handles);
             return new RocksStore(settings, db, families, handles);
         } catch (RocksDBException e) {
             settings.close();
@@ -112,6 +123,15 @@ public final class RocksStore implements KeyValueStore {
             db.write(unlogged, changes);
         } catch (RocksDBException e) {
             throw RocksErrors.translate("write", e);
+        }
+    }
+
+    /** Reads every block of every file, and checks it against its checksum. */
+    public void verify() {
+        try {
+            db.verifyChecksum();
+        } catch (RocksDBException e) {
+            throw RocksErrors.translate("verify", e);
         }
     }
 

@@ -76,7 +76,7 @@ public final class Copier {
     }
 
     private void install(InstallSnapshotRequestProto request) throws IOException {
-        InstallSnapshotReplyProto reply = division.getRaftServer().installSnapshot(request);
+        InstallSnapshotReplyProto reply = machine.install(division.getRaftServer(), request);
         if (reply.getResult() != InstallSnapshotResult.SUCCESS) {
             throw new IOException("Ratis refused the snapshot: " + reply.getResult());
         }

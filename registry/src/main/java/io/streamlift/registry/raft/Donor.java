@@ -9,6 +9,8 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.FileChunkProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -32,7 +34,19 @@ final class Donor {
     /** The other members of five. Beyond that, the oldest has been abandoned. */
     private static final int MAX_TRANSFERS = 4;
 
+    private static final long VERIFY_WAIT_MILLIS = 200;
+
+    private record Check(SnapshotInfo snapshot, CompletableFuture<Void> verified) {}
+
     private final SequencedMap<UUID, Transfer> transfers = new LinkedHashMap<>();
+    private final RatisStateMachine machine;
+
+    /** For the next transfer. It outlasts the request that began it, which is refused and made again. */
+    private @Nullable Check check;
+
+    Donor(RatisStateMachine machine) {
+        this.machine = machine;
+    }
 
     Copy.Piece give(RaftServer.Division division, Copy.Want want) throws IOException {
         RaftLog log = division.getRaftLog();
@@ -67,7 +81,11 @@ final class Donor {
     }
 
     private InstallSnapshotRequestProto nextChunk(RaftServer.Division division, UUID session) throws IOException {
-        Transfer transfer = transfers.computeIfAbsent(session, _ -> new Transfer(division, session));
+        Transfer transfer = transfers.get(session);
+        if (transfer == null) {
+            transfer = new Transfer(division, session, verifiedSnapshot());
+            transfers.put(session, transfer);
+        }
         if (transfers.size() > MAX_TRANSFERS) {
             transfers.pollFirstEntry().getValue().closeFile();
         }
@@ -84,6 +102,18 @@ final class Donor {
         return request.build();
     }
 
+    /** Waits only briefly, since this thread also takes votes. */
+    private SnapshotInfo verifiedSnapshot() throws IOException {
+        SnapshotInfo latest = requireNonNull(machine.getLatestSnapshot());
+        if (check == null || (check.verified().isDone() && check.snapshot().getIndex() != latest.getIndex())) {
+            check = new Check(latest, machine.verify(latest));
+        }
+        Check begun = check;
+        Transport.await(begun.verified().copy().orTimeout(VERIFY_WAIT_MILLIS, TimeUnit.MILLISECONDS));
+        check = null;
+        return begun.snapshot();
+    }
+
     /** One snapshot on its way, file by file. */
     private static final class Transfer {
         private final UUID session;
@@ -93,10 +123,9 @@ final class Donor {
         private @Nullable FileChunkReader reader;
         private int chunks;
 
-        Transfer(RaftServer.Division division, UUID session) {
+        Transfer(RaftServer.Division division, UUID session, SnapshotInfo snapshot) {
             this.session = session;
             root = division.getRaftStorage().getStorageDir().getRoot().toPath().toAbsolutePath();
-            SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
             last = snapshot.getTermIndex();
             files = new ArrayDeque<>(snapshot.getFiles());
         }

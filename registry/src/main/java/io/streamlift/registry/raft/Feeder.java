@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -171,10 +172,11 @@ final class Feeder extends LogAppenderBase {
         getFollower().setNextIndex(Math.min(next, getRaftLog().getNextIndex()));
     }
 
-    private void sendSnapshot() throws IOException {
+    private void sendSnapshot() throws IOException, ExecutionException, InterruptedException {
         machine.holdSnapshots();
         try {
             SnapshotInfo snapshot = requireNonNull(machine.getLatestSnapshot());
+            awaitVerification(snapshot);
             LOG.info("sending {} the snapshot at {}", getFollowerId(), snapshot.getTermIndex());
             for (InstallSnapshotRequestProto chunk :
                     newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
@@ -194,6 +196,21 @@ final class Feeder extends LogAppenderBase {
             wakeUps.release();
         } finally {
             machine.releaseSnapshots();
+        }
+    }
+
+    /** A large snapshot takes seconds to read, and a follower that was silent for so long would be given up on. */
+    private void awaitVerification(SnapshotInfo snapshot) throws IOException, ExecutionException, InterruptedException {
+        // First, so that nothing is read for a follower that is down.
+        settle(send(snapshot.getTermIndex(), List.of()));
+        CompletableFuture<Void> verified = machine.verify(snapshot);
+        while (true) {
+            try {
+                verified.get(beatNanos(), TimeUnit.NANOSECONDS);
+                return;
+            } catch (TimeoutException stillReading) {
+                settle(send(snapshot.getTermIndex(), List.of()));
+            }
         }
     }
 

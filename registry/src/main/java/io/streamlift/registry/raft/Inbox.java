@@ -32,7 +32,7 @@ final class Inbox {
     private final RaftServer.Division division;
     private final RatisStateMachine machine;
     private final Transport transport;
-    private final Donor donor = new Donor();
+    private final Donor donor;
 
     /** One thread, since Ratis writes to disk in these calls and they must keep their order. */
     private final ExecutorService thread = new ThreadPoolExecutor(
@@ -47,6 +47,7 @@ final class Inbox {
         this.division = division;
         this.machine = machine;
         this.transport = transport;
+        donor = new Donor(machine);
     }
 
     /** Fails if the message is refused. */
@@ -107,7 +108,7 @@ final class Inbox {
             case SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(message.payload());
                 requireLeaderAllowed(request.getLeaderTerm());
-                yield CompletableFuture.completedFuture(server.installSnapshot(request));
+                yield CompletableFuture.completedFuture(machine.install(server, request));
             }
             case READ, COPY, HOLDS -> throw new IOException("that is not Ratis's to answer");
         };

@@ -41,6 +41,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageImpl;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
 
@@ -106,6 +107,14 @@ public final class RaftDivision implements AutoCloseable {
                             ByteBuffer.allocate(Long.BYTES).putLong(index).array());
         }
         return inbox.receive(message);
+    }
+
+    /** Checks the latest snapshot in the background, so that damage is found while the other members still have sound copies. */
+    void scrub() {
+        SnapshotInfo snapshot = machine.getLatestSnapshot();
+        if (snapshot != null) {
+            var _ = machine.verify(snapshot);
+        }
     }
 
     Vigil newVigil() {

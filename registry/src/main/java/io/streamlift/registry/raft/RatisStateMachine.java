@@ -1,5 +1,7 @@
 package io.streamlift.registry.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.registry.state.Command;
@@ -15,6 +17,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -28,6 +33,7 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,6 +65,9 @@ final class RatisStateMachine extends BaseStateMachine {
     /** Who waits for which index. Reads and batches come one at a time, and give up after a while. */
     private final Queue<Reader> readers = new ConcurrentLinkedQueue<>();
 
+    private volatile @Nullable SnapshotChunkProto receiving;
+    private volatile boolean closed;
+
     private long reportedIndex = RaftLog.INVALID_LOG_INDEX;
 
     RatisStateMachine(LiveState state, Path directory, long snapshotEntries, BiConsumer<String, Throwable> onFailure) {
@@ -80,6 +89,51 @@ final class RatisStateMachine extends BaseStateMachine {
 
     void releaseSnapshots() {
         snapshotHolds.decrementAndGet();
+    }
+
+    /**
+     * Checks a snapshot's every block, in the background. If it is not sound this member must stop, or it would hand the damage to
+     * each member that joins, until no sound copy was left.
+     */
+    CompletableFuture<Void> verify(SnapshotInfo snapshot) {
+        CompletableFuture<Void> verified = new CompletableFuture<>();
+        holdSnapshots();
+        Thread.ofPlatform().name("registry-verify").daemon().start(() -> {
+            try {
+                verifyTwiceIfNeedBe(snapshot.getTermIndex());
+                verified.complete(null);
+            } catch (IOException | RuntimeException e) {
+                if (!closed && snapshots.exists(snapshot.getTermIndex())) {
+                    onFailure.accept("cannot verify the registry's state", e);
+                }
+                verified.completeExceptionally(e);
+            } finally {
+                releaseSnapshots();
+            }
+        });
+        return verified;
+    }
+
+    /** One bad read must not cost a sound disk. */
+    private void verifyTwiceIfNeedBe(TermIndex snapshot) throws IOException {
+        try {
+            snapshots.verify(snapshot);
+        } catch (IOException e) {
+            LOG.warn("reading the snapshot again: {}", e.getMessage());
+            snapshots.verify(snapshot);
+        }
+    }
+
+    /** Hands Ratis a chunk of another member's snapshot. The last one fails, with nothing replaced, unless the whole is sound. */
+    InstallSnapshotReplyProto install(RaftServer server, InstallSnapshotRequestProto request) throws IOException {
+        receiving = request.getSnapshotChunk();
+        try {
+            return server.installSnapshot(request);
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        } finally {
+            receiving = null;
+        }
     }
 
     CompletableFuture<Void> whenApplied(long index, long timeoutMillis) {
@@ -156,6 +210,7 @@ final class RatisStateMachine extends BaseStateMachine {
     @Override
     public void pause() {
         try {
+            snapshots.verifyReceived(requireNonNull(receiving));
             snapshots.flushReceived();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -185,6 +240,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
     @Override
     public void close() {
+        closed = true;
         state.close();
     }
 

@@ -31,6 +31,7 @@ public final class ReplicatedRegistry implements AutoCloseable {
     private static final int QUERY_THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
     private static final int QUEUED_QUERIES = 4096;
     private static final long FOLLOWER_CHECK_MILLIS = 50;
+    private static final long SCRUB_MINUTES = 60;
 
     /** Slows the counting of a wave while a follower catches up; see {@link Proposer}. */
     private static final long STRAGGLER_TICK_MILLIS = 50;
@@ -68,6 +69,7 @@ public final class ReplicatedRegistry implements AutoCloseable {
         vigil = raft.newVigil();
         barrier = new ReadBarrier(raft::catchUp, barrierThread);
         scheduleTick(0);
+        var _ = leaderThread.scheduleWithFixedDelay(raft::scrub, SCRUB_MINUTES, SCRUB_MINUTES, TimeUnit.MINUTES);
     }
 
     public RaftDivision raft() {

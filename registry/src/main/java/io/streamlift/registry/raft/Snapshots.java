@@ -2,8 +2,12 @@ package io.streamlift.registry.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.registry.kv.RocksStore;
+import io.streamlift.registry.state.Registry;
+import io.streamlift.storage.DamagedException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +18,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -36,6 +41,8 @@ final class Snapshots implements StateMachineStorage {
 
     /** 500 MB a second. A member that is stopping waits for this. */
     private static final long DELETING_NANOS_PER_BYTE = 2;
+
+    private static final long VERIFYING_MEMORY_BYTES = 16 << 20;
 
     private final Path scratch;
     private @Nullable Path directory;
@@ -90,6 +97,43 @@ final class Snapshots implements StateMachineStorage {
             LockSupport.parkNanos(freedBytes * DELETING_NANOS_PER_BYTE);
         }
         FileUtils.deleteFully(snapshot);
+    }
+
+    /** Reads a whole snapshot of this member, and fails unless it is sound. */
+    void verify(TermIndex snapshot) throws IOException {
+        verify(pathOf(snapshot), snapshot);
+    }
+
+    boolean exists(TermIndex snapshot) {
+        return Files.isDirectory(pathOf(snapshot));
+    }
+
+    /** Fails, and discards what has come, unless the snapshot that this transfer has just brought is sound. */
+    void verifyReceived(SnapshotChunkProto last) throws IOException {
+        TermIndex snapshot = TermIndex.valueOf(last.getTermIndex());
+        // Where Ratis gathers the files.
+        Path transfer = requireNonNull(incoming).resolve("snapshot-" + last.getRequestId());
+        try {
+            verify(transfer.resolve(pathOf(snapshot).getFileName()), snapshot);
+        } catch (IOException e) {
+            FileUtils.deleteFully(transfer);
+            throw e;
+        }
+    }
+
+    private static void verify(Path files, TermIndex snapshot) throws IOException {
+        try (RocksStore store = RocksStore.openReadOnly(files, Registry.FAMILIES, VERIFYING_MEMORY_BYTES)) {
+            store.verify();
+            // RocksDB takes damage at the end of its manifest for a torn write, and opens an earlier state.
+            long position = new Registry(store).position();
+            if (position <= snapshot.getIndex()) {
+                throw new DamagedException("it ends at position " + position);
+            }
+        } catch (DamagedException | MalformedException e) {
+            throw new DamagedSnapshotException(files, e);
+        } catch (UncheckedIOException e) {
+            throw new IOException(e.getMessage(), e);
+        }
     }
 
     /** Ratis does not flush a snapshot that it has received, before it drops the older ones and the log for it. */

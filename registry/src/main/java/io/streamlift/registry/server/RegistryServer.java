@@ -6,6 +6,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import io.streamlift.registry.raft.DamagedSnapshotException;
 import io.streamlift.registry.wire.RegistryTls;
 import java.io.IOException;
 import java.util.List;
@@ -125,8 +126,20 @@ public final class RegistryServer implements AutoCloseable {
         if (ended.compareAndSet(false, true)) {
             String reason = what + ": " + cause.getMessage();
             LOG.error(reason, cause);
+            if (cause instanceof DamagedSnapshotException) {
+                markUnfit(cause.getMessage()
+                        + ". Start this member on an empty directory, and keep this one until it has rejoined");
+            }
             // The callback may close this server or exit, and either can wait for the thread that failed.
             Thread.ofPlatform().name("registry-failure").start(() -> onFailure.accept(reason));
+        }
+    }
+
+    private void markUnfit(String reason) {
+        try {
+            directory.markUnfit(reason);
+        } catch (IOException e) {
+            LOG.error("cannot note in {} that it is damaged", directory.path(), e);
         }
     }
 }
