@@ -63,3 +63,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Two registry members voted under one Raft id](two-members-with-one-raft-id.md)
 - [A registry that was behind its nodes went unnoticed, and the cure destroyed its newest data](registry-behind-its-nodes.md)
 - [One flipped bit was copied to every registry member](damaged-snapshot-spreads.md)
+- [Statuses froze while the registry could not commit](statuses-froze-with-the-registry.md)

@@ -156,6 +156,7 @@ final class Feeder extends LogAppenderBase {
         }
         aligned = true;
         if (sent.entries() > 0) {
+            rounds.flushed(getFollowerId(), sent.previous() + sent.entries());
             getFollower().updateMatchIndex(sent.previous() + sent.entries());
             getFollower().updateNextIndex(sent.previous() + sent.entries() + 1);
             getLeaderState().onFollowerSuccessAppendEntries(getFollower());

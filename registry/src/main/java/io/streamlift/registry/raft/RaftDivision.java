@@ -48,6 +48,8 @@ import org.apache.ratis.util.LifeCycle;
 /** One Ratis server under one id, in our terms. Its futures fail if it cannot serve, most often as it does not lead. */
 public final class RaftDivision implements AutoCloseable {
     private static final long READ_TIMEOUT_MILLIS = 1_000;
+    private static final long FLUSH_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long FLUSH_POLL_MILLIS = 10;
     private static final long CLOSE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** A follower that has not answered the leader for this long counts as down. */
@@ -226,6 +228,26 @@ public final class RaftDivision implements AutoCloseable {
     /** Whether the peer is this leader, or has answered it lately. */
     public boolean hears(Peer peer) {
         return silentMillis(peer) < SILENT_MILLIS;
+    }
+
+    /** The index that the next entry of the log will get. */
+    public long nextIndex() {
+        return division.getRaftLog().getNextIndex();
+    }
+
+    /** Completes, within a second, with whether this leader knows that the voter has flushed the entry. */
+    public CompletableFuture<Boolean> flushes(Peer voter, long index) {
+        return flushes(RaftPeerId.valueOf(voter.id()), index, System.nanoTime() + FLUSH_WAIT_NANOS);
+    }
+
+    private CompletableFuture<Boolean> flushes(RaftPeerId voter, long index, long deadlineNanos) {
+        boolean flushed = index
+                <= (voter.equals(server.getId()) ? division.getRaftLog().getFlushIndex() : rounds.flushedIndex(voter));
+        return flushed || System.nanoTime() - deadlineNanos >= 0
+                ? CompletableFuture.completedFuture(flushed)
+                : new CompletableFuture<Boolean>()
+                        .completeOnTimeout(true, FLUSH_POLL_MILLIS, TimeUnit.MILLISECONDS)
+                        .thenCompose(_ -> flushes(voter, index, deadlineNanos));
     }
 
     /** How long this leader has not heard from a voter. */

@@ -1,5 +1,6 @@
 package io.streamlift.registry.raft;
 
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -36,12 +37,19 @@ public final class ReplicatedRegistry implements AutoCloseable {
     /** Slows the counting of a wave while a follower catches up; see {@link Proposer}. */
     private static final long STRAGGLER_TICK_MILLIS = 50;
 
+    /** How long a status waits for a commit, and then for the heartbeats that show it to be fresh. */
+    private static final long FRESH_WAIT_MILLIS = 1_500;
+
+    private static final long FRESH_POLL_MILLIS = 50;
+
     private final LiveState state = new LiveState();
     private final RaftDivision raft;
     private final Chronicle chronicle = new Chronicle();
     private final Vigil vigil;
     private final Proposer proposer;
     private final ReadBarrier barrier;
+    private final ReadBarrier commitBarrier;
+    private final Freshness freshness = new Freshness();
     private final BiConsumer<String, Throwable> onFailure;
     private final UUID clusterIfFirst = UUID.randomUUID();
     private final ScheduledExecutorService leaderThread = Executors.newSingleThreadScheduledExecutor(
@@ -68,6 +76,7 @@ public final class ReplicatedRegistry implements AutoCloseable {
                 leaderThread);
         vigil = raft.newVigil();
         barrier = new ReadBarrier(raft::catchUp, barrierThread);
+        commitBarrier = new ReadBarrier(this::commitTick, barrierThread);
         scheduleTick(0);
         var _ = leaderThread.scheduleWithFixedDelay(raft::scrub, SCRUB_MINUTES, SCRUB_MINUTES, TimeUnit.MINUTES);
     }
@@ -118,6 +127,9 @@ public final class ReplicatedRegistry implements AutoCloseable {
             if (!Registry.isQuery(request)) {
                 return proposer.propose(request);
             }
+            if (request instanceof AdminRequest.Status || request instanceof AdminRequest.ListStreams) {
+                return readStatus(request);
+            }
             return readStale(request, () -> readLinearizably(request));
         } catch (RejectedExecutionException e) {
             return CompletableFuture.failedFuture(e);
@@ -150,6 +162,47 @@ public final class ReplicatedRegistry implements AutoCloseable {
         return barrier.pass().thenApplyAsync(_ -> query(request), queryThreads);
     }
 
+    /** A linearizable read needs no disk, so it would go on telling of the past while nothing can be committed (P9). */
+    private CompletableFuture<RegistryReply> readStatus(RegistryRequest request) {
+        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FRESH_WAIT_MILLIS);
+        return commitBarrier
+                .pass()
+                .thenApply(_ -> true)
+                .completeOnTimeout(false, FRESH_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+                .thenComposeAsync(
+                        committed -> committed
+                                ? readOnceFresh(request, deadlineNanos)
+                                : CompletableFuture.completedFuture(
+                                        new RegistryReply.Unavailable(
+                                                "the registry cannot commit just now, so what it knows may be old; check its members' disks")),
+                        queryThreads);
+    }
+
+    private CompletableFuture<RegistryReply> readOnceFresh(RegistryRequest request, long deadlineNanos) {
+        long now = System.nanoTime();
+        if (state.read(registry -> freshness.isRecent(now, registry.oldestHeartbeatMillis()))
+                .orElse(false)) {
+            return CompletableFuture.completedFuture(query(request));
+        }
+        if (now - deadlineNanos >= 0) {
+            return CompletableFuture.completedFuture(
+                    new RegistryReply.Unavailable(
+                            "the registry was held up, and does not know yet which nodes are still up; ask again in a few seconds"));
+        }
+        return new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, FRESH_POLL_MILLIS, TimeUnit.MILLISECONDS)
+                .thenComposeAsync(_ -> readOnceFresh(request, deadlineNanos), queryThreads);
+    }
+
+    private CompletableFuture<?> commitTick() {
+        return raft.commit(Command.tick(clusterIfFirst, System.currentTimeMillis()))
+                .thenRunAsync(this::observeClock, leaderThread);
+    }
+
+    private void observeClock() {
+        state.read(Registry::clockMillis).ifPresent(clock -> freshness.observe(System.nanoTime(), clock));
+    }
+
     private RegistryReply query(RegistryRequest request) {
         try {
             return state.query(request)
@@ -164,9 +217,12 @@ public final class ReplicatedRegistry implements AutoCloseable {
         if (!raft.isLeader()) {
             scheduleTick(FOLLOWER_CHECK_MILLIS);
             vigil.look(leaderThread);
+            if (raft.knowsLeader() && raft.hasCaughtUp()) {
+                observeClock();
+            }
             return;
         }
-        var _ = raft.commit(Command.tick(clusterIfFirst, System.currentTimeMillis()))
+        var _ = commitTick()
                 .whenCompleteAsync(
                         (_, _) -> {
                             state.read(Registry::view).ifPresent(chronicle::observe);

@@ -27,6 +27,7 @@ final class Rounds {
 
     private final Map<RaftPeerId, Semaphore> feeders = new ConcurrentHashMap<>();
     private final Map<RaftPeerId, Mark> answers = new ConcurrentHashMap<>();
+    private final Map<RaftPeerId, Long> flushed = new ConcurrentHashMap<>();
 
     /** Each member asks one question at a time, and every question times out. */
     private final Set<Question> open = ConcurrentHashMap.newKeySet();
@@ -44,7 +45,17 @@ final class Rounds {
     void unwatch(RaftPeerId follower, Semaphore wakeUps) {
         if (feeders.remove(follower, wakeUps)) {
             answers.remove(follower);
+            flushed.remove(follower);
         }
+    }
+
+    /** The follower has acknowledged this leader's entries up to that index, which it does once they are on its disk. */
+    void flushed(RaftPeerId follower, long index) {
+        flushed.put(follower, index);
+    }
+
+    long flushedIndex(RaftPeerId follower) {
+        return flushed.getOrDefault(follower, -1L);
     }
 
     /** An index that covers all that was committed before the call. Fails unless this member leads. */

@@ -42,9 +42,10 @@ final class MembershipChanges {
 
     /**
      * The voters, then those that may join but have not. An operator stops the next member once all are up, so a voter is
-     * up only if it answers now that it has caught up. That the leader has heard from it lately shows neither.
+     * up only if it answers now that it has caught up, and flushes the entry at that index, which was written after the
+     * question. That the leader has heard from it lately shows none of this.
      */
-    CompletableFuture<List<MemberStatus>> statuses() {
+    CompletableFuture<List<MemberStatus>> statuses(long index) {
         Map<String, CompletableFuture<MemberStatus>> byName = new TreeMap<>();
         for (String name : registry.invitedMembers()) {
             byName.put(name, CompletableFuture.completedFuture(new MemberStatus(name, "", false, false)));
@@ -54,7 +55,11 @@ final class MembershipChanges {
             CompletableFuture<Boolean> up = leads || !raft.hears(peer)
                     ? CompletableFuture.completedFuture(leads)
                     : wires.serves(peer.address(), requireNonNull(registry.cluster()));
-            byName.put(peer.name(), up.thenApply(isUp -> new MemberStatus(peer.name(), peer.address(), leads, isUp)));
+            byName.put(
+                    peer.name(),
+                    up.thenCompose(serves ->
+                                    serves ? raft.flushes(peer, index) : CompletableFuture.completedFuture(false))
+                            .thenApply(isUp -> new MemberStatus(peer.name(), peer.address(), leads, isUp)));
         }
         return CompletableFuture.allOf(byName.values().toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ ->

@@ -88,11 +88,12 @@ final class Service {
             }
             return run.changes().remove(remove);
         }
+        long askedAt = run.raft().nextIndex();
         return run.registry()
                 .serve(request, seen)
                 .thenCompose(reply -> reply instanceof RegistryReply.Cluster(ClusterStatus status)
                         ? run.changes()
-                                .statuses()
+                                .statuses(askedAt)
                                 .thenApply(members -> new RegistryReply.Cluster(status.withMembers(members)))
                         : CompletableFuture.completedFuture(reply));
     }

@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.LogEnd;
 import io.streamlift.registry.wire.Peer;
 import io.streamlift.registry.wire.Standing;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,7 +41,9 @@ class ReplicatedRegistryTest {
     private final Map<String, ReplicatedRegistry> byAddress = new ConcurrentHashMap<>();
     private final AtomicInteger refusedVotes = new AtomicInteger();
     private final AtomicInteger lostVoteRequests = new AtomicInteger();
+    private final Set<String> mayNotStand = ConcurrentHashMap.newKeySet();
     private final Set<String> cutOff = ConcurrentHashMap.newKeySet();
+    private final Set<String> cannotFlush = ConcurrentHashMap.newKeySet();
 
     @TempDir
     Path root;
@@ -56,14 +62,45 @@ class ReplicatedRegistryTest {
         if (cutOff.contains(from) && message.kind() == Call.Raft.Kind.VOTE) {
             lostVoteRequests.incrementAndGet();
         }
-        if (cutOff.contains(from) || cutOff.contains(address) || member == null) {
+        if (cutOff.contains(from)
+                || cutOff.contains(address)
+                || member == null
+                || (mayNotStand.contains(from) && message.kind() == Call.Raft.Kind.VOTE)) {
             return CompletableFuture.failedFuture(new IOException("cut off"));
+        }
+        if (cannotFlush.contains(address) && carriesEntries(message)) {
+            return new CompletableFuture<>();
         }
         return member.raft().receive(message).whenComplete((_, failure) -> {
             if (failure != null && message.kind() == Call.Raft.Kind.VOTE) {
                 refusedVotes.incrementAndGet();
             }
         });
+    }
+
+    private static boolean carriesEntries(Call.Raft message) {
+        try {
+            return (message.kind() == Call.Raft.Kind.APPEND || message.kind() == Call.Raft.Kind.URGENT_APPEND)
+                    && AppendEntriesRequestProto.parseFrom(message.payload()).getEntriesCount() > 0;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The others have votes, and cannot stand. */
+    private ReplicatedRegistry startWithLeaderA() throws Exception {
+        mayNotStand.addAll(List.of("b:1", "c:1"));
+        ReplicatedRegistry a = start(0, Floor.NONE);
+        start(1, Floor.NONE);
+        start(2, Floor.NONE);
+        await(() -> status(a) instanceof RegistryReply.Cluster);
+        return a;
+    }
+
+    private static RegistryReply status(ReplicatedRegistry member) {
+        return member.serve(new AdminRequest.Status())
+                .exceptionally(_ -> new RegistryReply.Unavailable("it does not lead"))
+                .join();
     }
 
     private Optional<ReplicatedRegistry> leader() {
@@ -124,5 +161,21 @@ class ReplicatedRegistryTest {
 
         forgetful.raft().setFloor(Floor.NONE);
         await(() -> leader().isPresent());
+    }
+
+    @Test
+    void aLeaderThatIsAnsweredAndCannotCommitGivesNoStatus() throws Exception {
+        ReplicatedRegistry leader = startWithLeaderA();
+        cannotFlush.addAll(List.of("b:1", "c:1"));
+        assertThat(status(leader)).isInstanceOf(RegistryReply.Unavailable.class);
+    }
+
+    @Test
+    void aFollowerThatAnswersAndCannotFlushIsToldFromOneThatCan() throws Exception {
+        RaftDivision leader = startWithLeaderA().raft();
+        cannotFlush.add("c:1");
+        long index = leader.nextIndex();
+        await(() -> leader.flushes(PEERS.get(1), index).join());
+        assertThat(leader.flushes(PEERS.get(2), index).join()).isFalse();
     }
 }
