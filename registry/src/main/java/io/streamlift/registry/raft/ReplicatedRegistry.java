@@ -1,15 +1,19 @@
 package io.streamlift.registry.raft;
 
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.registry.state.Command;
 import io.streamlift.registry.state.Registry;
+import io.streamlift.registry.table.History;
 import io.streamlift.storage.DamagedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +24,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The registry as one member serves it: commands through the log, queries from its own copy, and the leader's ticks. */
@@ -27,9 +32,15 @@ public final class ReplicatedRegistry implements AutoCloseable {
     private static final int QUERY_THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
     private static final int QUEUED_QUERIES = 4096;
     private static final long FOLLOWER_CHECK_MILLIS = 50;
+    private static final long SCRUB_MINUTES = 60;
 
     /** Slows the counting of a wave while a follower catches up; see {@link Proposer}. */
     private static final long STRAGGLER_TICK_MILLIS = 50;
+
+    /** How long a status waits for a commit, and then for the heartbeats that show it to be fresh. */
+    private static final long FRESH_WAIT_MILLIS = 1_500;
+
+    private static final long FRESH_POLL_MILLIS = 50;
 
     private final LiveState state = new LiveState();
     private final RaftDivision raft;
@@ -37,6 +48,8 @@ public final class ReplicatedRegistry implements AutoCloseable {
     private final Vigil vigil;
     private final Proposer proposer;
     private final ReadBarrier barrier;
+    private final ReadBarrier commitBarrier;
+    private final Freshness freshness = new Freshness();
     private final BiConsumer<String, Throwable> onFailure;
     private final UUID clusterIfFirst = UUID.randomUUID();
     private final ScheduledExecutorService leaderThread = Executors.newSingleThreadScheduledExecutor(
@@ -63,7 +76,9 @@ public final class ReplicatedRegistry implements AutoCloseable {
                 leaderThread);
         vigil = raft.newVigil();
         barrier = new ReadBarrier(raft::catchUp, barrierThread);
+        commitBarrier = new ReadBarrier(this::commitTick, barrierThread);
         scheduleTick(0);
+        var _ = leaderThread.scheduleWithFixedDelay(raft::scrub, SCRUB_MINUTES, SCRUB_MINUTES, TimeUnit.MINUTES);
     }
 
     public RaftDivision raft() {
@@ -79,19 +94,43 @@ public final class ReplicatedRegistry implements AutoCloseable {
         return state.read(Registry::invitedMembers).orElse(List.of());
     }
 
+    public History history() {
+        return state.history();
+    }
+
+    /** Why the registry refuses everything, if a node has shown that it is behind. */
+    public Optional<String> failure() {
+        return state.read(Registry::failure);
+    }
+
+    /**
+     * Serves a caller that has seen that command. If it is not among all that are committed, the registry is behind that caller, and
+     * commits the evidence instead.
+     */
+    public CompletableFuture<RegistryReply> serve(RegistryRequest request, RegistryMark seen) {
+        if (history().holds(seen)) {
+            return serve(request);
+        }
+        Supplier<CompletableFuture<RegistryReply>> checked = () ->
+                barrier.pass().thenCompose(_ -> serve(history().holds(seen) ? request : new NodeRequest.Saw(seen)));
+        try {
+            boolean mayLag = !raft.isLeader() && history().latest().position() < seen.position();
+            return mayLag ? readStale(request, checked) : checked.get();
+        } catch (RejectedExecutionException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
     /** Completes exceptionally if the request should be taken to another member. */
     public CompletableFuture<RegistryReply> serve(RegistryRequest request) {
         try {
             if (!Registry.isQuery(request)) {
                 return proposer.propose(request);
             }
-            if (request instanceof NodeRequest.Lookup lookup && !lookup.fresh()) {
-                return CompletableFuture.supplyAsync(() -> query(request), queryThreads)
-                        .thenCompose(reply -> Registry.mayBeStale(request, reply)
-                                ? CompletableFuture.completedFuture(reply)
-                                : readLinearizably(request));
+            if (request instanceof AdminRequest.Status || request instanceof AdminRequest.ListStreams) {
+                return readStatus(request);
             }
-            return readLinearizably(request);
+            return readStale(request, () -> readLinearizably(request));
         } catch (RejectedExecutionException e) {
             return CompletableFuture.failedFuture(e);
         }
@@ -108,8 +147,60 @@ public final class ReplicatedRegistry implements AutoCloseable {
         }
     }
 
+    private CompletableFuture<RegistryReply> readStale(
+            RegistryRequest request, Supplier<CompletableFuture<RegistryReply>> otherwise) {
+        if (request instanceof NodeRequest.Lookup lookup && !lookup.fresh()) {
+            return CompletableFuture.supplyAsync(() -> query(request), queryThreads)
+                    .thenCompose(reply -> Registry.mayBeStale(request, reply)
+                            ? CompletableFuture.completedFuture(reply)
+                            : otherwise.get());
+        }
+        return otherwise.get();
+    }
+
     private CompletableFuture<RegistryReply> readLinearizably(RegistryRequest request) {
         return barrier.pass().thenApplyAsync(_ -> query(request), queryThreads);
+    }
+
+    /** A linearizable read needs no disk, so it would go on telling of the past while nothing can be committed (P9). */
+    private CompletableFuture<RegistryReply> readStatus(RegistryRequest request) {
+        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FRESH_WAIT_MILLIS);
+        return commitBarrier
+                .pass()
+                .thenApply(_ -> true)
+                .completeOnTimeout(false, FRESH_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+                .thenComposeAsync(
+                        committed -> committed
+                                ? readOnceFresh(request, deadlineNanos)
+                                : CompletableFuture.completedFuture(
+                                        new RegistryReply.Unavailable(
+                                                "the registry cannot commit just now, so what it knows may be old; check its members' disks")),
+                        queryThreads);
+    }
+
+    private CompletableFuture<RegistryReply> readOnceFresh(RegistryRequest request, long deadlineNanos) {
+        long now = System.nanoTime();
+        if (state.read(registry -> freshness.isRecent(now, registry.oldestHeartbeatMillis()))
+                .orElse(false)) {
+            return CompletableFuture.completedFuture(query(request));
+        }
+        if (now - deadlineNanos >= 0) {
+            return CompletableFuture.completedFuture(
+                    new RegistryReply.Unavailable(
+                            "the registry was held up, and does not know yet which nodes are still up; ask again in a few seconds"));
+        }
+        return new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, FRESH_POLL_MILLIS, TimeUnit.MILLISECONDS)
+                .thenComposeAsync(_ -> readOnceFresh(request, deadlineNanos), queryThreads);
+    }
+
+    private CompletableFuture<?> commitTick() {
+        return raft.commit(Command.tick(clusterIfFirst, System.currentTimeMillis()))
+                .thenRunAsync(this::observeClock, leaderThread);
+    }
+
+    private void observeClock() {
+        state.read(Registry::clockMillis).ifPresent(clock -> freshness.observe(System.nanoTime(), clock));
     }
 
     private RegistryReply query(RegistryRequest request) {
@@ -126,14 +217,14 @@ public final class ReplicatedRegistry implements AutoCloseable {
         if (!raft.isLeader()) {
             scheduleTick(FOLLOWER_CHECK_MILLIS);
             vigil.look(leaderThread);
+            if (raft.knowsLeader() && raft.hasCaughtUp()) {
+                observeClock();
+            }
             return;
         }
-        var _ = raft.commit(Command.tick(clusterIfFirst, System.currentTimeMillis()))
+        var _ = commitTick()
                 .whenCompleteAsync(
                         (_, _) -> {
-                            state.read(Registry::failure)
-                                    .ifPresent(reason -> onFailure.accept(
-                                            "the leader must stop", new IllegalStateException(reason)));
                             state.read(Registry::view).ifPresent(chronicle::observe);
                             scheduleTick(Math.max(
                                     state.read(Registry::tickDelayMillis).orElse(FOLLOWER_CHECK_MILLIS),

@@ -2,6 +2,7 @@ package io.streamlift.registry.server;
 
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.registry.raft.Copier;
 import io.streamlift.registry.raft.Floor;
@@ -31,17 +32,25 @@ import org.slf4j.LoggerFactory;
  * a leader counts it as no voter, or it is blank     have the leader end any old membership; catch up, join under a new id
  * otherwise                                          wait for every voter, which gives it a floor; see Survey
  * below its floor, and there is no leader            copy the best log first; see Copier
+ * the other of two voters has moved                  give it a new id at its new address; see Survey
  * it leads, and a voter has long been silent         suspend that voter, so that no restart has to wait for it
  * a majority runs, and commits nothing               start Ratis again with longer timeouts; see Patience
+ * the log to follow lacks what it knew committed     wait, and say so: following would overwrite the newer copy
+ * a node shows that the registry is behind           mark the directory unfit, and stop; it then counts as lost
  * left out, or closed by Ratis                       begin again
  * </pre>
  */
 final class Admission implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
     private static final String CATCHING_UP = "it is catching up";
+    private static final String DISPLACED =
+            "its address leads to another process of the same name. Stop one of the two";
     private static final long RETRY_MILLIS = 100;
     private static final long WATCH_MILLIS = 500;
     private static final long COMPLAINT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** How long a member of a registry that is behind stays, so that the others learn of it too. */
+    private static final long FAREWELL_MILLIS = 1_500;
 
     /** Members that are too slow to elect a leader are too slow for the usual probe as well. */
     private static final long SLOW_PROBE_MILLIS = 8_000;
@@ -84,10 +93,8 @@ final class Admission implements Runnable {
     @Override
     public void run() {
         try {
-            if (directory.membership() != null && settings.vouched()) {
-                LOG.warn("voting on the operator's word that {} is not an old copy", directory.path());
-                member.resume(Floor.NONE);
-                voting();
+            if (directory.membership() != null && directory.unfit() == null && settings.vouched()) {
+                resumeOnTrust();
             }
             do {
                 step();
@@ -97,10 +104,27 @@ final class Admission implements Runnable {
         }
     }
 
-    private void step() throws IOException {
+    /** The operator's word is about the directory. It gives no vote at another address than the id's own. */
+    private void resumeOnTrust() throws IOException {
+        standBy();
+        Standing own = requireNonNull(member.standing());
+        if (own.allVoters().anyMatch(own.peer()::equals) && !Standings.isDisplaced(own, neighbours.probe(own))) {
+            LOG.warn("voting on the operator's word that {} is not an old copy", directory.path());
+            member.resume(Floor.NONE);
+            voting();
+        }
+    }
+
+    private void step() throws IOException, InterruptedException {
         Standing own = member.standing();
         Member.Run run = member.run();
-        if (own == null) {
+        if (run != null) {
+            keepEvidence(run);
+        }
+        String unfit = directory.unfit();
+        if (unfit != null) {
+            waitFor("its data directory must not be used again, since " + unfit);
+        } else if (own == null) {
             standBy();
         } else if (run == null) {
             stepWithoutData(own);
@@ -117,6 +141,39 @@ final class Admission implements Runnable {
         } else if (!obstacle.isEmpty() || !run.raft().knowsLeader()) {
             stepRunning(own, run);
         }
+    }
+
+    private void keepEvidence(Member.Run run) throws IOException, InterruptedException {
+        directory.committed().advanceTo(run.registry().history().latest());
+        var _ = directory.committed().save();
+        Optional<String> failure = run.registry().failure();
+        if (failure.isPresent()) {
+            obstacle = failure.get();
+            directory.markUnfit(failure.get());
+            var _ = stopped.await(FAREWELL_MILLIS, TimeUnit.MILLISECONDS);
+            throw new IOException(failure.get());
+        }
+    }
+
+    /**
+     * Raft ranks logs by their terms, and members that were started on old copies soon have a higher one. Following them would
+     * cut committed entries from this log, which may be the only one that has them.
+     */
+    private boolean mayFollow(Standing own, Standing other) {
+        RegistryMark mark = directory.committed().latest();
+        if (mark.position() == 0 || other.isSameProcessAs(own)) {
+            return true;
+        }
+        Optional<Boolean> holds = neighbours.holds(other.peer(), mark);
+        String name = other.peer().name();
+        if (holds.isEmpty()) {
+            waitFor("it waits to compare logs with [" + name + "]");
+        } else if (!holds.get()) {
+            waitFor("'" + name + "' lacks position " + mark.position() + ", which this member knows to be committed,"
+                    + " so one of them was started on an old copy. Keep a copy of both directories, and start the members"
+                    + " that have the wrong history on empty ones");
+        }
+        return holds.orElse(false);
     }
 
     private boolean adjustTimeouts(Standing own, Member.Run run) {
@@ -142,11 +199,14 @@ final class Admission implements Runnable {
                 .filter(other -> other.voters().contains(own.peer()))
                 .findAny();
         Optional<Standing> leader = Standings.leaderAmong(answers);
-        if (foundedWithUs.isPresent()) {
+        if (Standings.isDisplaced(own, answers)) {
+            waitFor(DISPLACED);
+        } else if (foundedWithUs.isPresent()) {
             found(foundedWithUs.get().group(), foundedWithUs.get().voters());
         } else if (leader.isPresent()) {
             member.enter(leader.get().group());
         } else if (answers.size() == settings.members().size()
+                && answers.stream().map(other -> other.peer().name()).distinct().count() == answers.size()
                 && answers.stream().allMatch(other -> other.phase() == Standing.Phase.FOUNDING)) {
             List<Peer> founders = answers.stream().map(Standing::peer).toList();
             String ids = founders.stream().map(Peer::id).sorted().collect(Collectors.joining(","));
@@ -156,6 +216,7 @@ final class Admission implements Runnable {
             if (survey.floor().isPresent() && survey.seatFor(own).isPresent()) {
                 member.enter(survey.best().group());
             } else {
+                neighbours.introduce(own, answers);
                 waitFor(survey.obstacle());
             }
         } else {
@@ -171,9 +232,13 @@ final class Admission implements Runnable {
         Collection<Standing> everyone = neighbours.probe(own);
         List<Standing> answers = Standings.ofSameRegistry(own, everyone);
         Optional<Standing> leader = Standings.leaderAmong(answers);
+        if (Standings.isDisplaced(own, answers)) {
+            waitFor(DISPLACED);
+            return;
+        }
         if (leader.isPresent() && !leader.get().voters().contains(own.peer())) {
             // The old id is given up only once it counts no more.
-            if (join(leader.get(), run, false)) {
+            if (mayFollow(own, leader.get()) && join(leader.get(), run, false)) {
                 member.admit(leader.get().log());
                 joining = true;
                 stepRunning(requireNonNull(member.standing()), run);
@@ -187,10 +252,17 @@ final class Admission implements Runnable {
         Survey survey = new Survey(answers);
         Optional<Floor> floor = survey.floor();
         Optional<Peer> seat = survey.seatFor(own);
-        if (floor.isEmpty() || seat.isEmpty()) {
+        Optional<List<Peer>> moved = leader.isPresent() ? Optional.empty() : survey.votersAfterMove(own);
+        if (moved.isPresent()) {
+            LOG.warn("a voter has moved while there is no leader, so the voters become {}", moved.get());
+            run.raft().imposeVoters(moved.get(), survey.term() + 1);
+            standBy();
+        } else if (floor.isEmpty() || seat.isEmpty()) {
+            neighbours.introduce(own, answers);
             waitFor(survey.obstacle());
-        } else if ((leader.isPresent() && survey.isVoter(own))
-                || copy(run, survey.best().peer(), floor.get().log())) {
+        } else if (mayFollow(own, leader.orElse(survey.best()))
+                && ((leader.isPresent() && survey.isVoter(own))
+                        || copy(run, survey.best().peer(), floor.get().log()))) {
             obstacle = CATCHING_UP;
             member.resumeAs(seat.get(), survey.best(), floor.get());
         }
@@ -225,8 +297,10 @@ final class Admission implements Runnable {
         // The log that set the floor may have lost its unflushed end since, or its disk.
         survey.floor().map(run.raft().floor()::lowest).ifPresent(run.raft()::setFloor);
         Optional<Standing> leader = Standings.leaderAmong(answers);
-        if (leader.isEmpty()) {
-            if (mustCopy(own, run, survey)) {
+        if (Standings.isDisplaced(own, answers)) {
+            standBy();
+        } else if (leader.isEmpty()) {
+            if (mustCopy(own, run, survey) || survey.votersAfterMove(own).isPresent()) {
                 standBy();
             } else if (!obstacle.isEmpty()) {
                 waitFor(survey.obstacle());

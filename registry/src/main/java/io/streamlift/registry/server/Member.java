@@ -38,6 +38,7 @@ final class Member implements AutoCloseable {
     /** Never stored before it is used, so it has certainly never voted. */
     private final Peer founder;
 
+    private final long process = UUID.randomUUID().getLeastSignificantBits();
     private volatile @Nullable Run run;
     private int slowness = 1;
 
@@ -72,7 +73,11 @@ final class Member implements AutoCloseable {
     Run holding(String id) {
         Run current = run;
         Membership membership = directory.membership();
-        return membership != null && membership.id().equals(id) ? current : null;
+        return membership != null
+                        && directory.unfit() == null
+                        && membership.id().equals(id)
+                ? current
+                : null;
     }
 
     /** Null unless it takes part in Raft and has caught up (P5). */
@@ -87,6 +92,9 @@ final class Member implements AutoCloseable {
     Standing standing() {
         Run current = run;
         Membership membership = directory.membership();
+        if (directory.unfit() != null) {
+            return Standing.withoutData(founder, Standing.Phase.BLANK);
+        }
         if (membership == null) {
             return Standing.withoutData(founder, settings.create() ? Standing.Phase.FOUNDING : Standing.Phase.BLANK);
         }
@@ -96,7 +104,7 @@ final class Member implements AutoCloseable {
         Standing.Phase phase = !current.admitted()
                 ? Standing.Phase.WAITING
                 : current.raft().isLeader() ? Standing.Phase.LEADING : Standing.Phase.RUNNING;
-        return current.raft().standing(new Peer(membership.id(), settings.advertised()), phase);
+        return current.raft().standing(new Peer(membership.id(), settings.advertised()), process, phase);
     }
 
     /** Starts a blank directory as one of the first members. */
@@ -148,6 +156,7 @@ final class Member implements AutoCloseable {
         Run current = run;
         run = null;
         if (current != null) {
+            directory.committed().advanceTo(current.registry().history().latest());
             current.registry().close();
         }
     }
