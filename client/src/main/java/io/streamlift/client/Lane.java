@@ -1,6 +1,7 @@
 package io.streamlift.client;
 
 import io.streamlift.client.core.ClientCore;
+import io.streamlift.client.core.Consent;
 import io.streamlift.client.nio.IoLoop;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
@@ -48,7 +49,12 @@ final class Lane {
      * @param mayWait whether to wait for room, up to the timeout; an I/O thread never does
      */
     <T> CompletableFuture<T> call(
-            int payloadBytes, long timeoutMillis, boolean mayWait, Operation operation, Function<Response, T> meaning) {
+            int payloadBytes,
+            long timeoutMillis,
+            boolean mayWait,
+            Consent consent,
+            Operation operation,
+            Function<Response, T> meaning) {
         CompletableFuture<T> result = new CompletableFuture<>();
         int bytes = Math.min(capacityBytes, REQUEST_BYTES + payloadBytes);
         long leftMillis = room.tryAcquire(bytes) ? timeoutMillis : mayWait ? awaitRoom(bytes, timeoutMillis) : 0;
@@ -58,6 +64,7 @@ final class Lane {
         } else {
             loop.execute(core -> {
                 core.setPatient(mayWait);
+                core.setConsent(consent);
                 operation.start(core, leftMillis, answer -> {
                     room.release(bytes);
                     complete(result, answer, meaning);

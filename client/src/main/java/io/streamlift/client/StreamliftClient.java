@@ -1,6 +1,7 @@
 package io.streamlift.client;
 
 import io.streamlift.client.core.ClientCore;
+import io.streamlift.client.core.Consent;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
@@ -53,12 +54,14 @@ public final class StreamliftClient implements AutoCloseable {
     private final ClientOptions options;
     private final long timeoutMillis;
     private final boolean waitsForRoom;
+    private final Consent consent;
 
-    private StreamliftClient(List<Lane> lanes, ClientOptions options, boolean waitsForRoom) {
+    private StreamliftClient(List<Lane> lanes, ClientOptions options, boolean waitsForRoom, Consent consent) {
         this.lanes = lanes;
         this.options = options;
         this.timeoutMillis = options.deadline().toMillis();
         this.waitsForRoom = waitsForRoom;
+        this.consent = consent;
     }
 
     public static StreamliftClient connect(String... seeds) {
@@ -71,7 +74,7 @@ public final class StreamliftClient implements AutoCloseable {
                 .mapToObj(index -> new Lane(options, index))
                 .toList();
         lanes.forEach(lane -> lane.loop.start());
-        return new StreamliftClient(lanes, options, false);
+        return new StreamliftClient(lanes, options, false, Consent.ALWAYS);
     }
 
     /** Stores the events, all or none, at the stream's end. The first append creates the stream. */
@@ -111,6 +114,7 @@ public final class StreamliftClient implements AutoCloseable {
                         events.sizeBytes(),
                         timeoutMillis,
                         waitsForRoom,
+                        consent,
                         (core, timeout, to) -> core.append(stream, expected, events, timeout, to),
                         Answers::toAppendResult);
     }
@@ -221,12 +225,12 @@ public final class StreamliftClient implements AutoCloseable {
 
     /** This client, with the same connections, under another deadline. */
     public StreamliftClient withDeadline(Duration deadline) {
-        return new StreamliftClient(lanes, options.withDeadline(deadline), waitsForRoom);
+        return new StreamliftClient(lanes, options.withDeadline(deadline), waitsForRoom, consent);
     }
 
     /** This client, with the same connections, under another {@link ClientOptions#maxReadBytes}. */
     public StreamliftClient withMaxReadBytes(int bytes) {
-        return new StreamliftClient(lanes, options.withMaxReadBytes(bytes), waitsForRoom);
+        return new StreamliftClient(lanes, options.withMaxReadBytes(bytes), waitsForRoom, consent);
     }
 
     /**
@@ -234,7 +238,15 @@ public final class StreamliftClient implements AutoCloseable {
      * {@link ClientOptions#maxBytesInFlight} instead of refusing at once, and waiting its turn at an overloaded node. Suits a bulk load.
      */
     public StreamliftClient waitingForRoom() {
-        return new StreamliftClient(lanes, options, true);
+        return new StreamliftClient(lanes, options, true, consent);
+    }
+
+    /**
+     * This client, with the same connections, for a server that makes changes on behalf of its own callers. No attempt
+     * at an append, a change of retention or an admin request is sent without the consent.
+     */
+    public StreamliftClient withConsent(Consent given) {
+        return new StreamliftClient(lanes, options, waitsForRoom, given);
     }
 
     /** Cuts every connection and makes none for so long, as an outage would. Requests and subscriptions carry on. */
@@ -261,7 +273,7 @@ public final class StreamliftClient implements AutoCloseable {
     }
 
     <T> CompletableFuture<T> call(Lane.Operation operation, Function<Response, T> meaning) {
-        return lanes.get(0).call(0, timeoutMillis, waitsForRoom, operation, meaning);
+        return lanes.get(0).call(0, timeoutMillis, waitsForRoom, consent, operation, meaning);
     }
 
     CompletableFuture<Kept> retain(String stream, long expected, RetentionChange change) {
@@ -272,6 +284,7 @@ public final class StreamliftClient implements AutoCloseable {
                                 0,
                                 timeoutMillis,
                                 waitsForRoom,
+                                consent,
                                 (core, timeout, to) -> core.retain(name, expected, change, timeout, to),
                                 Answers::toKept));
     }
@@ -289,6 +302,7 @@ public final class StreamliftClient implements AutoCloseable {
                                 0,
                                 timeoutMillis,
                                 waitsForRoom,
+                                consent,
                                 (core, timeout, to) -> core.read(name, from, limit, backward, maxBytes, timeout, to),
                                 answer -> Answers.toEvents(answer, backward)));
     }

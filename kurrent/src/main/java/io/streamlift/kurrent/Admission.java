@@ -13,10 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a call's messages until its caller is known, and then passes them to its method. */
 final class Admission implements Receiver {
-    private static final int MESSAGE_OVERHEAD_BYTES = 32;
+    private static final int MESSAGE_OVERHEAD_BYTES = 64;
+
+    private record Early(byte[] message, long arrivedNanos) {}
 
     private final Call call;
-    private final Queue<byte[]> early = new ArrayDeque<>(2);
+    private final Queue<Early> early = new ArrayDeque<>(2);
     private boolean sentAll;
     private @Nullable Receiver method;
 
@@ -36,7 +38,7 @@ final class Admission implements Receiver {
         if (method != null) {
             method.message(encoded);
         } else {
-            early.add(encoded);
+            early.add(new Early(encoded, call.arrivedNanos()));
             call.hold(MESSAGE_OVERHEAD_BYTES + encoded.length);
         }
     }
@@ -56,8 +58,10 @@ final class Admission implements Receiver {
     private void handOver(Receiver started) {
         try {
             while (!early.isEmpty() && !call.hasEnded()) {
-                call.release(MESSAGE_OVERHEAD_BYTES + early.element().length);
-                started.message(early.remove());
+                Early next = early.remove();
+                call.release(MESSAGE_OVERHEAD_BYTES + next.message().length);
+                call.setArrivedNanos(next.arrivedNanos());
+                started.message(next.message());
             }
         } catch (InvalidProtocolBufferException e) {
             throw CallException.of(e);

@@ -51,7 +51,7 @@ final class BatchAppendCall implements Receiver {
     BatchAppendCall(Call call, Streams streams) {
         this.call = call;
         this.streams = streams;
-        callDeadlineNanos = call.timeout().map(timeout -> System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout));
+        callDeadlineNanos = call.timeout().map(timeout -> call.arrivedNanos() + TimeUnit.NANOSECONDS.convert(timeout));
         call.whenGone(() -> timers.values().forEach(timer -> timer.cancel(false)));
     }
 
@@ -63,11 +63,11 @@ final class BatchAppendCall implements Receiver {
         part.getEventsList().forEach(draft::add);
         if (part.getLast()) {
             arriving.remove(id);
-            long now = System.nanoTime();
+            long arrived = call.arrivedNanos();
             long patienceNanos = Math.min(
-                    TimeUnit.MILLISECONDS.toNanos(patienceMillis(draft.target())),
-                    callDeadlineNanos.map(deadline -> deadline - now).orElse(Long.MAX_VALUE));
-            enqueue(new Whole(part.getAppend(), draft, now + patienceNanos));
+                    TimeUnit.MILLISECONDS.toNanos(patienceMillis(draft.target(), arrived)),
+                    callDeadlineNanos.map(deadline -> deadline - arrived).orElse(Long.MAX_VALUE));
+            enqueue(new Whole(part.getAppend(), draft, arrived + patienceNanos));
         }
     }
 
@@ -105,7 +105,7 @@ final class BatchAppendCall implements Receiver {
         }
         Duration left = Duration.ofNanos(append.deadlineNanos() - System.nanoTime());
         CompletableFuture<Streams.Outcome> outcome = left.isPositive()
-                ? append.draft().submit(streams.within(Optional.of(left)))
+                ? append.draft().submit(streams.within(Optional.of(left)).forChangeIn(call, append.deadlineNanos()))
                 : CompletableFuture.failedFuture(tooLate());
         Target target = append.draft().target();
         BatchAnswer.Builder answer = answerTo(append);
@@ -159,10 +159,12 @@ final class BatchAppendCall implements Receiver {
         }
     }
 
-    private static long patienceMillis(Target target) {
+    private static long patienceMillis(Target target, long arrivedNanos) {
+        long arrivedMillis =
+                System.currentTimeMillis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivedNanos);
         long most = Streams.MAX_PATIENCE.toMillis();
         return switch (target.getDeadlineCase()) {
-            case ANSWER_BY -> Math.clamp(millis(target.getAnswerBy()) - System.currentTimeMillis(), 0, most);
+            case ANSWER_BY -> Math.clamp(millis(target.getAnswerBy()) - arrivedMillis, 0, most);
             // .NET's "infinite" is -1 ms.
             case ANSWER_WITHIN -> {
                 long within = millis(target.getAnswerWithin());

@@ -13,7 +13,9 @@ final class DeleteCall {
     private DeleteCall() {}
 
     static Receiver start(Call call, Streams streams, boolean forGood) {
-        return new OneMessage<>(DeleteRequest.parser(), request -> delete(call, streams, request.getTarget(), forGood));
+        return new OneMessage<>(
+                DeleteRequest.parser(),
+                request -> delete(call, streams.forChangeIn(call), request.getTarget(), forGood));
     }
 
     private static void delete(Call call, Streams streams, Target target, boolean forGood) {

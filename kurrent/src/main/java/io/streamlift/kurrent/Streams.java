@@ -6,6 +6,7 @@ import io.streamlift.client.AppendResult;
 import io.streamlift.client.Kept;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
+import io.streamlift.kurrent.grpc.Call;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
@@ -41,6 +42,19 @@ record Streams(StreamliftClient client, Pass pass) {
         return new Streams(
                 client.withDeadline(Duration.ofMillis(Math.clamp(millis - millis / 20, 1, MAX_PATIENCE.toMillis()))),
                 pass);
+    }
+
+    /** For a change that has just become whole. Its time runs from when it reached this machine. */
+    Streams forChangeIn(Call call) {
+        Duration patience = call.timeout()
+                .filter(given -> given.compareTo(MAX_PATIENCE) < 0)
+                .orElse(MAX_PATIENCE);
+        return forChangeIn(call, call.arrivedNanos() + patience.toNanos());
+    }
+
+    /** No step of the change is attempted after that time, or once the caller has given up. */
+    Streams forChangeIn(Call call, long dueNanos) {
+        return new Streams(client.withConsent(call.consentUntil(dueNanos)), pass);
     }
 
     void require(Right right, String stream) {

@@ -6,8 +6,11 @@ import io.streamlift.node.host.ClientLink;
 import io.streamlift.node.replica.Prefetcher;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.shard.Shard;
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.registry.RegistryReply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -27,7 +30,8 @@ public final class ClientSession {
         this.callers = new Caller[shards];
     }
 
-    public void receive(List<Request> requests) {
+    /** {@code arrivedNanos} is when the requests reached this machine, which may be long before they were read. */
+    public void receive(List<Request> requests, long arrivedNanos) {
         Node.Running running = node.get();
         if (running == null) {
             // Not even a pong: to a client, a node that has not booted is down.
@@ -46,7 +50,7 @@ public final class ClientSession {
             Shard shard = shards.get(i);
             List<Request> share = byShard.get(i);
             if (!share.isEmpty()) {
-                shard.context().host.execute(() -> serve(shard, share));
+                shard.context().host.execute(() -> serve(shard, share, arrivedNanos));
             }
         }
     }
@@ -59,7 +63,7 @@ public final class ClientSession {
         }
     }
 
-    private void serve(Shard shard, List<Request> requests) {
+    private void serve(Shard shard, List<Request> requests, long arrivedNanos) {
         ShardContext context = shard.context();
         Caller caller = callerOn(shard);
         Prefetcher prefetcher = context.cache.prefetcher();
@@ -70,6 +74,11 @@ public final class ClientSession {
         }
         prefetcher.fetchWanted();
         for (Request request : requests) {
+            Response refusal = refusalIfStale(request, context.host.nanoTime() - arrivedNanos);
+            if (refusal != null) {
+                caller.send(refusal);
+                continue;
+            }
             switch (request) {
                 case Request.ForStream about -> shard.serve(caller, about);
                 case Request.Ping(var id) ->
@@ -78,6 +87,24 @@ public final class ClientSession {
                 case Request.Administer administer -> shard.forward(caller, administer);
             }
         }
+    }
+
+    /**
+     * The answer to a change that has waited for too long, as behind a pause of this process; otherwise null. Its sender
+     * may have made it elsewhere and gone on, so that it would now be stored twice, or undo what came after it.
+     */
+    public static @Nullable Response refusalIfStale(Request request, long waitedNanos) {
+        if (waitedNanos < Limits.MAX_UNREAD_MILLIS * 1_000_000) {
+            return null;
+        }
+        String reason = "the request waited too long for this node to read it";
+        return switch (request) {
+            case Request.Retain retain when retain.ifEpoch() == Request.Retain.ONLY_ASK -> null;
+            case Request.Append _, Request.Retain _, Request.Restore _ ->
+                new Response.Failure(request.id(), ErrorCode.REFUSED, reason);
+            case Request.Administer _ -> new Response.Administered(request.id(), new RegistryReply.Unavailable(reason));
+            default -> null;
+        };
     }
 
     private Caller callerOn(Shard shard) {

@@ -31,6 +31,9 @@ public final class Limits {
     /** How long event ids are remembered: the two minutes of P6, and slack for clocks that disagree. */
     public static final long ID_MEMORY_MILLIS = 120_000 + MAX_CLOCK_SKEW_MILLIS;
 
+    /** A node begins no change that has waited this long to be read, or for its loop. It is the two seconds of P4. */
+    public static final long MAX_UNREAD_MILLIS = 2_000;
+
     private Limits() {}
 
     /** The last tenth of a disk is kept for the streams that are on it, and for merging. No new copy may use it. */

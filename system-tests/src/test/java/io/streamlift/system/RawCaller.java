@@ -97,6 +97,14 @@ final class RawCaller implements AutoCloseable {
                 frame(DATA, END_STREAM, stream, join(messagePrefix(request.length), request)));
     }
 
+    /** A whole call that deletes a stream, whatever its state. */
+    byte[] delete(int stream, String name) {
+        byte[] request = field(1, join(field(1, field(3, name.getBytes(ISO_8859_1))), field(4, new byte[0])));
+        return join(
+                call(stream, "streams.Streams/Delete"),
+                frame(DATA, END_STREAM, stream, join(messagePrefix(request.length), request)));
+    }
+
     static byte[] messagePrefix(int length) {
         return ByteBuffer.allocate(5).putInt(1, length).array();
     }

@@ -35,6 +35,8 @@ abstract class Call {
     /** Whether its caller would rather wait than be told of overload. */
     boolean patient = true;
 
+    Consent consent = Consent.ALWAYS;
+
     /** Attempts in a row that came to nothing. */
     int setbacks;
 

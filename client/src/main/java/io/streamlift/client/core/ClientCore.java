@@ -27,6 +27,7 @@ public final class ClientCore {
     private final Transport transport;
     private final Dispatcher dispatcher;
     private boolean patient;
+    private Consent consent = Consent.ALWAYS;
 
     /**
      * Starts to look for the cluster at the first {@link #poll}.
@@ -48,6 +49,7 @@ public final class ClientCore {
         long now = transport.nowMillis();
         Call call = new AppendCall(stream, expected, events, deadline(now, timeoutMillis), to);
         call.patient = patient;
+        call.consent = consent;
         dispatcher.dispatch(call, now);
     }
 
@@ -72,7 +74,9 @@ public final class ClientCore {
     /** Answers {@code Retained} once the change is in force, {@code WrongPosition}, or {@code Failure}. */
     public void retain(
             StreamName stream, long expected, RetentionChange change, long timeoutMillis, Consumer<Response> to) {
-        dispatcher.dispatch(new RetainCall(stream, expected, change, deadline(timeoutMillis), to));
+        Call call = new RetainCall(stream, expected, change, deadline(timeoutMillis), to);
+        call.consent = change.equals(RetentionChange.NONE) ? Consent.ALWAYS : consent;
+        dispatcher.dispatch(call);
     }
 
     /**
@@ -122,12 +126,19 @@ public final class ClientCore {
      * when its answer is lost.
      */
     public void administer(AdminRequest request, long timeoutMillis, Consumer<Response> to) {
-        dispatcher.dispatch(new AdminCall(request, deadline(timeoutMillis), to));
+        Call call = new AdminCall(request, deadline(timeoutMillis), to);
+        call.consent = consent;
+        dispatcher.dispatch(call);
     }
 
     /** Whether the appends and reads that are started from now on wait their turn under overload, instead of being refused. */
     public void setPatient(boolean patient) {
         this.patient = patient;
+    }
+
+    /** What the appends, changes of retention and admin requests that are started from now on ask before each attempt. */
+    public void setConsent(Consent consent) {
+        this.consent = consent;
     }
 
     /** The newest view that has come by, or null if none has yet. */

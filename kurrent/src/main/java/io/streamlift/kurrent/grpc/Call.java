@@ -6,6 +6,8 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2StreamChannelOption;
+import io.streamlift.client.core.Consent;
 import io.streamlift.protocol.budget.Budget;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
@@ -23,7 +25,8 @@ public final class Call {
     private final Shares shares;
     private boolean opened;
     private boolean ended;
-    private boolean reading = true;
+    private final InputWatch watch;
+    private long arrivedNanos;
 
     /** What a call is charged for: its connection, its place among the node's calls, and its bytes. */
     record Shares(Budget.Share connection, Budget.Share slot, Budget.Share memory) {}
@@ -32,6 +35,8 @@ public final class Call {
         this.stream = stream;
         this.headers = headers;
         this.shares = shares;
+        watch = InputWatch.of(stream.parent());
+        noteInput();
     }
 
     /** {@code /service/method}. */
@@ -49,6 +54,32 @@ public final class Call {
         return Optional.of(header("grpc-timeout"))
                 .filter(value -> !value.isEmpty())
                 .map(Headers::timeout);
+    }
+
+    /** When the message that is being handed on reached this machine, by {@link System#nanoTime}. */
+    public long arrivedNanos() {
+        return arrivedNanos;
+    }
+
+    /** For handing on a message that was kept for a while. */
+    public void setArrivedNanos(long nanos) {
+        arrivedNanos = nanos;
+    }
+
+    void noteInput() {
+        arrivedNanos = watch.arrivedNanos();
+    }
+
+    /** Lets a change be attempted until that time, and only while the caller is known to be waiting for it. */
+    public Consent consentUntil(long dueNanos) {
+        return () -> {
+            // In this order, since the thread becomes alert only after it has seen what ended the call.
+            boolean alert = watch.isAlert();
+            if (stream.closeFuture().isDone() || System.nanoTime() - dueNanos >= 0) {
+                return Consent.Answer.WITHDRAWN;
+            }
+            return alert ? Consent.Answer.GIVEN : Consent.Answer.NOT_KNOWN;
+        };
     }
 
     /** Charges the call and its connection to the identity that the function gives for the caller's address. */
@@ -121,15 +152,10 @@ public final class Call {
         var _ = stream.closeFuture().addListener(_ -> action.run());
     }
 
-    /** While it is off, the caller is held back. Messages that have arrived are still handed on. */
+    /** While it is off, the caller is granted no more window. What it sends within the last is still handed on. */
     public void setReading(boolean on) {
-        reading = on || ended;
-        if (!reading) {
-            stream.config().setAutoRead(false);
-        } else if (!stream.config().isAutoRead()) {
-            // Later, because Netty hands on what it has queued at once, and so inside whatever is calling this.
-            thread().execute(() -> stream.config().setAutoRead(reading));
-        }
+        // Not by turning reads off. Netty would queue the frames, where nothing charges them or notes their age.
+        stream.config().setOption(Http2StreamChannelOption.AUTO_STREAM_FLOW_CONTROL, on || ended);
     }
 
     /** Counts bytes that the method keeps for this call against the node's budget. False if that ends the call. */

@@ -42,6 +42,9 @@ final class CallHandler extends SimpleChannelInboundHandler<Http2StreamFrame> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, Http2StreamFrame frame) {
+        if (call != null) {
+            call.noteInput();
+        }
         try {
             if (frame instanceof Http2HeadersFrame head) {
                 if (!begun) {

@@ -19,7 +19,8 @@ import java.util.concurrent.Executor;
  * @param thread the connection's worker, on which to read and write JSON, so as to hold up neither sockets nor the client
  * @param connection the connection's share, which knows whom to charge for the request
  */
-record ApiRequest(HttpRequest head, byte[] body, Executor thread, Traffic traffic, Budget.Share connection) {
+record ApiRequest(
+        HttpRequest head, byte[] body, Executor thread, Traffic traffic, Budget.Share connection, Requester requester) {
     private static final byte[] EMPTY_OBJECT = {'{', '}'};
 
     /** The bearer token, or empty. Nothing that a browser would add by itself is taken for one. */

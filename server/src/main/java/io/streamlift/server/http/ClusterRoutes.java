@@ -1,5 +1,6 @@
 package io.streamlift.server.http;
 
+import io.netty.handler.codec.http.HttpMethod;
 import io.streamlift.client.Admin;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.Limits;
@@ -36,10 +37,11 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
             throw ApiException.notFound("there is no wave '" + id + "'");
         }
         long wave = Long.parseLong(id);
+        Admin admin = admin();
         CompletableFuture<?> allowed = caller.isClusterAdmin()
                 ? CompletableFuture.completedFuture(true)
-                : admin().wave(wave).thenAccept(caller::require);
-        return allowed.thenCompose(_ -> action.apply(admin(), wave)).thenApply(ClusterRoutes::toReply);
+                : admin.wave(wave).thenAccept(caller::require);
+        return allowed.thenCompose(_ -> action.apply(admin, wave)).thenApply(ClusterRoutes::toReply);
     }
 
     CompletableFuture<Reply> listWaves() {
@@ -74,7 +76,8 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
     }
 
     private Admin admin() {
-        return client.withDeadline(DEADLINE).admin();
+        boolean changes = !request.head().method().equals(HttpMethod.GET);
+        return (changes ? request.requester().forChange(client, DEADLINE) : client.withDeadline(DEADLINE)).admin();
     }
 
     private static WaveSpec readSpec(JsonInput in) {

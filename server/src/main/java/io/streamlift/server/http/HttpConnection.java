@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
 import io.streamlift.client.StreamliftException;
+import io.streamlift.kurrent.grpc.InputWatch;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.server.access.Denial;
@@ -58,6 +59,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                     + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 
     private final Channel channel;
+    private final InputWatch arrivals;
     private final Budget.Share slot;
     private final Executor worker;
     private final SiteCheck siteCheck;
@@ -81,6 +83,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         volatile ByteArrayOutputStream body = new ByteArrayOutputStream(0);
 
         long receivedBytes;
+        long arrivedNanos;
         boolean last;
 
         @Nullable
@@ -121,6 +124,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     HttpConnection(
             Channel channel, Budget.Share slot, Executor worker, SiteCheck siteCheck, Routes routes, Traffic traffic) {
         this.channel = channel;
+        this.arrivals = InputWatch.of(channel);
         this.slot = slot;
         this.worker = worker;
         this.siteCheck = siteCheck;
@@ -166,6 +170,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void take(Arrival arrival, HttpObject part) {
+        arrival.arrivedNanos = arrivals.arrivedNanos();
         if (part instanceof HttpContent content) {
             arrival.add(content.content());
         }
@@ -190,7 +195,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     /** Charges the connection to its caller. A body that is still arriving from an unknown caller is not kept. */
     private void identify(Arrival arrival) {
-        var _ = routes.identify(new ApiRequest(arrival.head, new byte[0], worker, traffic, slot))
+        var _ = routes.identify(new ApiRequest(arrival.head, new byte[0], worker, traffic, slot, requester(arrival)))
                 .thenAccept(caller -> slot.identify(caller.identity(channel.remoteAddress())))
                 .exceptionallyAsync(
                         failure -> {
@@ -218,10 +223,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (arrival.receivedBytes > 0 && !arrival.memory.identifyAs(slot).pin(0)) {
             throw ApiException.overloaded();
         }
-        ApiRequest request = new ApiRequest(arrival.head, arrival.body.toByteArray(), worker, traffic, slot);
+        ApiRequest request =
+                new ApiRequest(arrival.head, arrival.body.toByteArray(), worker, traffic, slot, requester(arrival));
         arrival.body = new ByteArrayOutputStream(0);
         siteCheck.admit(request);
         return routes.answer(request);
+    }
+
+    private Requester requester(Arrival arrival) {
+        return new Requester(arrival.arrivedNanos, arrivals::isAlert, channel.closeFuture()::isDone);
     }
 
     private void send(Arrival arrival, Reply reply) {

@@ -71,7 +71,10 @@ record RetentionRoutes(StreamliftClient client, ApiRequest request, Caller calle
     private CompletableFuture<Reply> change(
             String stream, @Nullable Long condition, Function<Keeper, CompletableFuture<Kept>> change) {
         long expected = Objects.requireNonNullElse(condition, StreamliftClient.ANY_POSITION);
-        return change.apply(client.withDeadline(DEADLINE).retention(stream).expecting(expected))
+        return change.apply(request.requester()
+                        .forChange(client, DEADLINE)
+                        .retention(stream)
+                        .expecting(expected))
                 .thenApply(RetentionRoutes::reply)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         failure instanceof CompletionException

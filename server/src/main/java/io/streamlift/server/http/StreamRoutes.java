@@ -20,7 +20,8 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
     CompletableFuture<Reply> append(String stream) {
         caller.require(Right.APPEND, stream);
         AppendBody body = AppendBody.parse(request.body());
-        return client.withDeadline(DEADLINE)
+        return request.requester()
+                .forChange(client, DEADLINE)
                 .append(stream, body.expected(), body.events())
                 .thenApply(result -> switch (result) {
                     case AppendResult.Appended(long first, long next) ->

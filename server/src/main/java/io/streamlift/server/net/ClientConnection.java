@@ -5,6 +5,8 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.util.concurrent.FastThreadLocal;
+import io.streamlift.kurrent.grpc.InputWatch;
+import io.streamlift.node.ClientSession;
 import io.streamlift.node.host.ClientLink;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.budget.Budget;
@@ -61,6 +63,7 @@ final class ClientConnection extends Connection implements ClientLink {
         }
     };
 
+    private final InputWatch arrivals;
     private final Loop loop;
     private final Intake intake;
     private final Budget.Share slot;
@@ -93,6 +96,7 @@ final class ClientConnection extends Connection implements ClientLink {
             Budget.Share slot,
             Budget memory) {
         super(channel, Limits.MAX_FRAME_BYTES);
+        arrivals = InputWatch.of(channel);
         this.node = node;
         this.gate = gate;
         this.caller = caller;
@@ -139,12 +143,20 @@ final class ClientConnection extends Connection implements ClientLink {
         slot.touch();
         holdUnfinished(0);
         List<Response> rejections = new ArrayList<>();
-        List<Request> requests = gate.screen(caller, ClientCodec.decodeRequests(payload, rejections::add), answers);
+        List<Request> decoded = ClientCodec.decodeRequests(payload, rejections::add);
+        long arrivedNanos = arrivals.arrivedNanos();
+        // The core does this too, but the gate passes some requests to the registry by itself.
+        long waitedNanos = System.nanoTime() - arrivedNanos;
+        decoded.removeIf(request -> {
+            Response refusal = ClientSession.refusalIfStale(request, waitedNanos);
+            return refusal != null && rejections.add(refusal);
+        });
+        List<Request> requests = gate.screen(caller, decoded, answers);
         if (!rejections.isEmpty()) {
             send(rejections);
         }
         if (session != null && !requests.isEmpty()) {
-            session.receive().accept(requests);
+            session.receive().accept(requests, arrivedNanos);
             intake.handedOut(payload.length + REQUEST_WEIGHT_BYTES * requests.size());
         }
     }

@@ -4,12 +4,12 @@ import io.streamlift.node.host.ClientLink;
 import io.streamlift.protocol.client.Request;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /** A node that serves, as its connections see it. Called from any loop. */
 public interface Endpoint {
-    /** The node's side of one client's connection. */
-    record Session(Consumer<List<Request>> receive, Runnable close) {}
+    /** The node's side of one client's connection. It is given requests, and the time at which they arrived. */
+    record Session(ObjLongConsumer<List<Request>> receive, Runnable close) {}
 
     int id();
 

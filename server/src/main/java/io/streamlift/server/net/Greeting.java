@@ -16,6 +16,7 @@ import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.server.access.Caller;
 import io.streamlift.server.access.Denial;
+import io.streamlift.server.loop.Arrivals;
 import io.streamlift.server.loop.Loop;
 import java.util.ArrayList;
 import java.util.List;
@@ -124,6 +125,8 @@ final class Greeting extends ChannelInboundHandlerAdapter {
         } else {
             // Replication must not give way to clients.
             slot.identify(Role.NODE).pin(0);
+            // Ballots make a peer's messages safe however late they are.
+            channel.pipeline().remove(Arrivals.class);
             accept(reply);
             peerHello = hello;
         }

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.server.access.Gate;
+import io.streamlift.server.loop.Arrivals;
 import io.streamlift.server.loop.Loop;
 import io.streamlift.server.loop.Sockets;
 import java.net.InetSocketAddress;
@@ -58,6 +59,7 @@ public final class NativePort {
                 .group(acceptor.eventLoop())
                 .channel(Sockets.listener())
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .handler(new Arrivals())
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(new ChannelInitializer<>() {

@@ -96,7 +96,8 @@ class EveryRouteIsGuardedTest {
                 route.readsBody() ? wave : new byte[0],
                 Runnable::run,
                 new Traffic(),
-                new Budget(1).open(() -> {})));
+                new Budget(1).open(() -> {}),
+                new Requester(System.nanoTime(), () -> true, () -> false)));
         return answer.isCompletedExceptionally() && answer.exceptionNow() instanceof Denial denial
                 ? denial.kind()
                 : null;

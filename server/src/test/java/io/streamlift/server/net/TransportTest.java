@@ -323,7 +323,7 @@ class TransportTest {
         @Override
         public Session connect(ClientLink link) {
             clients.add(link);
-            return new Session(batches::add, sessionClosed::countDown);
+            return new Session((batch, _) -> batches.add(batch), sessionClosed::countDown);
         }
     }
 }

@@ -17,6 +17,9 @@ public final class Append {
     final long truncatedBefore;
 
     final long begunNanos;
+    /** When an attempt last reached the machine of some node, whether or not that was running. */
+    long reachedNanos;
+
     /** Calls that are open, were acknowledged or ended unknown. With none, the batch must never be seen. */
     int callsThatMayStore;
 
@@ -33,6 +36,7 @@ public final class Append {
         this.endBefore = endBefore;
         this.truncatedBefore = truncatedBefore;
         this.begunNanos = begunNanos;
+        this.reachedNanos = begunNanos;
     }
 
     public List<Event> events() {

@@ -95,6 +95,14 @@ public final class StreamHistory {
         eventsInDoubt += append.events.size();
     }
 
+    /** An attempt at the append that begins with this event has reached a node's machine. */
+    public void reachedANode(UUID firstEvent) {
+        Origin origin = written.get(firstEvent);
+        if (origin != null) {
+            origin.append.reachedNanos = world.nowNanos();
+        }
+    }
+
     public void acknowledged(Append append, long first, long next) {
         require(next - first == append.events.size(), "P2", "%s was given positions %d to %d", append, first, next);
         place(append, first);
@@ -365,7 +373,9 @@ public final class StreamHistory {
             append.firstPosition = first;
             requireFirstAnswer(append);
         } else if (fresh && clocksAgreedFor(append) && isStored(append)) {
-            require(!isRemembered(append), "P6", "%s is stored at both %d and %d", append, append.firstPosition, first);
+            // Only an attempt that arrived late is a new append. One that a node kept waiting is not.
+            boolean arrivedLate = append.reachedNanos - append.begunNanos > RETRY_WINDOW.toNanos();
+            require(arrivedLate, "P6", "%s is stored at both %d and %d", append, append.firstPosition, first);
             lateDuplicates.add(new Duplicate(append, first));
         }
     }

@@ -56,7 +56,9 @@ final class Connection implements Transport.Channel, SessionWatch.Surroundings {
         world.mix(Arrays.hashCode(payload));
         up.send(payload.length, () -> {
             if (life != null && life.process.isAlive()) {
-                life.input.execute(() -> receive(payload));
+                long arrivedNanos = machine.clock.nanoTime();
+                requests.forEach(this::noteArrival);
+                life.input.execute(() -> receive(payload, arrivedNanos));
             } else if (machine.isPowered()) {
                 tellClientItBroke();
             }
@@ -116,7 +118,14 @@ final class Connection implements Transport.Channel, SessionWatch.Surroundings {
         });
     }
 
-    private void receive(byte[] payload) {
+    private void noteArrival(Request request) {
+        if (request instanceof Request.Append append) {
+            history(append.stream())
+                    .reachedANode(append.events().toEvents(0).getFirst().event().id());
+        }
+    }
+
+    private void receive(byte[] payload, long arrivedNanos) {
         if (session == null) {
             return;
         }
@@ -130,7 +139,7 @@ final class Connection implements Transport.Channel, SessionWatch.Surroundings {
                 Narrator.client(world, machine, "<- ", client, forStream.stream(), request);
             }
         }
-        session.receive(requests);
+        session.receive(requests, arrivedNanos);
     }
 
     private void respond(List<Response> responses) {

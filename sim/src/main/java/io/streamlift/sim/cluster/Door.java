@@ -60,6 +60,7 @@ public final class Door {
         Keeping.Outset outset = history.keeping().outset();
         EventBlock events = EventBlock.of(append.events());
         history.called(append);
+        history.reachedANode(append.events().getFirst().id());
         ask(new Request.Append(ID, stream.name(), 0, insist, append.expected(), events), response -> {
             switch (response) {
                 case Response.Appended stored -> {
@@ -126,7 +127,10 @@ public final class Door {
                 return true;
             }
         });
-        return requests -> life.input.execute(() -> session.receive(requests));
+        return requests -> {
+            long arrivedNanos = machine.clock.nanoTime();
+            life.input.execute(() -> session.receive(requests, arrivedNanos));
+        };
     }
 
     private static boolean isAnswer(Response response) {
@@ -148,17 +152,19 @@ public final class Door {
         private final Request.ForStream request;
         private final Consumer<Response> answered;
         private final ClientSession session;
+        private final long arrivedNanos;
 
         Visit(Life life, Request.ForStream request, Consumer<Response> answered) {
             this.life = life;
             this.request = request;
             this.answered = answered;
             this.session = life.node.connect(this);
+            this.arrivedNanos = life.machine.clock.nanoTime();
         }
 
         void begin() {
             narrate("<- ", request);
-            session.receive(List.of(request));
+            session.receive(List.of(request), arrivedNanos);
         }
 
         @Override

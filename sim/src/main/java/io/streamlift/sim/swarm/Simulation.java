@@ -30,6 +30,8 @@ public final class Simulation {
 
     private static final double SHARE_WITH_A_DRILL = 0.05;
 
+    private static final double SHARE_WITH_A_LONG_PAUSE = 0.05;
+
     private Simulation() {}
 
     public static Result run(long seed, Trace trace) {
@@ -82,6 +84,9 @@ public final class Simulation {
             }
         }
         drillSometimes(cluster, mix, dice);
+        if (dice.chance(SHARE_WITH_A_LONG_PAUSE)) {
+            LongPause.play(cluster, dice);
+        }
     }
 
     /** It comes last, because its many streams would slow the storms down. The nodes need room for all its tails. */

@@ -1,0 +1,17 @@
+package io.streamlift.client.core;
+
+/** Whether somebody, for whom a change is being made, still wants it. It is asked before each attempt is sent. */
+public interface Consent {
+    Consent ALWAYS = () -> Answer.GIVEN;
+
+    enum Answer {
+        GIVEN,
+        /** The attempt is put off, and the question asked again. */
+        NOT_KNOWN,
+        /** The call ends as if its time had run out. */
+        WITHDRAWN
+    }
+
+    /** Called on the client's I/O thread, so it must not block. */
+    Answer ask();
+}

@@ -1,0 +1,21 @@
+# A paused node ran old requests when it woke
+
+**What.** A caller gave up on a paused node and repeated its change at another. The first node woke, read the old request from its socket, and ran it.
+A `DELETE` took events that had been confirmed since. After a pause of over 150 s, an append was stored a second time.
+
+**Cause.** Every deadline began when a request was read, and again at each hand-over to another thread. A node's own client went on for a caller that had hung up.
+A leader that woke also wrote its waiting appends before the timer that would have ended them.
+
+**Fix.** `Arrivals` bounds how long input has lain in a socket or the accept backlog, and that time travels with the request. The core refuses a change that has waited
+for 2 s (`ClientSession`), and checks the deadline again just before it writes or proposes. The HTTP and gRPC APIs give their client a `Consent`, which is asked before every attempt:
+the deadline has not passed, the caller is still connected, and the thread that would have seen it leave has run lately. A connection whose input is over 20 s old is closed unread.
+A gRPC call is now held back by its window alone, because frames in Netty's queue had no age.
+
+**Tests.** `StaleRequestsTest`, `ArrivalsTest`, `PausedNodeTest`, and the planted bug `stale-request-served`. The simulator has long pauses (`LongPause`), and no longer excuses a second copy
+whose attempt reached a node in time.
+
+**Cost.** A node that is more than 2 s behind refuses changes that it used to make late. For 0.2 s after a pause it may take new input for old. A change over HTTP or gRPC whose caller
+hangs up without waiting may not be made. No format changed.
+
+**What is left.** A request that the network or a proxy holds up looks new. So does one whose sender is frozen between its last look at the clock and the system call that writes it.
+Only a deadline on the wire, in the receiver's clock, would close that.

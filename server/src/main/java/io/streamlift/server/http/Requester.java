@@ -1,0 +1,34 @@
+package io.streamlift.server.http;
+
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.core.Consent;
+import io.streamlift.protocol.Limits;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Whoever waits for the answer to a request. One that has given up may have made its change through another node, and
+ * gone on. To make that change again would store it twice, or undo what came after it.
+ *
+ * @param arrivedNanos when the end of the request reached this machine
+ * @param isAlert whether {@code hasHungUp} is up to date, which it is not just after a pause of this process
+ */
+record Requester(long arrivedNanos, BooleanSupplier isAlert, BooleanSupplier hasHungUp) {
+    /** A client that attempts a change only within the deadline, and while the requester is known to be waiting. */
+    StreamliftClient forChange(StreamliftClient client, Duration deadline) {
+        long now = System.nanoTime();
+        if (now - arrivedNanos >= TimeUnit.MILLISECONDS.toNanos(Limits.MAX_UNREAD_MILLIS)) {
+            throw ApiException.refused("the request waited too long for this node to read it");
+        }
+        long dueNanos = now + deadline.toNanos();
+        return client.withDeadline(deadline).withConsent(() -> {
+            // In this order, since the thread becomes alert only after it has seen the connection end.
+            boolean alert = isAlert.getAsBoolean();
+            if (hasHungUp.getAsBoolean() || System.nanoTime() - dueNanos >= 0) {
+                return Consent.Answer.WITHDRAWN;
+            }
+            return alert ? Consent.Answer.GIVEN : Consent.Answer.NOT_KNOWN;
+        });
+    }
+}
