@@ -18,12 +18,18 @@ final class Admission implements Receiver {
     private record Early(byte[] message, long arrivedNanos) {}
 
     private final Call call;
+    private final int maxMessageBytes;
     private final Queue<Early> early = new ArrayDeque<>(2);
     private boolean sentAll;
     private @Nullable Receiver method;
 
-    Admission(Call call, CompletableFuture<Optional<Pass>> caller, Function<Optional<Pass>, Receiver> start) {
+    Admission(
+            Call call,
+            int maxMessageBytes,
+            CompletableFuture<Optional<Pass>> caller,
+            Function<Optional<Pass>, Receiver> start) {
         this.call = call;
+        this.maxMessageBytes = maxMessageBytes;
         CompletableFuture<Optional<Pass>> identified = caller.exceptionally(unsure -> {
             throw Problem.refused(String.valueOf(Problem.cause(unsure).getMessage()));
         });
@@ -31,6 +37,11 @@ final class Admission implements Receiver {
             pass.ifPresent(this::watch);
             handOver(start.apply(pass));
         });
+    }
+
+    @Override
+    public int maxMessageBytes() {
+        return maxMessageBytes;
     }
 
     @Override

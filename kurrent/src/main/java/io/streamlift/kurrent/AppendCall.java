@@ -20,11 +20,12 @@ final class AppendCall implements Receiver {
 
     @Override
     public void message(byte[] encoded) throws InvalidProtocolBufferException {
-        AppendPart part = AppendPart.parseFrom(encoded);
-        if (draft == null && part.hasTarget()) {
+        EventsMessage message = new EventsMessage(encoded, AppendPart.EVENT_FIELD_NUMBER);
+        AppendPart part = message.rest(AppendPart.parser());
+        if (draft == null && part.hasTarget() && !message.hasEvents()) {
             draft = new Draft(call, part.getTarget());
-        } else if (draft != null && part.hasEvent()) {
-            draft.add(part.getEvent());
+        } else if (draft != null && !part.hasTarget() && message.hasEvents()) {
+            message.addEventsTo(draft);
         } else {
             throw outOfOrder();
         }

@@ -57,17 +57,18 @@ final class BatchAppendCall implements Receiver {
 
     @Override
     public void message(byte[] encoded) throws InvalidProtocolBufferException {
-        BatchPart part = BatchPart.parseFrom(encoded);
+        EventsMessage message = new EventsMessage(encoded, BatchPart.EVENTS_FIELD_NUMBER);
+        BatchPart part = message.rest(BatchPart.parser());
         UUID id = Wire.id(part.getAppend());
         Draft draft = arriving.computeIfAbsent(id, _ -> new Draft(call, part.getTarget()));
-        part.getEventsList().forEach(draft::add);
+        message.addEventsTo(draft);
         if (part.getLast()) {
             arriving.remove(id);
             long arrived = call.arrivedNanos();
             long patienceNanos = Math.min(
                     TimeUnit.MILLISECONDS.toNanos(patienceMillis(draft.target(), arrived)),
                     callDeadlineNanos.map(deadline -> deadline - arrived).orElse(Long.MAX_VALUE));
-            enqueue(new Whole(part.getAppend(), draft, arrived + patienceNanos));
+            enqueue(new Whole(Wire.valuesOf(part.getAppend()), draft, arrived + patienceNanos));
         }
     }
 

@@ -24,7 +24,7 @@ final class Draft {
 
     Draft(Call call, Target target) {
         this.call = call;
-        this.target = target;
+        this.target = Wire.valuesOf(target);
         hold(APPEND_OVERHEAD_BYTES + target.getSerializedSize());
     }
 
@@ -36,15 +36,25 @@ final class Draft {
         return heldBytes;
     }
 
+    boolean takesMore() {
+        return fault == null && !call.hasEnded();
+    }
+
+    void spoil(Problem problem) {
+        fault = problem;
+    }
+
+    static Problem tooLarge() {
+        return Problem.tooLarge("an append takes " + Limits.MAX_APPEND_BYTES + " bytes at most");
+    }
+
+    /** Only while it {@link #takesMore}. */
     void add(NewEvent part) {
-        if (fault != null) {
-            return;
-        }
         try {
             Event event = Wire.event(part);
             contentBytes += 2 * Long.BYTES + event.type().length() + event.metadata().length + event.data().length;
             if (contentBytes > Limits.MAX_APPEND_BYTES) {
-                throw Problem.tooLarge("an append takes " + Limits.MAX_APPEND_BYTES + " bytes at most");
+                throw tooLarge();
             }
             events.add(event);
             hold(event.heapBytes());
@@ -57,6 +67,10 @@ final class Draft {
         try {
             if (fault != null) {
                 throw fault;
+            }
+            if (call.hasEnded()) {
+                // Events have been left out since.
+                throw Problem.refused("the call has ended");
             }
             String stream = Wire.stream(target.getStream());
             return Metadata.isKeptIn(stream)

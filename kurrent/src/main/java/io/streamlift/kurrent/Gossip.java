@@ -1,7 +1,5 @@
 package io.streamlift.kurrent;
 
-import io.streamlift.client.StreamliftClient;
-import io.streamlift.kurrent.grpc.Call;
 import io.streamlift.kurrent.schema.Members;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
@@ -16,11 +14,7 @@ final class Gossip {
     private Gossip() {}
 
     /** A caller that is not {@code trusted} is told of no node but the one it has found already. */
-    static void answer(Call call, StreamliftClient client, String ownUrl, boolean trusted) {
-        Problem.orElse(call, client.view(), view -> call.finish(members(view, ownUrl, trusted)));
-    }
-
-    private static Members members(ClusterView view, String ownUrl, boolean trusted) {
+    static Members members(ClusterView view, String ownUrl, boolean trusted) {
         Members.Builder members = Members.newBuilder();
         long now = System.currentTimeMillis() * Wire.TICKS_A_MILLISECOND;
         for (NodeInfo node : view.nodes()) {

@@ -13,6 +13,8 @@ import io.streamlift.kurrent.schema.Nothing;
 import io.streamlift.kurrent.schema.ReadRequest;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.budget.Budget;
+import io.streamlift.protocol.cluster.ClusterView;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +31,11 @@ public final class KurrentApi {
 
     private static final String STREAMS = "/event_store.client.streams.Streams/";
 
+    private static final List<String> APPENDS = List.of(STREAMS + "Append", STREAMS + "BatchAppend");
+
+    /** What stock clients allow themselves, so that an append that is too large is told so in its own terms. */
+    private static final int APPEND_MESSAGE_BYTES = 17 << 20;
+
     /** Starts serving a call, for a caller that may be unknown. */
     private interface Method {
         Receiver start(Call call, Optional<Pass> pass);
@@ -43,9 +50,15 @@ public final class KurrentApi {
     /**
      * @param url at which clients reach this node, as the registry has it
      * @param client gives a client of this node's cluster; asked only while the node serves
+     * @param view gives this node's own, at once; asked only while the node serves
      * @param serving while it is false calls are answered UNAVAILABLE, which sends clients to another node
      */
-    public KurrentApi(String url, Doorkeeper doorkeeper, Supplier<StreamliftClient> client, BooleanSupplier serving) {
+    public KurrentApi(
+            String url,
+            Doorkeeper doorkeeper,
+            Supplier<StreamliftClient> client,
+            Supplier<ClusterView> view,
+            BooleanSupplier serving) {
         this.doorkeeper = doorkeeper;
         this.client = client;
         this.serving = serving;
@@ -61,7 +74,7 @@ public final class KurrentApi {
         methods.put(
                 "/event_store.client.gossip.Gossip/Read",
                 (call, pass) -> new OneMessage<>(
-                        Nothing.parser(), _ -> Gossip.answer(call, client.get(), url, pass.isPresent())));
+                        Nothing.parser(), _ -> call.finish(Gossip.members(view.get(), url, pass.isPresent()))));
         methods.put(
                 "/event_store.client.server_features.ServerFeatures/GetSupportedMethods",
                 (call, _) -> new OneMessage<>(Nothing.parser(), _ -> call.finish(features())));
@@ -99,7 +112,8 @@ public final class KurrentApi {
         if (call.path().startsWith(STREAMS)) {
             var _ = caller.thenAccept(pass -> pass.ifPresent(known -> call.identify(known::identity)));
         }
-        return new Admission(call, caller, pass -> method.start(call, pass));
+        int maxMessageBytes = APPENDS.contains(call.path()) ? APPEND_MESSAGE_BYTES : Receiver.SMALL_MESSAGE_BYTES;
+        return new Admission(call, maxMessageBytes, caller, pass -> method.start(call, pass));
     }
 
     private static void read(Call call, Streams streams, ReadRequest.Query query) {

@@ -12,7 +12,7 @@ import java.util.List;
 record Source(String stream, Name name, boolean idsAsText) {
     static Source of(ReadRequest.Query query) {
         Name name = query.getStream().getStream();
-        return new Source(Wire.stream(name), name, query.getIds().hasText());
+        return new Source(Wire.stream(name), Wire.valuesOf(name), query.getIds().hasText());
     }
 
     /** Positions are unsigned on the wire. Those too large for a long are beyond every stream's end anyway. */

@@ -4,6 +4,7 @@ import io.streamlift.kurrent.schema.Id;
 import io.streamlift.kurrent.schema.Name;
 import io.streamlift.kurrent.schema.NewEvent;
 import io.streamlift.kurrent.schema.Nothing;
+import io.streamlift.kurrent.schema.Target;
 import io.streamlift.kurrent.schema.Time;
 import io.streamlift.kurrent.schema.Written;
 import io.streamlift.protocol.stream.Event;
@@ -39,6 +40,39 @@ final class Wire {
             throw Problem.malformed("a stream's name must not be empty, or end in " + Metadata.MARK);
         }
         return metadata ? stream + Metadata.MARK : stream;
+    }
+
+    /** A copy to keep. The original may hold unknown fields, which take up to a hundred times their bytes. */
+    static Name valuesOf(Name name) {
+        return Name.newBuilder().setUtf8(name.getUtf8()).build();
+    }
+
+    static Id valuesOf(Id id) {
+        return id.hasText() ? Id.newBuilder().setText(id.getText()).build() : id(id(id), false);
+    }
+
+    static Target valuesOf(Target target) {
+        Target.Builder values = Target.newBuilder().setStream(valuesOf(target.getStream()));
+        switch (target.getExpectedCase()) {
+            case LAST_POSITION -> values.setLastPosition(target.getLastPosition());
+            case NO_STREAM -> values.setNoStream(NOTHING);
+            case ANYTHING -> values.setAnything(NOTHING);
+            case SOME_EVENT -> values.setSomeEvent(NOTHING);
+            case EXPECTED_NOT_SET -> {}
+        }
+        switch (target.getDeadlineCase()) {
+            case ANSWER_BY -> values.setAnswerBy(valuesOf(target.getAnswerBy()));
+            case ANSWER_WITHIN -> values.setAnswerWithin(valuesOf(target.getAnswerWithin()));
+            case DEADLINE_NOT_SET -> {}
+        }
+        return values.build();
+    }
+
+    private static Time valuesOf(Time time) {
+        return Time.newBuilder()
+                .setSeconds(time.getSeconds())
+                .setNanos(time.getNanos())
+                .build();
     }
 
     static Event event(NewEvent event) {

@@ -149,8 +149,14 @@ class GrpcFuzzTest {
                 return () -> {};
             }
         };
-        KurrentApi api =
-                new KurrentApi("http://a:1", _ -> completedFuture(Optional.of(pass)), () -> client, () -> true);
+        KurrentApi api = new KurrentApi(
+                "http://a:1",
+                _ -> completedFuture(Optional.of(pass)),
+                () -> client,
+                () -> {
+                    throw new AssertionError("no test asks for gossip");
+                },
+                () -> true);
         // Netty tells a server from a client by the parent.
         EmbeddedChannel channel =
                 new EmbeddedChannel(new LocalServerChannel(), DefaultChannelId.newInstance(), true, false);
@@ -174,10 +180,14 @@ class GrpcFuzzTest {
     }
 
     static byte[] call(String method, byte[] body) {
+        return callPath("/event_store.client.streams.Streams/" + method, body);
+    }
+
+    static byte[] callPath(String path, byte[] body) {
         ByteBuf headers = Unpooled.buffer();
         header(headers, ":method", "POST");
         header(headers, ":scheme", "http");
-        header(headers, ":path", "/event_store.client.streams.Streams/" + method);
+        header(headers, ":path", path);
         header(headers, "content-type", "application/grpc");
         header(headers, "grpc-timeout", "5S");
         ByteBuf frames = Unpooled.buffer();

@@ -118,7 +118,8 @@ public final class NodeServer {
         Ebb ebb = new Ebb(() -> node.stats().snapshot().getOrDefault("cached_replicas", 0L), Ebb::collectInBackground);
         acceptor.repeat(Ebb.CHECK_MILLIS, ebb::check);
         Plateau.of(options.loops()).ifPresent(plateau -> acceptor.repeat(Plateau.CHECK_MILLIS, plateau::level));
-        kurrent = new KurrentApi(options.advertisedHttp(), new GrpcDoorkeeper(gate), this::ownClient, this::isServing);
+        kurrent = new KurrentApi(
+                options.advertisedHttp(), new GrpcDoorkeeper(gate), this::ownClient, node::view, this::isServing);
         http = new HttpApi(
                 Addresses.resolve(options.http()), gate, this::ownClient, this::isServing, this::stats, kurrent::adopt);
     }

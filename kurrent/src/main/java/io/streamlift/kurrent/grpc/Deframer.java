@@ -11,9 +11,6 @@ import java.util.Map;
 final class Deframer {
     static final int PREFIX_BYTES = 5;
 
-    /** What stock clients allow themselves, so that an append that is too large is told so in its own terms. */
-    private static final int MAX_MESSAGE_BYTES = 17 << 20;
-
     private static final byte[] EMPTY = {};
 
     private final Budget.Share memory;
@@ -33,7 +30,7 @@ final class Deframer {
             }
             prefix.put(in.readByte());
         }
-        int length = declaredLength();
+        int length = declaredLength(receiver.maxMessageBytes());
         int count = Math.min(length - filled, in.readableBytes());
         if (filled + count > message.length) {
             // Grown as bytes arrive, since a declared length costs the caller nothing.
@@ -66,7 +63,7 @@ final class Deframer {
         prefix.clear();
     }
 
-    private int declaredLength() {
+    private int declaredLength(int maxMessageBytes) {
         if (prefix.get(0) != 0) {
             throw new CallException(
                     Status.UNIMPLEMENTED,
@@ -74,9 +71,9 @@ final class Deframer {
                     Map.of("grpc-accept-encoding", "identity"));
         }
         int length = prefix.getInt(1);
-        if (length < 0 || length > MAX_MESSAGE_BYTES) {
+        if (length < 0 || length > maxMessageBytes) {
             throw new CallException(
-                    Status.RESOURCE_EXHAUSTED, "a message takes " + MAX_MESSAGE_BYTES + " bytes at most");
+                    Status.RESOURCE_EXHAUSTED, "a message of this method takes " + maxMessageBytes + " bytes at most");
         }
         return length;
     }

@@ -48,6 +48,11 @@ class DeframerTest {
         }
 
         @Override
+        public int maxMessageBytes() {
+            return MESSAGE_BYTES;
+        }
+
+        @Override
         public void message(byte[] encoded) {
             finished++;
         }

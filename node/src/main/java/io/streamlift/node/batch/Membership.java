@@ -14,7 +14,7 @@ public final class Membership {
     private final int self;
     private final int boot;
     private final NodeList excused;
-    private ClusterView view;
+    private volatile ClusterView view;
     private NodeList toCompare;
 
     public Membership(RegistryReply.Booted booted) {
