@@ -32,6 +32,11 @@ public final class ClientCodec {
         writeFrames(responses, ResponseCodec::write, out);
     }
 
+    /** Appends one whole frame, of the responses from that index on, and returns the index of the first that it left. */
+    public static int writeResponseFrame(List<Response> responses, int from, WireWriter out) {
+        return writeFrame(responses, from, ResponseCodec::write, out);
+    }
+
     /** One payload that holds them all, with no frame header. */
     public static byte[] encodeRequests(List<Request> requests) {
         WireWriter out = new WireWriter();
@@ -80,11 +85,17 @@ public final class ClientCodec {
 
     private static <T> void writeFrames(List<T> messages, BiConsumer<T, WireWriter> writer, WireWriter out) {
         for (int next = 0; next < messages.size(); ) {
-            int start = Frames.begin(out);
-            while (next < messages.size() && out.size() - start < FULL_FRAME_BYTES) {
-                writer.accept(messages.get(next++), out);
-            }
-            Frames.end(out, start);
+            next = writeFrame(messages, next, writer, out);
         }
+    }
+
+    private static <T> int writeFrame(List<T> messages, int from, BiConsumer<T, WireWriter> writer, WireWriter out) {
+        int start = Frames.begin(out);
+        int next = from;
+        while (next < messages.size() && out.size() - start < FULL_FRAME_BYTES) {
+            writer.accept(messages.get(next++), out);
+        }
+        Frames.end(out, start);
+        return next;
     }
 }

@@ -25,6 +25,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,11 @@ final class ClientConnection extends Connection implements ClientLink {
     /** Serving a request takes about as long as this many bytes of events do, however short it is. */
     private static final int REQUEST_WEIGHT_BYTES = 256;
 
+    /** A view is asked for in two bytes, and takes tens of thousands. */
+    private static final int VIEW_WEIGHT_BYTES = 32 << 10;
+
+    private static final int MAX_VIEWS_OWED = 16;
+
     static final int READ_BYTES = 64 << 10;
 
     private static final int SCRATCH_KEPT_BYTES = 4 << 20;
@@ -76,6 +82,7 @@ final class ClientConnection extends Connection implements ClientLink {
     private final Queue<Unsent> outbox = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean writeScheduled = new AtomicBoolean();
     private final AtomicLong unsentBytes = new AtomicLong();
+    private final AtomicInteger viewsOwed = new AtomicInteger();
     private final Runnable write = this::write;
     private final Runnable resume = this::updateReading;
     private volatile boolean closed;
@@ -145,10 +152,9 @@ final class ClientConnection extends Connection implements ClientLink {
         List<Response> rejections = new ArrayList<>();
         List<Request> decoded = ClientCodec.decodeRequests(payload, rejections::add);
         long arrivedNanos = arrivals.arrivedNanos();
-        // The core does this too, but the gate passes some requests to the registry by itself.
         long waitedNanos = System.nanoTime() - arrivedNanos;
         decoded.removeIf(request -> {
-            Response refusal = ClientSession.refusalIfStale(request, waitedNanos);
+            Response refusal = refusalOf(request, waitedNanos);
             return refusal != null && rejections.add(refusal);
         });
         List<Request> requests = gate.screen(caller, decoded, answers);
@@ -197,17 +203,19 @@ final class ClientConnection extends Connection implements ClientLink {
         if (closed) {
             return;
         }
-        ByteBuf encoded = encode(responses);
-        int bytes = encoded.readableBytes();
-        long earlier = unsentBytes.getAndAdd(bytes);
-        boolean charged = earlier + bytes > ALLOWANCE_BYTES;
-        if (charged) {
-            held.hold(bytes);
+        WireWriter out = SCRATCH.get();
+        for (int next = 0; next < responses.size() && !closed; ) {
+            out.clear();
+            next = ClientCodec.writeResponseFrame(responses, next, out);
+            queue(out);
         }
-        outbox.add(new Unsent(encoded, charged));
-        if (earlier > DISCONNECT_BYTES) {
-            closed = true;
-            close("the client is " + earlier + " bytes behind with its answers");
+        if (out.array().length > SCRATCH_KEPT_BYTES) {
+            SCRATCH.remove();
+        }
+        for (Response response : responses) {
+            if (response instanceof Response.View) {
+                viewsOwed.decrementAndGet();
+            }
         }
         if (loop.isCurrent()) {
             write();
@@ -224,14 +232,34 @@ final class ClientConnection extends Connection implements ClientLink {
                         || (unsent < UNWRITABLE_BYTES && memory.used() <= memory.capacity() / 2));
     }
 
-    private ByteBuf encode(List<Response> responses) {
-        WireWriter out = SCRATCH.get();
-        out.clear();
-        ClientCodec.writeResponseFrames(responses, out);
-        if (out.array().length > SCRATCH_KEPT_BYTES) {
-            SCRATCH.remove();
+    /** One frame at a time, and charged before it is copied, so that no turn's answers can outgrow the budget. */
+    private void queue(WireWriter frame) {
+        int bytes = frame.size();
+        long earlier = unsentBytes.getAndAdd(bytes);
+        boolean charged = earlier + bytes > ALLOWANCE_BYTES;
+        if (charged && !held.hold(bytes)) {
+            closed = true;
+            return;
         }
-        return channel.alloc().directBuffer(out.size()).writeBytes(out.array(), 0, out.size());
+        outbox.add(new Unsent(channel.alloc().directBuffer(bytes).writeBytes(frame.array(), 0, bytes), charged));
+        if (earlier > DISCONNECT_BYTES) {
+            closed = true;
+            close("the client is " + earlier + " bytes behind with its answers");
+        }
+    }
+
+    /** The answer to a request that the node must not serve, or null. */
+    private @Nullable Response refusalOf(Request request, long waitedNanos) {
+        if (!(request instanceof Request.FetchView)) {
+            // The core does this too, but the gate passes some requests to the registry by itself.
+            return ClientSession.refusalIfStale(request, waitedNanos);
+        }
+        if (viewsOwed.get() >= MAX_VIEWS_OWED || !isWritable()) {
+            return new Response.Failure(request.id(), ErrorCode.REFUSED, "too many views are unsent");
+        }
+        viewsOwed.incrementAndGet();
+        intake.handedOut(VIEW_WEIGHT_BYTES);
+        return null;
     }
 
     private void write() {

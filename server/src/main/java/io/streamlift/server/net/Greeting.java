@@ -35,12 +35,21 @@ import org.jspecify.annotations.Nullable;
 final class Greeting extends ChannelInboundHandlerAdapter {
     private static final long LIMIT_MILLIS = 10_000;
 
+    /** What is kept, uncharged, of a caller that sends requests before its token has been accepted. */
+    private static final int MAX_UNPROVEN_BYTES = 32 << 10;
+
     private final NativePort port;
     private final Channel channel;
     private final FrameAssembler frames = new FrameAssembler(Hello.MAX_BYTES);
     private final List<ByteBuf> early = new ArrayList<>();
     private @Nullable Hello peerHello;
     private boolean over;
+    private boolean turnedAway;
+    private long earlyBytes;
+
+    /** Whether the caller has shown a token that is yet to be looked up. */
+    private boolean unproven;
+
     private final Budget.Share slot;
 
     /** Incomplete while the channel moves to another loop, when no thread may close it. */
@@ -69,7 +78,10 @@ final class Greeting extends ChannelInboundHandlerAdapter {
                     onFrame(payload);
                 }
             }
-            if (in.isReadable()) {
+            earlyBytes += in.readableBytes();
+            if (unproven && earlyBytes > MAX_UNPROVEN_BYTES) {
+                var _ = channel.close();
+            } else if (in.isReadable() && !turnedAway) {
                 // The caller did not wait for the reply. This is copied so that nothing need release it.
                 early.add(Unpooled.copiedBuffer(in));
             }
@@ -93,8 +105,7 @@ final class Greeting extends ChannelInboundHandlerAdapter {
         if (port.gate().isSecured() && tls().isEmpty()) {
             deny("this cluster speaks only TLS; a client needs its ca.pem and a token");
         } else if (node == null) {
-            over = true;
-            Farewell.say(channel, Hello.Reply.refuse("this node is starting").encode());
+            sayFarewell(Hello.Reply.refuse("this node is starting"));
         } else if (peerHello != null) {
             int peer = peerHello.from();
             NativePort.Lane lane = port.laneForPeer(new WireReader(payload).varint());
@@ -109,8 +120,7 @@ final class Greeting extends ChannelInboundHandlerAdapter {
         if (hello.role() == Hello.Role.REGISTRY_USER) {
             refuse("this is a node, not a member of the registry");
         } else if (!reply.accepted()) {
-            over = true;
-            Farewell.say(channel, reply.encode());
+            sayFarewell(reply);
         } else if (hello.role() == Hello.Role.CLIENT) {
             identify(hello, caller -> {
                 slot.identify(caller.identity(channel.remoteAddress()));
@@ -157,11 +167,13 @@ final class Greeting extends ChannelInboundHandlerAdapter {
             return;
         }
         over = true;
+        unproven = port.gate().isSecured();
         channel.config().setAutoRead(false);
         var _ = port.gate()
                 .identify(hello.token())
                 .whenCompleteAsync(
                         (caller, failure) -> {
+                            unproven = false;
                             if (failure == null) {
                                 admit.accept(caller);
                             } else if (Denial.in(failure).kind() == Denial.Kind.UNSURE) {
@@ -217,8 +229,14 @@ final class Greeting extends ChannelInboundHandlerAdapter {
     }
 
     private void turnAway(Hello.Reply reply) {
-        over = true;
         Complaints.closing(channel, reply.refusal());
+        sayFarewell(reply);
+    }
+
+    private void sayFarewell(Hello.Reply reply) {
+        over = true;
+        turnedAway = true;
+        early.clear();
         Farewell.say(channel, reply.encode());
     }
 

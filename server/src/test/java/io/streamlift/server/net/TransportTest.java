@@ -177,6 +177,20 @@ class TransportTest {
     }
 
     @Test
+    void onlyAFewRequestsForTheViewAreServedAtATime() throws Exception {
+        port.serve(receiver);
+        try (Socket client = greet()) {
+            client.getOutputStream()
+                    .write(Frames.wrap(ClientCodec.encodeRequests(IntStream.rangeClosed(1, 1_000)
+                            .<Request>mapToObj(Request.FetchView::new)
+                            .toList())));
+
+            assertThat(receiver.batches.take()).hasSize(16);
+            assertThat(ClientCodec.decodeResponses(readFrame(client))).hasSize(984);
+        }
+    }
+
+    @Test
     void aCorruptFrameIsExplainedAndEndsTheSession() throws Exception {
         port.serve(receiver);
         try (Socket client = greet()) {
