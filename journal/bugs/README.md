@@ -63,3 +63,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A paused node ran old requests when it woke](paused-node-runs-old-requests.md)
 - [One gRPC message, with no token, killed a node](grpc-message-swells.md)
 - [Asking for the view killed nodes](asking-for-the-view-kills-nodes.md)
+- [Connections that sent nothing stopped a node](idle-connections-stop-the-node.md)

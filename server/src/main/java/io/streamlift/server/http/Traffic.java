@@ -1,6 +1,7 @@
 package io.streamlift.server.http;
 
 import io.streamlift.protocol.budget.Budget;
+import io.streamlift.server.loop.Descriptors;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -8,12 +9,9 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** What all HTTP connections share: their budgets and their counts. */
 final class Traffic {
-    /** With the native port's, this leaves files for storage under a usual limit of 20,000. */
-    private static final int MAX_CONNECTIONS = 3_000;
-
     private static final int HEAP_BYTES_A_CONNECTION = 256 << 10;
 
-    final Budget connections = Budget.ofHeap(HEAP_BYTES_A_CONNECTION, 1, MAX_CONNECTIONS);
+    final Budget connections = Budget.ofHeap(HEAP_BYTES_A_CONNECTION, 1, Descriptors.forHttpPort());
 
     /** Request bodies, unsent answers and the backlogs of tails. The least leaves room to pin the largest body. */
     final Budget memory = Budget.ofHeap(8, 20 << 20, 128 << 20);

@@ -10,6 +10,7 @@ import io.netty.handler.ssl.SslContext;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.server.access.Gate;
 import io.streamlift.server.loop.Arrivals;
+import io.streamlift.server.loop.Descriptors;
 import io.streamlift.server.loop.Loop;
 import io.streamlift.server.loop.Sockets;
 import java.net.InetSocketAddress;
@@ -19,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The one port that clients and peers connect to. It turns everyone away until it is given a node to serve. */
 public final class NativePort {
-    /** Leaves room below a usual limit of open files for storage, whose failure to open one would stop the node. */
-    private static final int MAX_CONNECTIONS = 16_000;
-
     private static final int HEAP_BYTES_A_CONNECTION = 64 << 10;
 
     /** A turn reads at most this many times this much from one socket, so that a busy one delays the rest little. */
@@ -38,7 +36,7 @@ public final class NativePort {
     private final Budget memory;
     private final Gate gate;
     private final Optional<SslContext> tls;
-    private final Budget connections = Budget.ofHeap(HEAP_BYTES_A_CONNECTION, 1, MAX_CONNECTIONS);
+    private final Budget connections = Budget.ofHeap(HEAP_BYTES_A_CONNECTION, 1, Descriptors.forNativePort());
     private final Channel listener;
     private volatile @Nullable Endpoint node;
     private int nextClientLane;
@@ -59,7 +57,12 @@ public final class NativePort {
                 .group(acceptor.eventLoop())
                 .channel(Sockets.listener())
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .handler(new Arrivals())
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel listening) {
+                        listening.pipeline().addLast(new Arrivals(), new Descriptors(connections.capacity()));
+                    }
+                })
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(new ChannelInitializer<>() {
