@@ -41,12 +41,14 @@ final class LongPause {
             });
         }
         cluster.runFor(Duration.ofMillis(Limits.ID_MEMORY_MILLIS).plusSeconds(dice.between(5, 60)));
-        // With the others' leader gone, the sleeper can win the election that its old requests start.
+        // With the leader gone, the sleeper can win the election that its old requests start.
         if (dice.chance(0.7)) {
             stream.quorum().stream()
                     .map(cluster::node)
                     .filter(node -> !node.equals(sleeper))
-                    .forEach(SimNode::resetConnections);
+                    .findFirst()
+                    .ifPresent(SimNode::kill);
+            cluster.runFor(Duration.ofSeconds(3));
         }
         sleeper.resume();
         cluster.runFor(Duration.ofSeconds(5));

@@ -34,15 +34,17 @@ class StaleRequestsTest {
     void anAppendThatLayInASocketIsNotStoredBesideItsRetry() {
         stream.moveAndAwaitSettled("a", "b", "c");
         stream.appendAndAwaitAck("base");
-        a.pause();
+        SimNode sleeper = cluster.node("b");
+        sleeper.pause();
         Append append = stream.prepare(Request.ANY_POSITION, "pay");
-        a.door().append(stream, append, true);
+        sleeper.door().append(stream, append, true);
         assertThat(cluster.await(stream.send(append))).isEqualTo(SimClient.Outcome.STORED);
         cluster.runFor(ofMinutes(3));
 
         // So that the sleeper is elected at once.
-        cluster.node(stream.inspectOn("b").leading() ? "b" : "c").kill();
-        a.resume();
+        a.kill();
+        cluster.runFor(ofSeconds(3));
+        sleeper.resume();
         cluster.runFor(ofSeconds(5));
 
         assertThat(stream.readAll()).endsWith("base", "pay");
