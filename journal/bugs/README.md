@@ -64,3 +64,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [One gRPC message, with no token, killed a node](grpc-message-swells.md)
 - [Asking for the view killed nodes](asking-for-the-view-kills-nodes.md)
 - [Connections that sent nothing stopped a node](idle-connections-stop-the-node.md)
+- [Metadata was confirmed while an older limit went on deleting](metadata-confirmed-but-not-in-force.md)

@@ -20,8 +20,8 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * A stream's metadata. To KurrentDB it is the last event of the stream {@code $$name}. Here those events are kept as they
  * came, in the ordinary stream {@code name$$}, which the same tokens and waves cover; and the three fields that mean
- * something become the stream's retention. Only what the caller itself sent is ever applied, since anyone who may append
- * could have written the others.
+ * something become the stream's retention. Only an admin of {@code name} may write there. Even so, only what the
+ * caller itself sent is ever applied, since a plain append over another API is no set.
  */
 record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
     static final String MARK = "$$";
@@ -96,6 +96,26 @@ record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
         }
     }
 
+    private boolean isInForce(Kept kept) {
+        return kept.retention().maxAgeMillis() == maxAgeMillis
+                && kept.retention().maxCount() == maxCount;
+    }
+
+    /** Whether the limits in force are these or the latest metadata's. Whoever stored that may have got no further. */
+    private CompletableFuture<Boolean> isSettledIn(Streams streams, String stream, Kept kept) {
+        if (isInForce(kept)) {
+            return completedFuture(true);
+        }
+        return streams.read(stream + MARK, StreamliftClient.END, 1, true).thenApply(latest -> {
+            try {
+                return !latest.isEmpty()
+                        && parse(latest.getFirst().event().data()).isInForce(kept);
+            } catch (Problem notMetadata) {
+                return false;
+            }
+        });
+    }
+
     /** The limits of metadata that has been replaced already, as a late retry's has, must not replace the newer. */
     private CompletableFuture<Void> apply(Streams streams, String stream, long ownEnd) {
         var keeper = streams.client().retention(stream);
@@ -105,7 +125,7 @@ record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
                 .thenCompose(latest -> latest
                         ? keeper.truncateAndLimit(truncateBefore, maxAgeMillis, maxCount)
                                 .thenCompose(_ -> isLatest.get())
-                        : keeper.truncateBefore(truncateBefore).thenApply(_ -> true))
+                        : keeper.truncateBefore(truncateBefore).thenCompose(kept -> isSettledIn(streams, stream, kept)))
                 .handle((settled, failure) -> {
                     if (failure != null) {
                         // Any other error would say that the call had no effect.

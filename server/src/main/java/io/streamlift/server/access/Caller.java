@@ -117,6 +117,9 @@ public final class Caller {
     }
 
     Denial lacks(Right right, String stream) {
+        if (right != Right.READ && stream.endsWith("$$")) {
+            return denial("has no admin right on the stream whose metadata is kept in '" + stream + "'");
+        }
         return denial("has no " + right.name().toLowerCase(Locale.ROOT) + " right on "
                 + (stream.isEmpty() ? "the whole cluster" : "'" + stream + "'"));
     }
@@ -127,6 +130,15 @@ public final class Caller {
     }
 
     private boolean may(Right right, byte[] stream) {
+        int end = stream.length;
+        if (right != Right.READ && end >= 2 && stream[end - 1] == '$' && stream[end - 2] == '$') {
+            // It holds the metadata of the stream before the mark, which says what that stream keeps.
+            return holds(Right.ADMIN, Arrays.copyOf(stream, end - 2));
+        }
+        return holds(right, stream);
+    }
+
+    private boolean holds(Right right, byte[] stream) {
         for (int i = 0; i < prefixes.length; i++) {
             Right held = grants.get(i).right();
             int length = prefixes[i].length;

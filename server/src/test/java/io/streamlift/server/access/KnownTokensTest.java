@@ -44,6 +44,19 @@ class KnownTokensTest {
     }
 
     @Test
+    void onlyAStreamsAdminWritesItsMetadata() {
+        Caller writer = new Caller("writer", List.of(new Grant(Right.APPEND, "chat/"), new Grant(Right.READ, "chat/")));
+        Caller neighbour = new Caller("neighbour", List.of(new Grant(Right.ADMIN, "chat/1$")));
+        Caller admin = new Caller("admin", List.of(new Grant(Right.ADMIN, "chat/")));
+
+        assertThat(writer.may(Right.APPEND, "chat/1$$")).isFalse();
+        assertThat(writer.may(Right.APPEND, StreamName.of("chat/1$$"))).isFalse();
+        assertThat(writer.may(Right.READ, "chat/1$$")).isTrue();
+        assertThat(neighbour.may(Right.APPEND, "chat/1$$")).isFalse();
+        assertThat(admin.may(Right.APPEND, "chat/1$$")).isTrue();
+    }
+
+    @Test
     void aLateAnswerDoesNotUndoARevocation() throws Exception {
         Caller caller = learn();
         AtomicInteger told = new AtomicInteger();

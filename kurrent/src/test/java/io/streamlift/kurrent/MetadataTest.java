@@ -1,0 +1,47 @@
+package io.streamlift.kurrent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.streamlift.client.Events;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.EventBlock;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A set of a count of 100 is repeated, after another's of 200 has been stored. */
+class MetadataTest {
+    @Test
+    void itFailsIfNeitherSetIsInForce() {
+        assertThatThrownBy(() -> repeatWithCountInForce(1)).hasMessageContaining("set it again");
+    }
+
+    @Test
+    void itSucceedsIfEitherIs() throws IOException {
+        assertThat(repeatWithCountInForce(100).accepted()).isTrue();
+        assertThat(repeatWithCountInForce(200).accepted()).isTrue();
+    }
+
+    private static Streams.Outcome repeatWithCountInForce(long count) throws IOException {
+        try (ScriptedNode node = new ScriptedNode(request -> switch (request) {
+            case Request.Append _ -> new Response.Appended(request.id(), 0, 1);
+            case Request.Read _ -> new Response.Page(request.id(), 1, EventBlock.of(counting(200)));
+            case Request.Retain retain
+            when Metadata.isKeptIn(retain.stream().toString()) ->
+                ScriptedNode.retained(request, Retention.EVERYTHING, 2);
+            default -> ScriptedNode.retained(request, new Retention(0, Retention.UNLIMITED, count, false), 5);
+        })) {
+            return Metadata.set(node.streams(), "s$$", new Expectation(StreamliftClient.ANY_POSITION), counting(100))
+                    .join();
+        }
+    }
+
+    private static List<Event> counting(long count) {
+        return List.of(Events.json("$metadata", "{\"$maxCount\":" + count + "}"));
+    }
+}
