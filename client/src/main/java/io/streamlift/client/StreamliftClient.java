@@ -90,6 +90,11 @@ public final class StreamliftClient implements AutoCloseable {
         } catch (IllegalArgumentException e) {
             return invalidAppend(String.valueOf(e.getMessage()), false);
         }
+        for (Event event : events) {
+            if (event.type().codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+                return invalidAppend("an event's type holds half a surrogate pair", false);
+            }
+        }
         try {
             return append(name, expected, EventBlock.of(events));
         } catch (IllegalArgumentException e) {

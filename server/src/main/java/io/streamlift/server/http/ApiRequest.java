@@ -56,7 +56,10 @@ record ApiRequest(
             throw ApiException.malformed("a # in a path or query is written %23");
         }
         try {
-            return new QueryStringDecoder(head.uri()).parameters();
+            QueryStringDecoder query = new QueryStringDecoder(head.uri());
+            // Only to refuse what is not UTF-8, for which the decoder would put U+FFFD.
+            var _ = percentDecode(query.rawQuery());
+            return query.parameters();
         } catch (IllegalArgumentException e) {
             throw ApiException.malformed("the query is not percent-encoded: " + e.getMessage());
         }

@@ -14,7 +14,7 @@ record AppendBody(long expected, List<Event> events) {
             in.beginObject("the body");
             for (String field = in.nextField(); field != null; field = in.nextField()) {
                 switch (field) {
-                    case "expected_position" -> expected = in.isNull() ? expected : in.number(0, Limits.MAX_POSITION);
+                    case "expected_position" -> expected = in.number(0, Limits.MAX_POSITION);
                     case "events" -> events = in.list(EventJson::read);
                     default -> throw in.unknownField();
                 }

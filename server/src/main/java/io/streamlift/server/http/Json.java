@@ -1,6 +1,10 @@
 package io.streamlift.server.http;
 
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -29,6 +33,7 @@ final class Json {
 
     /** Reads a text that holds exactly one value, or throws {@link ApiException}. */
     static <T> T parse(byte[] text, Function<JsonInput, T> reader) {
+        requireUtf8(text);
         try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), text)) {
             if (parser.nextToken() == null) {
                 throw ApiException.malformed("the body is empty");
@@ -40,6 +45,23 @@ final class Json {
             return value;
         } catch (JacksonException e) {
             throw ApiException.malformed("the body is not JSON: " + e.getOriginalMessage());
+        }
+    }
+
+    /** The parser would take some ill-formed sequences for characters, and text with zeros in it for UTF-16 or UTF-32. */
+    private static void requireUtf8(byte[] text) {
+        for (byte each : text) {
+            if (each == 0) {
+                throw ApiException.malformed("the body is not JSON in UTF-8");
+            }
+        }
+        CharsetDecoder decoder = StandardCharsets.UTF_8.newDecoder();
+        ByteBuffer in = ByteBuffer.wrap(text);
+        CharBuffer scratch = CharBuffer.allocate(Math.min(text.length, 4 << 10));
+        while (in.hasRemaining()) {
+            if (decoder.decode(in, scratch.clear(), true).isError()) {
+                throw ApiException.malformed("the body is not JSON in UTF-8");
+            }
         }
     }
 

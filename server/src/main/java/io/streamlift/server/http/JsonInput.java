@@ -51,7 +51,12 @@ record JsonInput(JsonParser parser) {
 
     String string() {
         require(JsonToken.VALUE_STRING, "a string");
-        return parser.getString();
+        String text = parser.getString();
+        // Encoded, it would become a question mark.
+        if (text.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+            throw ApiException.malformed(parser.streamReadContext().pathAsPointer() + " holds half a surrogate pair");
+        }
+        return text;
     }
 
     long number(long least, long most) {

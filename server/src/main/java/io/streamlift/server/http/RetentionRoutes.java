@@ -91,9 +91,8 @@ record RetentionRoutes(StreamliftClient client, ApiRequest request, Caller calle
                 if (!fields.contains(field)) {
                     throw in.unknownField();
                 }
-                if (!in.isNull()) {
-                    numbers.put(field, in.number(0, MOST));
-                }
+                // Null is refused too: JavaScript writes NaN that way, and it would drop a condition or a limit.
+                numbers.put(field, in.number(0, MOST));
             }
             return numbers;
         });

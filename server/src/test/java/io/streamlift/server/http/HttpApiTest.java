@@ -144,6 +144,26 @@ class HttpApiTest {
     }
 
     @Test
+    void inputThatWouldBeAlteredIsRefused() throws Exception {
+        for (List<String> request : List.of(
+                List.of("POST", "events", "{\"expected_position\":null,\"events\":[{\"data\":1}]}"),
+                List.of("POST", "truncate", "{\"before\":2,\"expected_position\":null}"),
+                List.of("PUT", "retention", "{\"max_count\":null}"),
+                List.of("POST", "events", "{\"events\":[{\"type\":\"a\\ud83d\",\"data\":1}]}"),
+                // The bytes C0 AF, which are an overlong slash.
+                List.of("POST", "events", "{\"events\":[{\"type\":\"À¯\",\"data\":1}]}"))) {
+            URI uri = URI.create("http://127.0.0.1:" + api.address().getPort() + "/v1/streams/a/" + request.get(1));
+            var body = HttpRequest.BodyPublishers.ofString(request.get(2), StandardCharsets.ISO_8859_1);
+            HttpRequest sent =
+                    HttpRequest.newBuilder(uri).method(request.get(0), body).build();
+
+            assertThat(http.send(sent, HttpResponse.BodyHandlers.discarding()).statusCode())
+                    .as(request.get(2))
+                    .isEqualTo(400);
+        }
+    }
+
+    @Test
     void onlyTheConsolesOwnFilesAreServed() throws Exception {
         assertThat(get("/console/index.html")).startsWith("200");
         for (String file : List.of("..%2Fopenapi.yaml", "..%2Fconsole%2Findex.html", "absent.js", "")) {
