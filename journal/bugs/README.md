@@ -66,3 +66,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Connections that sent nothing stopped a node](idle-connections-stop-the-node.md)
 - [Metadata was confirmed while an older limit went on deleting](metadata-confirmed-but-not-in-force.md)
 - [HTTP altered input before acting on it](null-drops-the-condition.md)
+- [Binary metadata came back altered over HTTP](binary-metadata-altered.md)

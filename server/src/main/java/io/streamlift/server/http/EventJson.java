@@ -3,6 +3,7 @@ package io.streamlift.server.http;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -53,14 +54,14 @@ final class EventJson {
         out.writeStringProperty("type", event.type());
         Json.time(out, "time", stored.timeMillis());
         if (event.metadata().length > 0) {
-            writeContent("metadata", event.metadata(), true, out);
+            // Nothing records whether metadata was meant as JSON, so it is shown as that only if no byte is lost.
+            byte[] json = asJson(event.metadata());
+            writeContent("metadata", event.metadata(), Arrays.equals(json, event.metadata()) ? json : null, out);
         }
-        writeContent("data", event.data(), event.json(), out);
+        writeContent("data", event.data(), event.json() ? asJson(event.data()) : null, out);
     }
 
-    /** Any native client can call any bytes JSON. Passed on unchecked, they could forge fields, or whole events. */
-    private static void writeContent(String name, byte[] content, boolean saidToBeJson, JsonGenerator out) {
-        byte[] json = saidToBeJson ? asJson(content) : null;
+    private static void writeContent(String name, byte[] content, byte @Nullable [] json, JsonGenerator out) {
         if (json == null) {
             out.writeStringProperty(name + "_base64", Base64.getEncoder().encodeToString(content));
         } else {
@@ -69,6 +70,7 @@ final class EventJson {
         }
     }
 
+    /** Any native client can call any bytes JSON. Passed on unchecked, they could forge fields, or whole events. */
     private static byte @Nullable [] asJson(byte[] content) {
         try {
             return Json.parse(content, JsonInput::anyValue);

@@ -42,6 +42,14 @@ class EventJsonTest {
         assertThat(show(Events.json("t", data))).contains("\"data_base64\"").doesNotContain("\n", "\"data\"");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"AAAAMQ==", "MQAAAA==", "MQA=", "MSA=", "77u/MQ=="})
+    void metadataThatOnlyLooksLikeJsonKeepsItsBytes(String base64) {
+        Event event = parse("{\"events\": [{\"data\": 0, \"metadata_base64\": \"" + base64 + "\"}]}");
+
+        assertThat(show(event)).contains("\"metadata_base64\":\"" + base64 + "\"");
+    }
+
     @Test
     void jsonOverManyLinesIsShownOnOne() {
         assertThat(show(Events.json("t", "{\n  \"a\": 1\r\n}"))).endsWith("\"data\":{\"a\":1}}");
