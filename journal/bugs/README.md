@@ -67,3 +67,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Metadata was confirmed while an older limit went on deleting](metadata-confirmed-but-not-in-force.md)
 - [HTTP altered input before acting on it](null-drops-the-condition.md)
 - [Binary metadata came back altered over HTTP](binary-metadata-altered.md)
+- [A "no stream" append was told that it lost to its own event](no-stream-retry-conflicts-with-itself.md)

@@ -114,12 +114,14 @@ record Streams(StreamliftClient client, Pass pass) {
 
     /**
      * For a writer that expected no stream, and found one that has had events. If the stream exists, those may be the
-     * writer's own, stored a moment ago by an earlier attempt. Only the leader can tell, by their ids, so it is asked again.
+     * writer's own, stored by an earlier attempt. Only the leader can tell, by their ids, so it is asked again, at the
+     * position where the last deletion left the stream. That is below its end, so nothing is stored.
      */
     private CompletableFuture<Outcome> recreate(String stream, List<Event> events) {
         return kept(stream)
                 .thenCompose(kept -> exists(kept)
-                        ? write(stream, 0, events).thenApply(again -> again.accepted() ? again : outcome(false, kept))
+                        ? write(stream, kept.retention().firstPosition(), events)
+                                .thenApply(again -> again.accepted() ? again : outcome(false, kept))
                         : write(stream, kept.nextPosition(), events));
     }
 

@@ -1,0 +1,29 @@
+package io.streamlift.kurrent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.client.Events;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.Retention;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StreamsTest {
+    @Test
+    void anAppendThatRecreatedAStreamIsRecognisedOnceItsIdIsForgotten() throws IOException {
+        // The stream was deleted at 1, and the append then took that position. The node knows it only there.
+        try (ScriptedNode node = new ScriptedNode(request -> switch (request) {
+            case Request.Append append when append.expected() == 1 -> new Response.Appended(request.id(), 1, 2);
+            case Request.Append _ -> new Response.WrongPosition(request.id(), 2);
+            default -> ScriptedNode.retained(request, Retention.EVERYTHING.from(1), 2);
+        })) {
+            Streams.Outcome outcome = node.streams()
+                    .append("s", new Expectation(0), List.of(Events.json("t", "{}")))
+                    .join();
+
+            assertThat(outcome).isEqualTo(new Streams.Outcome(true, 2));
+        }
+    }
+}
