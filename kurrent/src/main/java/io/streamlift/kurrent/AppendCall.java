@@ -37,7 +37,7 @@ final class AppendCall implements Receiver {
             throw outOfOrder();
         }
         Expectation expected = Expectation.of(draft.target());
-        Problem.orElse(call, draft.submit(streams.forChangeIn(call)), outcome -> {
+        Problem.afterChange(call, draft.submit(streams.forChangeIn(call)), outcome -> {
             AppendAnswer.Builder answer = AppendAnswer.newBuilder();
             if (outcome.accepted()) {
                 answer.setWritten(Wire.written(outcome.nextPosition()));

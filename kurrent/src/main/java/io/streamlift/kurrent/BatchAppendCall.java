@@ -119,7 +119,7 @@ final class BatchAppendCall implements Receiver {
                 })
                 .exceptionally(
                         failure -> answer.setProblem(Problem.from(failure).asBatchAnswer()));
-        Problem.orElse(call, filled, _ -> answerFirst(queue, answer));
+        Problem.afterChange(call, filled, _ -> answerFirst(queue, answer));
     }
 
     private void answerFirst(Queue<Whole> queue, BatchAnswer.Builder answer) {

@@ -25,7 +25,7 @@ final class DeleteCall {
         }
         Expectation expected = Expectation.of(target);
         CompletableFuture<Streams.Outcome> deletion = streams.delete(stream, expected, forGood);
-        Problem.orElse(call, forGood ? withItsMetadata(streams, stream, deletion) : deletion, outcome -> {
+        Problem.afterChange(call, forGood ? withItsMetadata(streams, stream, deletion) : deletion, outcome -> {
             if (!outcome.accepted()) {
                 throw Problem.conflict(stream, expected, outcome.nextPosition());
             }

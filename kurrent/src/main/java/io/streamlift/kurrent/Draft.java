@@ -69,7 +69,7 @@ final class Draft {
                 throw fault;
             }
             if (call.hasEnded()) {
-                // Events have been left out since.
+                // Events may have been left out.
                 throw Problem.refused("the call has ended");
             }
             String stream = Wire.stream(target.getStream());

@@ -139,6 +139,25 @@ final class Problem extends CallException {
                         call.thread());
     }
 
+    /** The same for a change that has been begun. Until it has an outcome, the call can end only as unknown. */
+    static <T> void afterChange(Call call, CompletableFuture<T> change, Consumer<T> then) {
+        call.changeBegun();
+        var _ = change.whenCompleteAsync(
+                (result, failure) -> {
+                    call.changeEnded();
+                    try {
+                        if (failure == null) {
+                            then.accept(result);
+                        } else {
+                            call.fail(from(failure));
+                        }
+                    } catch (RuntimeException e) {
+                        call.fail(from(e));
+                    }
+                },
+                call.thread());
+    }
+
     boolean saysDeleted() {
         return detail.getType().equals(DETAIL_TYPES + DELETED);
     }

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2StreamChannelOption;
 import io.streamlift.client.core.Consent;
@@ -24,7 +25,12 @@ public final class Call {
     private final Http2Headers headers;
     private final Shares shares;
     private boolean opened;
-    private boolean ended;
+    private volatile boolean ended;
+
+    /** Changes that have been begun, and whose outcome the caller has not been sent. */
+    private int changesInDoubt;
+
+    private boolean beganAChange;
     private final InputWatch watch;
     private long arrivedNanos;
 
@@ -75,7 +81,7 @@ public final class Call {
         return () -> {
             // In this order, since the thread becomes alert only after it has seen what ended the call.
             boolean alert = watch.isAlert();
-            if (stream.closeFuture().isDone() || System.nanoTime() - dueNanos >= 0) {
+            if (ended || stream.closeFuture().isDone() || System.nanoTime() - dueNanos >= 0) {
                 return Consent.Answer.WITHDRAWN;
             }
             return alert ? Consent.Answer.GIVEN : Consent.Answer.NOT_KNOWN;
@@ -139,8 +145,40 @@ public final class Call {
         end(null);
     }
 
+    /** Every error but "unknown" says that the call had no effect, so while a change is in doubt there is no other. */
     public void fail(CallException failure) {
-        end(failure);
+        end(changesInDoubt > 0 ? unknown(String.valueOf(failure.getMessage())) : failure);
+    }
+
+    public void changeBegun() {
+        changesInDoubt++;
+        beganAChange = true;
+    }
+
+    /** Its outcome must be sent before the call's thread does anything else. */
+    public void changeEnded() {
+        changesInDoubt--;
+    }
+
+    /**
+     * Prepares for the reset that evicts the call, and returns its code. The reset drops the answers that are unsent, so
+     * a call that ever began a change is told "unknown", or "cancelled" if that is stuck behind them.
+     */
+    Http2Error evicted() {
+        if (!beganAChange) {
+            return Http2Error.ENHANCE_YOUR_CALM;
+        }
+        if (!ended) {
+            ended = true;
+            CallException failure = unknown("the node was at its limit, and evicted the call");
+            var _ = stream.writeAndFlush(new DefaultHttp2HeadersFrame(Headers.closing(opened, failure), true));
+        }
+        return Http2Error.CANCEL;
+    }
+
+    private static CallException unknown(String reason) {
+        return new CallException(
+                Status.DEADLINE_EXCEEDED, "the outcome is unknown; repeat the very same request: " + reason);
     }
 
     public boolean hasEnded() {

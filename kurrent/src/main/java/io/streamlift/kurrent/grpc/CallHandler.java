@@ -10,6 +10,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
 import io.netty.handler.codec.http2.Http2DataFrame;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2HeadersFrame;
 import io.netty.handler.codec.http2.Http2StreamFrame;
@@ -70,6 +71,11 @@ final class CallHandler extends SimpleChannelInboundHandler<Http2StreamFrame> {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable brokenStream) {
         var _ = stream.close();
+    }
+
+    /** See {@link Call#evicted}. */
+    Http2Error evicted() {
+        return call == null ? Http2Error.ENHANCE_YOUR_CALM : call.evicted();
     }
 
     private void begin(Http2Headers headers) {

@@ -123,13 +123,15 @@ public final class GrpcServer {
         shares.slot().hold(1);
     }
 
-    /** Trailers would wait behind what the caller has not read. A reset does not, and reads as RESOURCE_EXHAUSTED. */
+    /** Trailers would wait behind what the caller has not read. A reset does not, and as a rule reads as RESOURCE_EXHAUSTED. */
     private static void evict(Http2StreamChannel stream) {
         Http2FrameCodec codec = stream.parent().pipeline().get(Http2FrameCodec.class);
         Http2Stream state =
                 codec == null ? null : codec.connection().stream(stream.stream().id());
         if (state != null) {
-            var _ = stream.writeAndFlush(new DefaultHttp2ResetFrame(Http2Error.ENHANCE_YOUR_CALM));
+            CallHandler handler = stream.pipeline().get(CallHandler.class);
+            Http2Error error = handler == null ? Http2Error.ENHANCE_YOUR_CALM : handler.evicted();
+            var _ = stream.writeAndFlush(new DefaultHttp2ResetFrame(error));
             // Netty would keep the stream and its queued data until the reset is written, which the caller can prevent.
             state.close();
         }
