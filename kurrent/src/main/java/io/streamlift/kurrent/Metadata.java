@@ -13,8 +13,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadFeature;
-import tools.jackson.databind.JsonNode;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -26,7 +28,10 @@ import tools.jackson.databind.json.JsonMapper;
 record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
     static final String MARK = "$$";
 
-    private static final JsonMapper JSON = JsonMapper.builder()
+    private static final JsonMapper JSON = JsonMapper.builder(JsonFactory.builder()
+                    // The table of names would keep thousands of long keys, from requests that have long ended.
+                    .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+                    .build())
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .build();
 
@@ -59,35 +64,51 @@ record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
                 : client.retention(home).delete();
     }
 
+    /** Token by token, since a tree of small values would take forty times their text. */
     private static Metadata parse(byte[] data) {
-        JsonNode fields;
-        try {
-            fields = JSON.readTree(data);
+        if (data.length > Limits.MAX_EVENT_BYTES) {
+            throw Problem.tooLarge("an event takes " + Limits.MAX_EVENT_BYTES + " bytes at most");
+        }
+        long truncateBefore = 0;
+        long maxAgeSeconds = 0;
+        long maxCount = 0;
+        try (JsonParser in = JSON.createParser(data)) {
+            if (in.nextToken() != JsonToken.START_OBJECT) {
+                throw Problem.malformed("metadata must be a JSON object");
+            }
+            for (String name = in.nextName(); name != null; name = in.nextName()) {
+                in.nextToken();
+                switch (name) {
+                    case "$tb" -> truncateBefore = number(in, 0);
+                    case "$maxAge" -> maxAgeSeconds = number(in, 1);
+                    case "$maxCount" -> maxCount = number(in, 1);
+                    // Stored and not enforced, it would leave a stream open that its owner believes closed.
+                    case "$acl" -> throw Problem.unsupported("$acl; tokens say who may do what");
+                    default -> in.skipChildren();
+                }
+            }
+            if (in.nextToken() != null) {
+                throw Problem.malformed("metadata must be JSON, and goes on after its object");
+            }
         } catch (JacksonException e) {
             throw Problem.malformed("metadata must be JSON: " + e.getOriginalMessage());
         }
-        if (!fields.isObject()) {
-            throw Problem.malformed("metadata must be a JSON object");
-        }
-        if (fields.has("$acl")) {
-            // Stored and not enforced, it would leave a stream open that its owner believes closed.
-            throw Problem.unsupported("$acl; tokens say who may do what");
-        }
-        return new Metadata(
-                number(fields, "$tb", 0), 1_000 * number(fields, "$maxAge", 1), number(fields, "$maxCount", 1));
+        return new Metadata(truncateBefore, 1_000 * maxAgeSeconds, maxCount);
     }
 
-    /** 0 if it is not given. */
-    private static long number(JsonNode fields, String name, long least) {
-        JsonNode value = fields.path(name);
+    /** 0 if it is null. */
+    private static long number(JsonParser in, long least) {
         long most = Long.MAX_VALUE / 1_000;
-        if (value.isMissingNode() || value.isNull()) {
+        if (in.currentToken() == JsonToken.VALUE_NULL) {
             return 0;
         }
-        if (!value.isIntegralNumber() || !value.canConvertToLong() || value.asLong() < least || value.asLong() > most) {
-            throw Problem.malformed(name + " must be a whole number from " + least + " to " + most);
+        if (in.currentToken() != JsonToken.VALUE_NUMBER_INT
+                || in.getNumberType() == JsonParser.NumberType.BIG_INTEGER
+                || in.getLongValue() < least
+                || in.getLongValue() > most) {
+            throw Problem.malformed(in.currentName() + " must be a whole number from " + least + " to " + most);
         }
-        return value.asLong();
+        return in.getLongValue();
     }
 
     private void requireFits(Kept kept) {

@@ -27,6 +27,16 @@ class MetadataTest {
         assertThat(repeatWithCountInForce(200).accepted()).isTrue();
     }
 
+    @Test
+    void metadataThatIsTooLargeIsNotParsed() throws IOException {
+        List<Event> large = List.of(Events.json("$metadata", "[".repeat(2 << 20)));
+        try (ScriptedNode node = new ScriptedNode(request -> ScriptedNode.retained(request, Retention.EVERYTHING, 0))) {
+            assertThatThrownBy(() -> Metadata.set(node.streams(), "s$$", new Expectation(0), large)
+                            .join())
+                    .hasMessageContaining("bytes at most");
+        }
+    }
+
     private static Streams.Outcome repeatWithCountInForce(long count) throws IOException {
         try (ScriptedNode node = new ScriptedNode(request -> switch (request) {
             case Request.Append _ -> new Response.Appended(request.id(), 0, 1);

@@ -26,6 +26,9 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
     /** Leaves time for the registry to elect a leader. */
     private static final Duration DEADLINE = Duration.ofSeconds(8);
 
+    /** More names than this could not fit in the 8 KiB that the registry takes. */
+    private static final int MAX_ONTO = 8 << 10;
+
     CompletableFuture<Reply> startWave() {
         WaveSpec spec = Json.parse(request.body(), ClusterRoutes::readSpec);
         caller.require(Right.ADMIN, spec.selection().prefix());
@@ -91,7 +94,7 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
             switch (field) {
                 case "prefix" -> prefix = in.string();
                 case "factor" -> factor = in.number(1, Limits.MAX_FACTOR);
-                case "onto" -> onto = in.isNull() ? onto : in.list(JsonInput::string);
+                case "onto" -> onto = in.isNull() ? onto : in.list(MAX_ONTO, JsonInput::string);
                 case "finish_in_seconds" -> finishInSeconds = in.isNull() ? 0 : in.number(0, Integer.MAX_VALUE);
                 case "cap_bytes_per_second" -> cap = in.isNull() ? 0 : in.number(0, Long.MAX_VALUE);
                 default -> throw in.unknownField();

@@ -25,7 +25,11 @@ import tools.jackson.core.json.JsonFactory;
 final class Json {
     static final String CONTENT_TYPE = "application/json";
 
-    private static final JsonFactory FACTORY = new JsonFactory();
+    /** The table of names would keep thousands of long keys, from requests that have long ended. */
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+            .build();
+
     private static final DateTimeFormatter TIME = DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSX", Locale.ROOT)
             .withZone(ZoneOffset.UTC);
 

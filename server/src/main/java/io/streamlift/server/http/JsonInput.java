@@ -72,10 +72,13 @@ record JsonInput(JsonParser parser) {
         }
     }
 
-    <T> List<T> list(Function<JsonInput, T> reader) {
+    <T> List<T> list(int most, Function<JsonInput, T> reader) {
         require(JsonToken.START_ARRAY, "an array");
         List<T> items = new ArrayList<>();
         while (parser.nextToken() != JsonToken.END_ARRAY) {
+            if (items.size() == most) {
+                throw ApiException.malformed("an array has more than " + most + " items");
+            }
             items.add(reader.apply(this));
         }
         return items;

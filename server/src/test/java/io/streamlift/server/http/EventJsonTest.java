@@ -1,6 +1,7 @@
 package io.streamlift.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.streamlift.client.Events;
 import io.streamlift.protocol.stream.Event;
@@ -10,6 +11,7 @@ import java.util.Arrays;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +50,26 @@ class EventJsonTest {
         Event event = parse("{\"events\": [{\"data\": 0, \"metadata_base64\": \"" + base64 + "\"}]}");
 
         assertThat(show(event)).contains("\"metadata_base64\":\"" + base64 + "\"");
+    }
+
+    @Test
+    void parsingStopsAtTheLimitOfAnAppend() {
+        String body = "{\"events\": [" + "{\"data\":0},".repeat(140_000) + "and what is never looked at";
+
+        assertThatThrownBy(() -> parse(body)).hasMessageContaining("bytes at most");
+    }
+
+    @Test
+    void keysAreNotKeptBeyondTheirRequest() {
+        byte[] text = "{\"a key\":0}".getBytes(StandardCharsets.UTF_8);
+        Function<JsonInput, String> key = in -> {
+            String name = in.parser().nextName();
+            in.parser().nextToken();
+            in.parser().nextToken();
+            return name;
+        };
+
+        assertThat(Json.parse(text, key)).isNotSameAs(Json.parse(text, key));
     }
 
     @Test
