@@ -70,3 +70,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A "no stream" append was told that it lost to its own event](no-stream-retry-conflicts-with-itself.md)
 - [gRPC said UNAUTHENTICATED, and then stored the append](grpc-denied-yet-stored.md)
 - [JSON took far more memory than its bytes](json-swells.md)
+- [One admin request killed a small node](admin-request-with-millions-of-names.md)

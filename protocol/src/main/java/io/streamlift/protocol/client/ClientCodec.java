@@ -59,6 +59,7 @@ public final class ClientCodec {
      */
     public static List<Request> decodeRequests(byte[] payload, Consumer<Response.Failure> rejected) {
         WireReader in = new WireReader(payload);
+        in.limitItems(FULL_FRAME_BYTES);
         List<Request> requests = new ArrayList<>();
         for (int count = 0; in.hasMore(); count++) {
             if (count == MAX_REQUESTS_PER_FRAME) {

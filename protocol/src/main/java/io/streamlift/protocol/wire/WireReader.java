@@ -12,6 +12,7 @@ public final class WireReader {
     private final byte[] bytes;
     private final int end;
     private int offset;
+    private int itemsLeft = Integer.MAX_VALUE;
 
     public WireReader(byte[] bytes) {
         this(bytes, 0, bytes.length);
@@ -21,6 +22,11 @@ public final class WireReader {
         this.bytes = bytes;
         this.offset = offset;
         this.end = offset + length;
+    }
+
+    /** Bounds the items of all lists together. As objects, millions of short ones take far more than their bytes. */
+    public void limitItems(int most) {
+        itemsLeft = most;
     }
 
     public boolean hasMore() {
@@ -71,6 +77,10 @@ public final class WireReader {
         if (count > end - offset) {
             throw new MalformedException(count + " items cannot fit in " + (end - offset) + " bytes");
         }
+        if (count > itemsLeft) {
+            throw new MalformedException("too many items in its lists");
+        }
+        itemsLeft -= count;
         return count;
     }
 
