@@ -71,3 +71,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [gRPC said UNAUTHENTICATED, and then stored the append](grpc-denied-yet-stored.md)
 - [JSON took far more memory than its bytes](json-swells.md)
 - [One admin request killed a small node](admin-request-with-millions-of-names.md)
+- [HTTP/2 frames of an unknown type piled up without a bound](unknown-http2-frames-pile-up.md)

@@ -12,6 +12,9 @@ import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.streamlift.protocol.budget.Budget;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -80,6 +83,47 @@ class GrpcServerTest {
 
         assertThat(busy.isOpen()).isTrue();
         List.of(stranger, burst, busy).forEach(EmbeddedChannel::finishAndReleaseAll);
+    }
+
+    @Test
+    void aCallThatIsHeldBackQueuesNoFramesAndIsGrantedNoWindow() {
+        List<Call> calls = new ArrayList<>();
+        GrpcServer holding = new GrpcServer(
+                call -> {
+                    calls.add(call);
+                    call.setReading(false);
+                    return new Receiver() {
+                        @Override
+                        public void message(byte[] encoded) {}
+
+                        @Override
+                        public void sentAll() {}
+                    };
+                },
+                new Budget(100),
+                new Budget(1 << 20));
+        EmbeddedChannel connection = connect(holding, new EmbeddedChannel());
+        byte[] grpc = "\0\014content-type\020application/grpc".getBytes(StandardCharsets.ISO_8859_1);
+        byte[] headers = ByteBuffer.allocate(HEADERS.length + grpc.length)
+                .put(HEADERS)
+                .put(grpc)
+                .array();
+        connection.writeInbound(frame(Http2FrameTypes.HEADERS, Http2Flags.END_HEADERS, 3, headers));
+        connection.releaseOutbound();
+
+        List<ByteBuf> frames = new ArrayList<>();
+        for (int i = 0; i < 4; i++) {
+            frames.add(frame((byte) 0x77, 0, 3, new byte[1_000]));
+            frames.add(frame(Http2FrameTypes.DATA, 0, 3, new byte[15_000]));
+        }
+        frames.forEach(connection::writeInbound);
+
+        assertThat(frames).allMatch(frame -> frame.refCnt() == 0);
+        assertThat(connection.outboundMessages()).isEmpty();
+        calls.getFirst().setReading(true);
+        connection.runPendingTasks();
+        assertThat(connection.outboundMessages()).as("a window update").isNotEmpty();
+        connection.finishAndReleaseAll();
     }
 
     @Test
