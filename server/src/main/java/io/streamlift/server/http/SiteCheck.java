@@ -23,12 +23,13 @@ record SiteCheck(boolean onlyLocalNames, String ownName) {
         }
     }
 
+    /** Other spellings, such as 0.0.0.0, reach this machine too, but a browser does not say which site asks for those. */
     private boolean isLocal(String name) {
         return name.isEmpty()
                 || name.equals("localhost")
                 || name.equalsIgnoreCase(ownName)
-                || NetUtil.isValidIpV4Address(name)
-                || NetUtil.isValidIpV6Address(name);
+                || (NetUtil.isValidIpV4Address(name) && name.startsWith("127."))
+                || name.equals("[::1]");
     }
 
     /** Browsers send {@code Sec-Fetch-Site} only over TLS and to loopback, but {@code Origin} with every POST. */

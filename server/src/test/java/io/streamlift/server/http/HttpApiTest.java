@@ -131,6 +131,8 @@ class HttpApiTest {
                 "Host: " + own + "\r\nSec-Fetch-Site: cross-site",
                 "Host: " + own + "\r\nSec-Fetch-Site: same-site",
                 "Host: rebound.example\r\nOrigin: http://rebound.example",
+                "Host: 0.0.0.0:7",
+                "Host: [::ffff:7f00:1]:7",
                 "Host: 127.0.0.1.rebound.example")) {
             assertThat(raw("POST /v1/waves/1/cancel", headers)).as(headers).contains("403", "cross_site");
             assertThat(raw("GET /v1/streams/a/events", headers)).as(headers).contains("403", "cross_site");
