@@ -200,7 +200,7 @@ public final class NodeServer {
             InetAddress host =
                     bound.getAddress().isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : bound.getAddress();
             ownClient = StreamliftClient.connect(ClientOptions.of(host.getHostAddress() + ":" + bound.getPort())
-                    // Callers that hang up leave their appends here, where the ports' budgets no longer count them.
+                    // As much as the budgets of HTTP and gRPC together, which tell callers apart.
                     .withMaxBytesInFlight(Math.clamp(Runtime.getRuntime().maxMemory() / 4, 32 << 20, 256 << 20))
                     .withSubscriptionWindowBytes(TAIL_WINDOW_BYTES)
                     .withCredentials(options.tls() == null ? Credentials.NONE : Credentials.of(options.tls())));

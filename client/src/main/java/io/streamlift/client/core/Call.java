@@ -90,6 +90,14 @@ abstract class Call {
         return MAX_PAUSE_MILLIS;
     }
 
+    /** Whether its time has run out, or whoever it was made for has gone. */
+    final boolean isOverdue(long nowMillis) {
+        if (nowMillis < deadlineMillis && consent.ask() == Consent.Answer.WITHDRAWN) {
+            deadlineMillis = nowMillis;
+        }
+        return nowMillis >= deadlineMillis;
+    }
+
     final boolean isDone() {
         return done;
     }

@@ -99,7 +99,7 @@ final class Dispatcher {
             call.fail(ErrorCode.REFUSED, "the client is closed");
             return;
         }
-        if (nowMillis >= call.deadlineMillis) {
+        if (call.isOverdue(nowMillis)) {
             missDeadline(call);
             return;
         }
@@ -363,7 +363,7 @@ final class Dispatcher {
         links.tick(now);
         rations.tick(now);
         searches.tick(now);
-        removeAll(parked, call -> call.isDone() || now >= call.deadlineMillis).forEach(this::dispatch);
+        removeAll(parked, call -> call.isDone() || call.isOverdue(now)).forEach(this::dispatch);
         ClusterView view = links.view();
         boolean cutOff = !parked.isEmpty() && links.anyUsable(0, node -> true) == NodeList.NOBODY;
         if (isConnecting() && (view == null || cutOff)) {

@@ -33,7 +33,7 @@ final class Ration {
     }
 
     void tick(long nowMillis) {
-        Dispatcher.removeAll(waiting, call -> call.isDone() || nowMillis >= call.deadlineMillis)
+        Dispatcher.removeAll(waiting, call -> call.isDone() || call.isOverdue(nowMillis))
                 .forEach(dispatch);
         grant(turnsForATick);
     }
