@@ -11,9 +11,11 @@ public final class Caller {
     final Replies.Client client;
     private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
     final Intake intake;
+    final Object identity;
 
-    Caller(Replies.Client client, Intake intake) {
+    Caller(Replies.Client client, Object identity, Intake intake) {
         this.client = client;
+        this.identity = identity;
         this.intake = intake;
     }
 
@@ -40,9 +42,11 @@ public final class Caller {
             intake.load.countSubscribers(1);
         }
         subscriptions.put(subscription.id(), subscription);
+        intake.subscribers.added(subscription);
     }
 
     void remove(Subscription subscription) {
+        intake.subscribers.removed(subscription);
         if (subscriptions.remove(subscription.id()) != null && subscriptions.isEmpty()) {
             intake.load.countSubscribers(-1);
         }

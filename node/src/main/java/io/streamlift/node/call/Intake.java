@@ -37,6 +37,7 @@ public final class Intake {
     final Stats stats;
     final Turn turn;
     final NodeLoad load;
+    final Subscribers subscribers = new Subscribers();
     private final Replies replies;
     private final long limitBytes;
     private final SlowCalls slowCalls;
@@ -58,7 +59,7 @@ public final class Intake {
     }
 
     public Caller caller(ClientLink link) {
-        return new Caller(replies.to(link), this);
+        return new Caller(replies.to(link), link.identity(), this);
     }
 
     public Call accept(Caller caller, Request.Routed request) {
@@ -108,8 +109,11 @@ public final class Intake {
         return heldBytes;
     }
 
-    public boolean hasTooManySubscriptions() {
-        return subscriptions > Math.max(MIN_SUBSCRIPTIONS, 2 * limitBytes / SUBSCRIPTION_BYTES);
+    /** Says whether there is room for the subscription that was just accepted, if need be at another caller's cost. */
+    public boolean admitSubscriptionOf(Caller caller) {
+        long most = Math.max(MIN_SUBSCRIPTIONS, 2 * limitBytes / SUBSCRIPTION_BYTES);
+        // One that is ended to make room still counts until it has left every queue.
+        return subscriptions <= most || (subscriptions <= most + most / 8 && subscribers.makeRoomFor(caller));
     }
 
     void countSubscriptions(int change) {

@@ -10,4 +10,9 @@ public interface ClientLink {
 
     /** False while the client is not taking what it was sent. */
     boolean isWritable();
+
+    /** Whom to charge for the connection's subscriptions. Equal identities are one caller. */
+    default Object identity() {
+        return ClientLink.class;
+    }
 }

@@ -78,6 +78,7 @@ final class ClientConnection extends Connection implements ClientLink {
     private final Endpoint node;
     private final Gate gate;
     private final Caller caller;
+    private final Object identity;
     private final Consumer<List<Response>> answers = this::send;
     private final Queue<Unsent> outbox = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean writeScheduled = new AtomicBoolean();
@@ -107,6 +108,7 @@ final class ClientConnection extends Connection implements ClientLink {
         this.node = node;
         this.gate = gate;
         this.caller = caller;
+        identity = caller.identity(channel.remoteAddress());
         this.loop = loop;
         this.intake = intake;
         this.slot = slot;
@@ -222,6 +224,11 @@ final class ClientConnection extends Connection implements ClientLink {
         } else if (writeScheduled.compareAndSet(false, true)) {
             loop.execute(write);
         }
+    }
+
+    @Override
+    public Object identity() {
+        return identity;
     }
 
     @Override

@@ -115,11 +115,22 @@ public final class Door {
 
     /** The same, for one that also heeds flow control. */
     public Consumer<List<Request>> connect(Consumer<Response> answered, Consumer<Response> flowControl) {
+        return connectAs(ClientLink.class, answered, flowControl);
+    }
+
+    /** The same, for one that the node tells apart from all others, as it does by tokens. */
+    public Consumer<List<Request>> connectAs(
+            Object identity, Consumer<Response> answered, Consumer<Response> flowControl) {
         Life life = requireNonNull(machine.life());
         ClientSession session = life.node.connect(new ClientLink() {
             @Override
             public void send(List<Response> responses) {
                 responses.forEach(response -> (isAnswer(response) ? answered : flowControl).accept(response));
+            }
+
+            @Override
+            public Object identity() {
+                return identity;
             }
 
             @Override

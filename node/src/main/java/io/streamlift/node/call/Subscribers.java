@@ -1,0 +1,47 @@
+package io.streamlift.node.call;
+
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Response;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+
+/** A shard's subscriptions by whom they are charged to. They never end by themselves, so one caller could keep them all. */
+final class Subscribers {
+    private final Map<Object, SequencedSet<Subscription>> byIdentity = new LinkedHashMap<>();
+
+    void added(Subscription subscription) {
+        byIdentity
+                .computeIfAbsent(subscription.caller.identity, _ -> new LinkedHashSet<>())
+                .add(subscription);
+    }
+
+    void removed(Subscription subscription) {
+        SequencedSet<Subscription> held = byIdentity.get(subscription.caller.identity);
+        if (held != null && held.remove(subscription) && held.isEmpty()) {
+            byIdentity.remove(subscription.caller.identity);
+        }
+    }
+
+    /** Ends the newest subscription of whoever holds the most, if that is over twice what the caller does. */
+    boolean makeRoomFor(Caller caller) {
+        SequencedSet<Subscription> own = byIdentity.get(caller.identity);
+        int toBeat = 2 * (own == null ? 0 : own.size());
+        Subscription victim = null;
+        for (SequencedSet<Subscription> held : byIdentity.values()) {
+            if (held.size() > toBeat) {
+                toBeat = held.size();
+                victim = held.getLast();
+            }
+        }
+        if (victim == null) {
+            return false;
+        }
+        // As if its client had cancelled it, since it may be waiting in any queue.
+        victim.cancel();
+        victim.caller.send(new Response.Failure(
+                victim.id(), ErrorCode.REFUSED, "the node is overloaded, and this caller has the most subscriptions"));
+        return true;
+    }
+}

@@ -1,0 +1,43 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.sim.cluster.Hardware;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimTail;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class GreedySubscriberTest {
+    @Test
+    void aCallerThatHoldsEverySubscriptionGivesWayToAnother() {
+        SimulatedCluster cluster = SimulatedCluster.of(1);
+        SimNode node = cluster.addNode("a", new Hardware("zone", 1, 2 << 20, false));
+        cluster.startAll();
+        SimStream stream = cluster.createStreamOn("a");
+        stream.appendAndAwaitAck("hello");
+        List<Response> answers = new ArrayList<>();
+        var greedy = node.door().connectAs("greedy", answers::add, _ -> {});
+        for (long first = 1; first < 2_000; first += 100) {
+            greedy.accept(LongStream.range(first, first + 100)
+                    .<Request>mapToObj(id -> new Request.Subscribe(id, stream.name(), 0, false, Request.END, 0, false))
+                    .toList());
+            cluster.runFor(ofMillis(100));
+        }
+        assertThat(answers).anyMatch(Response.Failure.class::isInstance);
+        long held = node.stats().get("subscriptions");
+
+        SimTail tail = stream.subscribe(0);
+        cluster.runFor(ofMillis(1_000));
+
+        assertThat(tail.nextPosition()).isEqualTo(stream.history().knownEnd());
+        assertThat(node.stats().get("subscriptions")).isEqualTo(held);
+    }
+}
