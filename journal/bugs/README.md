@@ -75,3 +75,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Another site's page created streams on a plain node](another-site-creates-streams.md)
 - [Appends whose caller had gone locked everyone out of HTTP and gRPC](abandoned-appends-lock-others-out.md)
 - [One idle token kept everyone from opening a tail](one-token-holds-every-subscription.md)
+- [A revoked token kept working while it flooded the registry](revoked-token-floods-dry-runs.md)

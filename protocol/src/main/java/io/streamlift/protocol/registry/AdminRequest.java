@@ -112,4 +112,12 @@ public sealed interface AdminRequest extends RegistryRequest {
 
     /** Answered {@code Tokens}: all of them, or none if the sender's version, which may be 0, is still current. */
     record ListTokens(long knownVersion) implements AdminRequest {}
+
+    /** Whether answering it may take a walk over many streams. */
+    default boolean scans() {
+        return this instanceof DryRun
+                || this instanceof ListStreams
+                || this instanceof ListStreamsOn
+                || this instanceof ListPending;
+    }
 }

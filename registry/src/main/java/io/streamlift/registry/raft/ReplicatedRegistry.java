@@ -43,6 +43,7 @@ public final class ReplicatedRegistry implements AutoCloseable {
             Thread.ofPlatform().name("registry-proposer").daemon().factory());
     private final ExecutorService barrierThread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("registry-barrier").daemon().factory());
+    private final SeparateQueries separateQueries = new SeparateQueries();
     private final ExecutorService queryThreads = new ThreadPoolExecutor(
             QUERY_THREADS,
             QUERY_THREADS,
@@ -103,12 +104,16 @@ public final class ReplicatedRegistry implements AutoCloseable {
             raft.close();
         } finally {
             leaderThread.shutdownNow();
+            separateQueries.close();
             barrierThread.shutdown();
             queryThreads.shutdown();
         }
     }
 
     private CompletableFuture<RegistryReply> readLinearizably(RegistryRequest request) {
+        if (SeparateQueries.takes(request)) {
+            return barrier.pass().thenCompose(_ -> separateQueries.run(request, () -> query(request)));
+        }
         return barrier.pass().thenApplyAsync(_ -> query(request), queryThreads);
     }
 

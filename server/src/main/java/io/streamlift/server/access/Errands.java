@@ -20,13 +20,17 @@ final class Errands {
     private final Function<RegistryRequest, CompletableFuture<RegistryReply>> registry;
     private final Budget room = new Budget(MAX_OPEN);
 
+    /** Few, so that all nodes' together leave the cluster's admin a place in the registry's queue. */
+    private final Budget roomForScans = new Budget(8);
+
     Errands(Function<RegistryRequest, CompletableFuture<RegistryReply>> registry) {
         this.registry = registry;
     }
 
     CompletableFuture<Response> run(Caller caller, Request.Administer errand) {
         // A request that the registry has cannot be taken back, so it is pinned, and never evicted.
-        Budget.Share slot = room.open(() -> {}).identify(caller);
+        Budget.Share slot =
+                (errand.request().scans() ? roomForScans : room).open(() -> {}).identify(caller);
         if (!slot.pin(1)) {
             return CompletableFuture.completedFuture(
                     new Response.Failure(errand.id(), ErrorCode.REFUSED, "too many requests await the registry"));

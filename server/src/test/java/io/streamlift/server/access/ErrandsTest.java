@@ -10,6 +10,19 @@ import org.junit.jupiter.api.Test;
 
 class ErrandsTest {
     @Test
+    void onlyAFewScansAreOpenAtATime() {
+        Errands errands = new Errands(_ -> new CompletableFuture<>());
+        Request.Administer scan = new Request.Administer(1, new AdminRequest.ListPending(1, null, 10));
+        Caller greedy = new Caller("greedy", List.of());
+        for (int i = 0; i < 8; i++) {
+            var _ = errands.run(greedy, scan);
+        }
+
+        assertThat(errands.run(greedy, scan)).as("refused at once").isCompleted();
+        assertThat(errands.run(new Caller("other", List.of()), scan)).isNotDone();
+    }
+
+    @Test
     void oneTokenCannotTakeAllTheRoomWhileTheRegistryIsSilent() {
         Errands errands = new Errands(_ -> new CompletableFuture<>());
         Request.Administer status = new Request.Administer(1, new AdminRequest.Status());
