@@ -100,3 +100,19 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A registry that was behind its nodes went unnoticed, and the cure destroyed its newest data](registry-behind-its-nodes.md)
 - [One flipped bit was copied to every registry member](damaged-snapshot-spreads.md)
 - [Statuses froze while the registry could not commit](statuses-froze-with-the-registry.md)
+- [A paused node ran old requests when it woke](paused-node-runs-old-requests.md)
+- [One gRPC message, with no token, killed a node](grpc-message-swells.md)
+- [Asking for the view killed nodes](asking-for-the-view-kills-nodes.md)
+- [Connections that sent nothing stopped a node](idle-connections-stop-the-node.md)
+- [Metadata was confirmed while an older limit went on deleting](metadata-confirmed-but-not-in-force.md)
+- [HTTP altered input before acting on it](null-drops-the-condition.md)
+- [Binary metadata came back altered over HTTP](binary-metadata-altered.md)
+- [A "no stream" append was told that it lost to its own event](no-stream-retry-conflicts-with-itself.md)
+- [gRPC said UNAUTHENTICATED, and then stored the append](grpc-denied-yet-stored.md)
+- [JSON took far more memory than its bytes](json-swells.md)
+- [One admin request killed a small node](admin-request-with-millions-of-names.md)
+- [HTTP/2 frames of an unknown type piled up without a bound](unknown-http2-frames-pile-up.md)
+- [Another site's page created streams on a plain node](another-site-creates-streams.md)
+- [Appends whose caller had gone locked everyone out of HTTP and gRPC](abandoned-appends-lock-others-out.md)
+- [One idle token kept everyone from opening a tail](one-token-holds-every-subscription.md)
+- [A revoked token kept working while it flooded the registry](revoked-token-floods-dry-runs.md)

@@ -13,15 +13,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a call's messages until its caller is known, and then passes them to its method. */
 final class Admission implements Receiver {
-    private static final int MESSAGE_OVERHEAD_BYTES = 32;
+    private static final int MESSAGE_OVERHEAD_BYTES = 64;
+
+    private record Early(byte[] message, long arrivedNanos) {}
 
     private final Call call;
-    private final Queue<byte[]> early = new ArrayDeque<>(2);
+    private final int maxMessageBytes;
+    private final Queue<Early> early = new ArrayDeque<>(2);
     private boolean sentAll;
     private @Nullable Receiver method;
 
-    Admission(Call call, CompletableFuture<Optional<Pass>> caller, Function<Optional<Pass>, Receiver> start) {
+    Admission(
+            Call call,
+            int maxMessageBytes,
+            CompletableFuture<Optional<Pass>> caller,
+            Function<Optional<Pass>, Receiver> start) {
         this.call = call;
+        this.maxMessageBytes = maxMessageBytes;
         CompletableFuture<Optional<Pass>> identified = caller.exceptionally(unsure -> {
             throw Problem.refused(String.valueOf(Problem.cause(unsure).getMessage()));
         });
@@ -32,11 +40,16 @@ final class Admission implements Receiver {
     }
 
     @Override
+    public int maxMessageBytes() {
+        return maxMessageBytes;
+    }
+
+    @Override
     public void message(byte[] encoded) throws InvalidProtocolBufferException {
         if (method != null) {
             method.message(encoded);
         } else {
-            early.add(encoded);
+            early.add(new Early(encoded, call.arrivedNanos()));
             call.hold(MESSAGE_OVERHEAD_BYTES + encoded.length);
         }
     }
@@ -56,8 +69,10 @@ final class Admission implements Receiver {
     private void handOver(Receiver started) {
         try {
             while (!early.isEmpty() && !call.hasEnded()) {
-                call.release(MESSAGE_OVERHEAD_BYTES + early.element().length);
-                started.message(early.remove());
+                Early next = early.remove();
+                call.release(MESSAGE_OVERHEAD_BYTES + next.message().length);
+                call.setArrivedNanos(next.arrivedNanos());
+                started.message(next.message());
             }
         } catch (InvalidProtocolBufferException e) {
             throw CallException.of(e);

@@ -51,23 +51,24 @@ final class BatchAppendCall implements Receiver {
     BatchAppendCall(Call call, Streams streams) {
         this.call = call;
         this.streams = streams;
-        callDeadlineNanos = call.timeout().map(timeout -> System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout));
+        callDeadlineNanos = call.timeout().map(timeout -> call.arrivedNanos() + TimeUnit.NANOSECONDS.convert(timeout));
         call.whenGone(() -> timers.values().forEach(timer -> timer.cancel(false)));
     }
 
     @Override
     public void message(byte[] encoded) throws InvalidProtocolBufferException {
-        BatchPart part = BatchPart.parseFrom(encoded);
+        EventsMessage message = new EventsMessage(encoded, BatchPart.EVENTS_FIELD_NUMBER);
+        BatchPart part = message.rest(BatchPart.parser());
         UUID id = Wire.id(part.getAppend());
         Draft draft = arriving.computeIfAbsent(id, _ -> new Draft(call, part.getTarget()));
-        part.getEventsList().forEach(draft::add);
+        message.addEventsTo(draft);
         if (part.getLast()) {
             arriving.remove(id);
-            long now = System.nanoTime();
+            long arrived = call.arrivedNanos();
             long patienceNanos = Math.min(
-                    TimeUnit.MILLISECONDS.toNanos(patienceMillis(draft.target())),
-                    callDeadlineNanos.map(deadline -> deadline - now).orElse(Long.MAX_VALUE));
-            enqueue(new Whole(part.getAppend(), draft, now + patienceNanos));
+                    TimeUnit.MILLISECONDS.toNanos(patienceMillis(draft.target(), arrived)),
+                    callDeadlineNanos.map(deadline -> deadline - arrived).orElse(Long.MAX_VALUE));
+            enqueue(new Whole(Wire.valuesOf(part.getAppend()), draft, arrived + patienceNanos));
         }
     }
 
@@ -105,7 +106,7 @@ final class BatchAppendCall implements Receiver {
         }
         Duration left = Duration.ofNanos(append.deadlineNanos() - System.nanoTime());
         CompletableFuture<Streams.Outcome> outcome = left.isPositive()
-                ? append.draft().submit(streams.within(Optional.of(left)))
+                ? append.draft().submit(streams.within(Optional.of(left)).forChangeIn(call, append.deadlineNanos()))
                 : CompletableFuture.failedFuture(tooLate());
         Target target = append.draft().target();
         BatchAnswer.Builder answer = answerTo(append);
@@ -118,7 +119,7 @@ final class BatchAppendCall implements Receiver {
                 })
                 .exceptionally(
                         failure -> answer.setProblem(Problem.from(failure).asBatchAnswer()));
-        Problem.orElse(call, filled, _ -> answerFirst(queue, answer));
+        Problem.afterChange(call, filled, _ -> answerFirst(queue, answer));
     }
 
     private void answerFirst(Queue<Whole> queue, BatchAnswer.Builder answer) {
@@ -159,10 +160,12 @@ final class BatchAppendCall implements Receiver {
         }
     }
 
-    private static long patienceMillis(Target target) {
+    private static long patienceMillis(Target target, long arrivedNanos) {
+        long arrivedMillis =
+                System.currentTimeMillis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivedNanos);
         long most = Streams.MAX_PATIENCE.toMillis();
         return switch (target.getDeadlineCase()) {
-            case ANSWER_BY -> Math.clamp(millis(target.getAnswerBy()) - System.currentTimeMillis(), 0, most);
+            case ANSWER_BY -> Math.clamp(millis(target.getAnswerBy()) - arrivedMillis, 0, most);
             // .NET's "infinite" is -1 ms.
             case ANSWER_WITHIN -> {
                 long within = millis(target.getAnswerWithin());

@@ -13,7 +13,9 @@ final class DeleteCall {
     private DeleteCall() {}
 
     static Receiver start(Call call, Streams streams, boolean forGood) {
-        return new OneMessage<>(DeleteRequest.parser(), request -> delete(call, streams, request.getTarget(), forGood));
+        return new OneMessage<>(
+                DeleteRequest.parser(),
+                request -> delete(call, streams.forChangeIn(call), request.getTarget(), forGood));
     }
 
     private static void delete(Call call, Streams streams, Target target, boolean forGood) {
@@ -23,7 +25,7 @@ final class DeleteCall {
         }
         Expectation expected = Expectation.of(target);
         CompletableFuture<Streams.Outcome> deletion = streams.delete(stream, expected, forGood);
-        Problem.orElse(call, forGood ? withItsMetadata(streams, stream, deletion) : deletion, outcome -> {
+        Problem.afterChange(call, forGood ? withItsMetadata(streams, stream, deletion) : deletion, outcome -> {
             if (!outcome.accepted()) {
                 throw Problem.conflict(stream, expected, outcome.nextPosition());
             }

@@ -35,6 +35,8 @@ abstract class Call {
     /** Whether its caller would rather wait than be told of overload. */
     boolean patient = true;
 
+    Consent consent = Consent.ALWAYS;
+
     /** Attempts in a row that came to nothing. */
     int setbacks;
 
@@ -86,6 +88,14 @@ abstract class Call {
 
     long maxPauseMillis() {
         return MAX_PAUSE_MILLIS;
+    }
+
+    /** Whether its time has run out, or whoever it was made for has gone. */
+    final boolean isOverdue(long nowMillis) {
+        if (nowMillis < deadlineMillis && consent.ask() == Consent.Answer.WITHDRAWN) {
+            deadlineMillis = nowMillis;
+        }
+        return nowMillis >= deadlineMillis;
     }
 
     final boolean isDone() {

@@ -51,7 +51,12 @@ record JsonInput(JsonParser parser) {
 
     String string() {
         require(JsonToken.VALUE_STRING, "a string");
-        return parser.getString();
+        String text = parser.getString();
+        // Encoded, it would become a question mark.
+        if (text.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+            throw ApiException.malformed(parser.streamReadContext().pathAsPointer() + " holds half a surrogate pair");
+        }
+        return text;
     }
 
     long number(long least, long most) {
@@ -67,10 +72,13 @@ record JsonInput(JsonParser parser) {
         }
     }
 
-    <T> List<T> list(Function<JsonInput, T> reader) {
+    <T> List<T> list(int most, Function<JsonInput, T> reader) {
         require(JsonToken.START_ARRAY, "an array");
         List<T> items = new ArrayList<>();
         while (parser.nextToken() != JsonToken.END_ARRAY) {
+            if (items.size() == most) {
+                throw ApiException.malformed("an array has more than " + most + " items");
+            }
             items.add(reader.apply(this));
         }
         return items;

@@ -91,6 +91,16 @@ public record ReplicaReport(
             }
         }
         IntFunction<NodeList> unreachable = id -> status.nodes().get(id - 1).unreachable();
+        List<String> ownerWaitsFor = replicas.getFirst().waitsFor;
+        if (record.factor() == 1 && ownerWaitsFor != null) {
+            // A lone owner that has crashed in mid-move asks its sync nodes before it serves.
+            NodeList silent = record.next()
+                    .filter(id -> ownerWaitsFor.contains(infoOf(status, id).name())
+                            && unreachable.apply(record.quorum().get(0)).contains(id));
+            if (!silent.isEmpty()) {
+                return names(status, silent).stream().sorted().toList();
+            }
+        }
         if (Quorums.canServe(
                 record.quorum(), needs::containsKey, unreachable, id -> needs.getOrDefault(id, NodeList.EMPTY))) {
             return List.of();
