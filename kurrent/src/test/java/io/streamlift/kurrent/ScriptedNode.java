@@ -27,7 +27,7 @@ import java.util.function.Function;
 
 /** A cluster of one node whose answers about streams are the test's, and a client of it with every right. */
 final class ScriptedNode implements AutoCloseable, Pass {
-    private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getByName("127.0.0.1"));
+    private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"));
     private final String address = "127.0.0.1:" + listener.getLocalPort();
     private final ClusterView view = new ClusterView(
             new UUID(1, 1),
