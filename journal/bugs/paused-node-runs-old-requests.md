@@ -9,13 +9,13 @@ A leader that woke also wrote its waiting appends before the timer that would ha
 **Fix.** `Arrivals` bounds how long input has lain in a socket or the accept backlog, and that time travels with the request. The core refuses a change that has waited
 for 2 s (`ClientSession`), and checks the deadline again just before it writes or proposes. The HTTP and gRPC APIs give their client a `Consent`, which is asked before every attempt:
 the deadline has not passed, the caller is still connected, and the thread that would have seen it leave has run lately. A connection whose input is over 20 s old is closed unread.
+A node can also be frozen between its last look at the clock and the write that passes a change on. So native clients send an empty frame every 5 s, and a connection that speaks after 25 s of silence is closed unread too.
 A gRPC call is now held back by its window alone, because frames in Netty's queue had no age.
 
 **Tests.** `StaleRequestsTest`, `ArrivalsTest`, `PausedNodeTest`, and the planted bug `stale-request-served`. The simulator has long pauses (`LongPause`), and no longer excuses a second copy
 whose attempt reached a node in time.
 
 **Cost.** A node that is more than 2 s behind refuses changes that it used to make late. For 0.2 s after a pause it may take new input for old. A change over HTTP or gRPC whose caller
-hangs up without waiting may not be made. No format changed.
+hangs up without waiting may not be made. The native protocol gains the empty frame, and a client that was frozen for 25 s must connect again.
 
-**What is left.** A request that the network or a proxy holds up looks new. So does one whose sender is frozen between its last look at the clock and the system call that writes it.
-Only a deadline on the wire, in the receiver's clock, would close that.
+**What is left.** An HTTP or gRPC request that the network or a proxy holds up looks new, and so does a native one on a link that is slow but never silent. Only a deadline on the wire, in the receiver's clock, would close that.

@@ -23,6 +23,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -30,6 +31,8 @@ import java.util.function.Supplier;
 /** A cluster of one node on a real socket, with a thread for each connection, that answers as it is told to. */
 final class FakeNode implements AutoCloseable {
     private static final UUID CLUSTER = new UUID(7, 7);
+
+    final CountDownLatch keptAlive = new CountDownLatch(1);
 
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
@@ -76,7 +79,11 @@ final class FakeNode implements AutoCloseable {
         Function<Request, List<Response>> script = scripts.get();
         while (!socket.isClosed()) {
             List<Response> responses = new ArrayList<>();
-            for (Request request : ClientCodec.decodeRequests(readFrame(in), responses::add)) {
+            byte[] payload = readFrame(in);
+            if (payload.length == 0) {
+                keptAlive.countDown();
+            }
+            for (Request request : ClientCodec.decodeRequests(payload, responses::add)) {
                 responses.addAll(answer(request, script));
             }
             WireWriter frames = new WireWriter();

@@ -54,6 +54,16 @@ class SocketsTest {
     }
 
     @Test
+    void anIdleClientKeepsItsConnectionsAlive() throws Exception {
+        try (FakeNode node = new FakeNode(() -> SocketsTest::echoExpectedPosition);
+                StreamliftClient client = StreamliftClient.connect(node.address())) {
+            client.blocking().append("s", 0, ONE_EVENT);
+
+            node.keptAlive.await();
+        }
+    }
+
+    @Test
     void truncatingBeforeMinusOneIsNotTakenForDeletingEverything() throws Exception {
         try (FakeNode node = new FakeNode(
                         () -> request -> List.of(new Response.Failure(request.id(), ErrorCode.DENIED, "it was sent")));

@@ -34,6 +34,9 @@ public final class Limits {
     /** A node begins no change that has waited this long to be read, or for its loop. It is the two seconds of P4. */
     public static final long MAX_UNREAD_MILLIS = 2_000;
 
+    /** A client sends each node an empty frame this often, so that only one that is frozen or cut off falls silent. */
+    public static final long KEEP_ALIVE_MILLIS = 5_000;
+
     private Limits() {}
 
     /** The last tenth of a disk is kept for the streams that are on it, and for merging. No new copy may use it. */

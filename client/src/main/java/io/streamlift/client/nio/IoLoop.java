@@ -132,6 +132,7 @@ public final class IoLoop {
 
     private void turn() throws IOException {
         runTasks(TASKS_PER_TURN);
+        sockets.keepAliveIfDue();
         long waitMillis = core.poll() - sockets.nowMillis();
         // Set before looking at the queue: whoever adds a task after that look will see it, and wake us.
         asleep.set(true);

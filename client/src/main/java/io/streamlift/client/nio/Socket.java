@@ -91,6 +91,23 @@ final class Socket implements Transport.Channel {
         }
     }
 
+    /** See {@link Limits#KEEP_ALIVE_MILLIS}. */
+    void keepAlive() {
+        if (!greeted || closed || !backlog.isEmpty()) {
+            return;
+        }
+        ByteBuffer empty = ByteBuffer.wrap(Frames.wrap(new byte[0]));
+        try {
+            if (tls == null) {
+                write(empty);
+            } else {
+                tls.send(empty);
+            }
+        } catch (IOException e) {
+            breakSoon(e);
+        }
+    }
+
     void ready() {
         try {
             if (!closed && key().isConnectable() && requireNonNull(channel).finishConnect()) {

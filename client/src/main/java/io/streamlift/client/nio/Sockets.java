@@ -1,6 +1,7 @@
 package io.streamlift.client.nio;
 
 import io.streamlift.client.core.Transport;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ClientCodec;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.wire.Hello;
@@ -35,6 +36,7 @@ final class Sockets implements Transport {
 
     private final String token;
     private final long originNanos = System.nanoTime();
+    private long keptAliveMillis;
     private WireWriter output = new WireWriter(BUFFER_BYTES);
 
     Sockets(Selector selector, Executor loop, long maxBacklogBytes, @Nullable SSLContext tls, String token) {
@@ -63,6 +65,14 @@ final class Sockets implements Transport {
             }
         });
         return socket;
+    }
+
+    void keepAliveIfDue() {
+        long now = nowMillis();
+        if (now - keptAliveMillis >= Limits.KEEP_ALIVE_MILLIS) {
+            keptAliveMillis = now;
+            selector.keys().forEach(key -> ((Socket) key.attachment()).keepAlive());
+        }
     }
 
     /** The requests as frames, valid until the next call. */

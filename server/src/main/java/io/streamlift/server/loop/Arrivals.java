@@ -10,6 +10,7 @@ import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.ReferenceCountUtil;
 import io.streamlift.kurrent.grpc.InputWatch;
+import io.streamlift.protocol.Limits;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +42,8 @@ public final class Arrivals extends ChannelDuplexHandler implements InputWatch {
      */
     private static final long CLOSE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+    private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(5 * Limits.KEEP_ALIVE_MILLIS);
+
     /** All that the socket held at that time is among the first {@code units} bytes or connections that it gives. */
     private record Mark(long nanos, long units) {}
 
@@ -54,6 +57,8 @@ public final class Arrivals extends ChannelDuplexHandler implements InputWatch {
 
     private long wantsInputSinceNanos;
     private long arrivedNanos;
+    private long heardNanos;
+    private boolean keptAlive;
     private long markedNanos;
     private long unitsRead;
     private int acceptedInARow;
@@ -70,6 +75,15 @@ public final class Arrivals extends ChannelDuplexHandler implements InputWatch {
         polls = new Polls(notBeforeNanos);
         arrivedNanos = notBeforeNanos;
         markedNanos = notBeforeNanos;
+    }
+
+    /**
+     * From now on the other side is never silent for long, unless it is frozen or cut off. What it sends after that may
+     * be as old as the silence, however new to this machine, so the connection is then closed unread.
+     */
+    public void expectKeepAlives() {
+        keptAlive = true;
+        heardNanos = clock.getAsLong();
     }
 
     @Override
@@ -105,11 +119,13 @@ public final class Arrivals extends ChannelDuplexHandler implements InputWatch {
         }
         wantsInputSinceNanos = now;
         arrivedNanos = now - Math.max(0, now - notBeforeNanos - RESOLUTION_NANOS);
+        boolean endsSilence = keptAlive && now - heardNanos > SILENCE_NANOS;
+        heardNanos = now;
         if (input instanceof Channel accepted) {
             accepted.pipeline().addFirst(new Arrivals(clock, pollsOf, notBeforeNanos));
             acceptedInARow++;
             count(1, context.channel(), ChannelOption.SO_BACKLOG);
-        } else if (now - arrivedNanos > CLOSE_NANOS) {
+        } else if (endsSilence || now - arrivedNanos > CLOSE_NANOS) {
             ReferenceCountUtil.release(input);
             var _ = context.close();
             return;

@@ -155,6 +155,7 @@ final class Greeting extends ChannelInboundHandlerAdapter {
         intake.handedOut(ClientConnection.READ_BYTES);
         accept(reply);
         if (channel.isActive()) {
+            channel.pipeline().get(Arrivals.class).expectKeepAlives();
             handOver(
                     new ClientConnection(channel, node, port.gate(), caller, lane.loop(), intake, slot, port.memory()));
         }

@@ -51,6 +51,19 @@ class ArrivalsTest {
         assertThat(connection.isOpen()).isFalse();
     }
 
+    @Test
+    void aClientThatWasFrozenOrCutOffIsClosedUnread() {
+        arrivals.expectKeepAlives();
+        for (int i = 0; i < 10; i++) {
+            run(5_000);
+            assertThat(waitOfNextInputMillis()).isZero();
+        }
+        run(30_000);
+
+        assertThat(connection.writeInbound(Unpooled.buffer(16).writeByte(1))).isFalse();
+        assertThat(connection.isOpen()).isFalse();
+    }
+
     private long waitOfNextInputMillis() {
         connection.writeInbound(Unpooled.buffer(16).writeByte(1));
         connection.releaseInbound();
