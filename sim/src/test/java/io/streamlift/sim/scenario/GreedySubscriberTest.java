@@ -1,6 +1,7 @@
 package io.streamlift.sim.scenario;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.client.Request;
@@ -32,10 +33,10 @@ class GreedySubscriberTest {
             cluster.runFor(ofMillis(100));
         }
         assertThat(answers).anyMatch(Response.Failure.class::isInstance);
-        long held = node.stats().get("subscriptions");
+        Long held = node.stats().get("subscriptions");
 
         SimTail tail = stream.subscribe(0);
-        cluster.runFor(ofMillis(1_000));
+        cluster.runFor(ofSeconds(1));
 
         assertThat(tail.nextPosition()).isEqualTo(stream.history().knownEnd());
         assertThat(node.stats().get("subscriptions")).isEqualTo(held);

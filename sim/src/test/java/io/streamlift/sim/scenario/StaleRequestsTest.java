@@ -1,10 +1,11 @@
 package io.streamlift.sim.scenario;
 
-import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
@@ -39,7 +40,7 @@ class StaleRequestsTest {
         Append append = stream.prepare(Request.ANY_POSITION, "pay");
         sleeper.door().append(stream, append, true);
         assertThat(cluster.await(stream.send(append))).isEqualTo(SimClient.Outcome.STORED);
-        cluster.runFor(ofMinutes(3));
+        cluster.runFor(ofMillis(Limits.ID_MEMORY_MILLIS).plusSeconds(30));
 
         // So that the sleeper is elected at once.
         a.kill();
@@ -63,7 +64,7 @@ class StaleRequestsTest {
                     a.door().append(stream, stream.prepare(Request.ANY_POSITION, "late"), true);
             cluster.runFor(ofNanos(1_000L * micros));
             a.pause();
-            long before = a.stats().get("appends_total");
+            long before = a.stats().getOrDefault("appends_total", 0L);
             cluster.runFor(ofSeconds(3));
             a.resume();
             cluster.await(answer);
