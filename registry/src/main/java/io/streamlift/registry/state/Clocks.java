@@ -21,6 +21,9 @@ final class Clocks {
 
     private static final long VOTE_MILLIS = 5_000;
 
+    /** Two of three votes may come from one machine. */
+    private static final int LEAST_MAJORITY = 3;
+
     /** How far a node's clock was ahead of the leader's, and when by the leader's. */
     private record Vote(long aheadMillis, long atMillis) {}
 
@@ -66,7 +69,8 @@ final class Clocks {
                 .map(each -> leaderMillis + each)
                 .sorted()
                 .toArray();
-        int majority = (voters.length + 1) / 2 + 1;
+        int clocks = voters.length + 1;
+        int majority = Math.max(clocks / 2 + 1, Math.min(clocks, LEAST_MAJORITY));
         if (times.length >= majority) {
             long earliest = times[times.length - majority];
             long latest = times[majority - 1];

@@ -34,7 +34,7 @@ class AgreedTimeTest {
     @CsvSource({"365, false", "-365, false", "365, true", "-365, true"})
     void aNodeThatBootsWithAWrongClockLosesNoEvent(int days, boolean alone) {
         if (alone) {
-            useOneNode();
+            use("a");
         }
         keepFor(ofDays(90));
         stream.appendAndAwaitAck("before");
@@ -47,7 +47,7 @@ class AgreedTimeTest {
     @CsvSource({"365, false", "-365, false", "365, true", "-365, true"})
     void aWrongClockInTheRegistryLosesNoEvent(int days, boolean alone) {
         if (alone) {
-            useOneNode();
+            use("a");
         }
         keepFor(ofDays(90));
         stream.appendAndAwaitAck("before");
@@ -58,8 +58,12 @@ class AgreedTimeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {365, -365})
-    void aClockThatANodeSharesWithTheRegistryLosesNoEvent(int days) {
+    @CsvSource({"365, false", "-365, false", "365, true", "-365, true"})
+    void aClockThatANodeSharesWithTheRegistryLosesNoEvent(int days, boolean twoNodes) {
+        if (twoNodes) {
+            use("a", "b");
+        }
+        cluster.runFor(ofSeconds(5));
         keepFor(ofDays(90));
         stream.appendAndAwaitAck("before");
         cluster.registry().skewClock(ofDays(days));
@@ -159,9 +163,7 @@ class AgreedTimeTest {
 
     @Test
     void aRetryIsStoredOnceAfterTheDeathOfALeaderThatMissedAStepOfEveryOtherClock() {
-        cluster = SimulatedCluster.of(4, "a", "b", "c", "d");
-        a = cluster.node("a");
-        stream = cluster.createStreamOn("a");
+        use("a", "b", "c", "d");
         stream.moveAndAwaitSettled("a", "b", "c");
         a.endpoint().to(cluster.registry().endpoint()).cut(Wire.Cut.DROPS);
         stepEveryClock(ofHours(1));
@@ -206,8 +208,8 @@ class AgreedTimeTest {
         assertThat(stream.readAll()).containsExactly("before", "during");
     }
 
-    private void useOneNode() {
-        cluster = SimulatedCluster.of(4, "a");
+    private void use(String... nodes) {
+        cluster = SimulatedCluster.of(4, nodes);
         a = cluster.node("a");
         stream = cluster.createStreamOn("a");
     }
