@@ -116,3 +116,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Appends whose caller had gone locked everyone out of HTTP and gRPC](abandoned-appends-lock-others-out.md)
 - [One idle token kept everyone from opening a tail](one-token-holds-every-subscription.md)
 - [A revoked token kept working while it flooded the registry](revoked-token-floods-dry-runs.md)
+- [The system deleted sound copies, since it took "left out" for "held elsewhere"](left-out-was-taken-for-copied.md)
+- [An owner on an old disk aborted its move, and with it events that three disks had acknowledged](owner-aborts-without-asking.md)
+- [A late mend replaced new events with abandoned ones](late-mend-after-a-recovery.md)
+- [Two old disks of five proved each other, and lost an event](two-old-disks-prove-each-other.md)

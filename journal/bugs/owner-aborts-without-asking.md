@@ -1,0 +1,14 @@
+# An owner on an old disk aborted its move, and with it events that three disks had acknowledged
+
+**What.** A stream was growing from one node to three when the registry stopped. Appends went on under the joint ballot, each flushed on all three. The owner came back on a snapshot from before them,
+or with a bad bit in its last journal frame. It aborted the move, the sync nodes deleted their copies, and the positions were given out again.
+
+**Cause.** A lone owner aborts any plan that it finds on its disk, and did so without asking the sync nodes what they held. The simulator and the model both forgave the loss, as that of a quorum of one.
+
+**Fix.** After an unclean stop the owner first asks every sync node that it needs where its log ends, and adopts the best (`SyncNodeSurvey`). Nothing else may end the plan before that, neither a full target nor a change of retention in doubt.
+The model now forgives nothing that was committed under a joint ballot of the present plan, and fails with `BREAK=ABORTS_UNASKED`. The simulator forgives only what no sync node holds.
+
+**Tests.** `JointCopiesTest`, and `LeftCopiesTest.anOwnerOnAnOldDiskWaitsForItsSyncNodesAndTakesBackWhatItForgot`.
+
+**Cost.** If a lone owner crashes in mid-move and a sync node is down too, the stream waits for that node, as it would at factor 3. It is listed as waiting, and retiring the sync node needs `--force`. Peers have two new messages.
+Asking only the nodes that answer would not have waited, but loses the events whenever the owner is back first.

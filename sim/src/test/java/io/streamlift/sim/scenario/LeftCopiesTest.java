@@ -1,0 +1,154 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.sim.cluster.Backup;
+import io.streamlift.sim.cluster.SimClient;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import io.streamlift.sim.world.Wire;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A copy that a record leaves out is freed only once others are known to hold its events. Every test outwaits the slack. */
+class LeftCopiesTest {
+    private static final Duration BEYOND_THE_SLACK = ofMillis(4 * Limits.LEFT_COPY_MILLIS);
+    private static final int EVENTS = 10;
+
+    private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c");
+    private final SimNode a = cluster.node("a");
+    private final SimNode b = cluster.node("b");
+    private final SimNode c = cluster.node("c");
+    private final SimStream stream = cluster.createStreamOn("a");
+
+    @Test
+    void aCopyIsKeptForTheSlackAndThenFreed() {
+        fillAndSeal();
+        stream.moveAndAwaitSettled("b");
+
+        cluster.runFor(ofMillis(Limits.LEFT_COPY_MILLIS - 1_000));
+        assertThat(stream.inspectOn("a").end()).isEqualTo(EVENTS);
+        assertThat(stream.inspectOn("a").leading()).isFalse();
+
+        cluster.runFor(ofSeconds(5));
+        assertThat(stream.inspectOn("a").end()).isZero();
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aCopyIsKeptWhileTheNewOwnerCannotBeAsked() {
+        fillAndSeal();
+        stream.moveAndAwaitSettled("b");
+        b.endpoint().to(a.endpoint()).cut(Wire.Cut.DROPS);
+
+        cluster.runFor(BEYOND_THE_SLACK);
+
+        assertThat(stream.inspectOn("a").end()).isEqualTo(EVENTS);
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aStreamWhoseNewOwnerDiesAtOnceIsRecoveredFromTheCopyThatLeft() {
+        fillAndSeal();
+        stream.moveAndAwaitSettled("b");
+        b.wipeDisk();
+        cluster.runFor(BEYOND_THE_SLACK);
+        b.retire();
+        cluster.runFor(BEYOND_THE_SLACK);
+        assertThat(stream.isLost()).isTrue();
+        assertThat(cluster.registry().administer(new AdminRequest.Retire("a", false)))
+                .as("giving up the last copy without force")
+                .isInstanceOf(RegistryReply.Rejected.class);
+
+        stream.recover(stream.planRecovery(List.of()), c);
+
+        assertThat(stream.quorum()).containsExactly("a");
+        assertThat(stream.readAll()).hasSize(EVENTS);
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aSurvivorThatIsDamagedAfterThePromotionIsMendedFromTheCopyThatLeft() {
+        fillAndSeal();
+        stream.moveAndAwaitSettled("b");
+        cluster.runFor(ofSeconds(25));
+        b.rotHistory();
+        assertThat(stream.tryReadAll()).isEmpty();
+
+        cluster.runFor(BEYOND_THE_SLACK);
+
+        assertThat(stream.inspectOn("a").end()).isZero();
+        assertThat(stream.readAll()).hasSize(EVENTS);
+    }
+
+    @Test
+    void aCopyThatHasLeftIsNotReplacedByANewOneUntilTheOwnerIsWhole() {
+        fillAndSeal();
+        stream.moveAndAwaitSettled("b");
+        cluster.runFor(ofSeconds(25));
+        b.rotHistory();
+
+        stream.moveAndAwaitSettled("a");
+
+        assertThat(stream.readAll()).hasSize(EVENTS);
+    }
+
+    @Test
+    void aMendIsOnTheDiskBeforeTheOtherCopiesAreFreed() {
+        fillAndSeal();
+        stream.moveAndAwaitSettled("b");
+        cluster.runFor(ofSeconds(25));
+        b.rotHistory();
+
+        cluster.runUntil(() -> a.stats().getOrDefault("copies_dropped_total", 0L) > 0);
+        b.crash();
+        b.start();
+        cluster.runFor(BEYOND_THE_SLACK);
+
+        assertThat(stream.readAll()).hasSize(EVENTS);
+    }
+
+    @Test
+    void anOwnerOnAnOldDiskWaitsForItsSyncNodesAndTakesBackWhatItForgot() {
+        stream.appendAndAwaitAck("before");
+        cluster.runFor(ofSeconds(3));
+        new Move(cluster, stream, "a", "b", "c").runTo(Move.Step.JOINT);
+        cluster.registry().stop();
+        cluster.runFor(ofSeconds(2));
+        Backup old = a.backUp();
+        // Only c has the event beside a.
+        b.pause();
+        stream.appendAndAwaitAck("joint");
+        a.restore(old);
+        b.crash();
+        c.pause();
+        cluster.registry().start();
+        a.start();
+        b.start();
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(cluster.await(stream.append("too soon"))).isNotEqualTo(SimClient.Outcome.STORED);
+        assertThat(cluster.registry().status().waiting()).isEqualTo(1);
+        assertThat(cluster.registry().administer(new AdminRequest.Retire("c", false)))
+                .isInstanceOf(RegistryReply.Rejected.class);
+
+        c.resume();
+        cluster.runFor(ofSeconds(10));
+        assertThat(stream.readAll()).containsExactly("before", "joint");
+        cluster.healAndVerify();
+    }
+
+    private void fillAndSeal() {
+        for (int i = 0; i < EVENTS; i++) {
+            stream.appendAndAwaitAck("x".repeat(40_000));
+        }
+        cluster.runFor(ofSeconds(30));
+    }
+}
