@@ -38,8 +38,7 @@ final class ClockExcuses {
     /** When each clock that has been wrong was corrected. */
     private final Map<String, Long> wrongUntilMillis = new HashMap<>();
 
-    private long earlyMillis;
-    private long lateMillis;
+    private WrongClocks.Misled misled = WrongClocks.Misled.NEVER;
 
     ClockExcuses(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -72,9 +71,7 @@ final class ClockExcuses {
         long earliest = time.earliestMillis() - trueMillis;
         long latest = time.latestMillis() - trueMillis;
         if (Math.max(Math.abs(earliest), Math.abs(latest)) > TOLERANCE_MILLIS && mayBeMisled(time.agreed())) {
-            earlyMillis = Math.max(
-                    earlyMillis, Math.max(earliest, -latest) > TOLERANCE_MILLIS ? Math.max(earliest, -latest) : 0);
-            lateMillis = Math.max(lateMillis, time.agreed() ? Math.max(-earliest, latest) : 0);
+            misled = misled.and(earliest, latest, time.agreed());
             cluster.streams().forEach(this::nodesChanged);
         }
         if (time.agreed() && nowMillis() - askedMillis <= PROMPT_MILLIS && askedMillis >= doubt.askedMillis) {
@@ -139,7 +136,7 @@ final class ClockExcuses {
 
     private void note(SimStream stream, IntStream nodes) {
         WrongClocks clocks = stream.history().clocks();
-        clocks.misled(earlyMillis, lateMillis);
+        clocks.misled(misled);
         clocks.are(nodes.boxed()
                 .flatMap(id -> doubtOf(cluster.machineOf(id)).errorsMillis.stream())
                 .mapToLong(Long::longValue)

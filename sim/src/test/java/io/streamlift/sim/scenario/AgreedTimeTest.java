@@ -180,9 +180,9 @@ class AgreedTimeTest {
     /** The retry begins within two minutes, and gets through at the end of the longest deadline. */
     @Test
     void aRetryIsStoredOnceThoughItTakesAsLongAsACallMay() {
+        stream.moveAndAwaitSettled("a", "b", "c");
         requireStoredOnce(() -> {
             a.kill();
-            a.start();
             cluster.runFor(ofSeconds(120 + 85));
         });
     }
