@@ -46,6 +46,7 @@ final class Members {
     /** Spreads the nodes' reads over the followers. */
     private final int preference = ThreadLocalRandom.current().nextInt(1 << 16);
 
+    private int turn = preference;
     private List<String> learnt;
     private long searchedNanos = System.nanoTime() - REFRESH_GAP_NANOS;
     private UUID cluster = Hello.ANY_CLUSTER;
@@ -101,12 +102,22 @@ final class Members {
 
     @Nullable
     Connection follower() {
+        return follower(preference);
+    }
+
+    /** Each follower in turn, since any of them may be as cut off from the leader as this node is. */
+    @Nullable
+    Connection nextFollower() {
+        return follower(turn++);
+    }
+
+    private @Nullable Connection follower(int choice) {
         List<Connection> followers = connections.entrySet().stream()
                 .filter(entry ->
                         !entry.getKey().equals(leader) && entry.getValue().isReady())
                 .map(Map.Entry::getValue)
                 .toList();
-        return followers.isEmpty() ? null : followers.get(preference % followers.size());
+        return followers.isEmpty() ? null : followers.get(Math.floorMod(choice, followers.size()));
     }
 
     void doesNotLead(Connection connection) {

@@ -32,6 +32,11 @@ public final class RegistryLink implements AutoCloseable {
     /** A disk that is slower than this must not stop its streams from being moved away. */
     private static final long SAVE_MILLIS = 250;
 
+    /** With no leader in reach for this long, which is more than an election takes, questions go by way of the followers. */
+    private static final long RELAY_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+
+    private static final long RELAY_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
     private static final int MAX_OPEN = 4096;
 
     private static final class Question {
@@ -39,6 +44,7 @@ public final class RegistryLink implements AutoCloseable {
         final CompletableFuture<RegistryReply> reply = new CompletableFuture<>();
         final long askedNanos = System.nanoTime();
         boolean triedFollower;
+        long relayedNanos = askedNanos - RELAY_GAP_NANOS;
 
         Question(RegistryRequest request) {
             this.request = request;
@@ -55,6 +61,7 @@ public final class RegistryLink implements AutoCloseable {
     private final Set<Question> open = new LinkedHashSet<>();
 
     private final Set<Question> unsent = new LinkedHashSet<>();
+    private long ledNanos = System.nanoTime();
     private boolean timerSet;
     private boolean closed;
 
@@ -141,13 +148,15 @@ public final class RegistryLink implements AutoCloseable {
     }
 
     private void send(Question question) {
-        Connection connection = route(question);
+        Connection direct = route(question);
+        Connection connection = direct != null ? direct : relayFor(question);
         if (connection == null) {
             unsent.add(question);
             return;
         }
         RegistryMark seen = marks == null ? RegistryMark.NONE : marks.latest();
-        connection.call(new Call.Ask(members.cluster(), seen, question.request), answer -> {
+        Call.Ask ask = new Call.Ask(members.cluster(), seen, question.request);
+        connection.call(direct != null ? ask : new Call.Relay(ask), answer -> {
             if (answer instanceof Answer.Reply(RegistryReply reply, int membersHash, RegistryMark mark)) {
                 members.compare(connection, membersHash);
                 if (reply instanceof RegistryReply.Booted booted) {
@@ -195,6 +204,9 @@ public final class RegistryLink implements AutoCloseable {
     /** Followers take the scans off the leader, and answer lookups that may be stale while there is no leader. */
     private @Nullable Connection route(Question question) {
         Connection leader = members.leader();
+        if (leader != null) {
+            ledNanos = System.nanoTime();
+        }
         boolean forFollower = switch (question.request) {
             case NodeRequest.FindWork _ -> leader != null;
             case NodeRequest.Lookup lookup -> leader == null && !lookup.fresh();
@@ -203,6 +215,15 @@ public final class RegistryLink implements AutoCloseable {
         Connection follower = forFollower && !question.triedFollower ? members.follower() : null;
         question.triedFollower |= follower != null;
         return follower != null ? follower : leader;
+    }
+
+    private @Nullable Connection relayFor(Question question) {
+        long now = System.nanoTime();
+        if (now - ledNanos < RELAY_AFTER_NANOS || now - question.relayedNanos < RELAY_GAP_NANOS) {
+            return null;
+        }
+        question.relayedNanos = now;
+        return members.nextFollower();
     }
 
     private void setTimer() {

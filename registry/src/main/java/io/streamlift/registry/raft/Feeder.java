@@ -103,6 +103,10 @@ final class Feeder extends LogAppenderBase {
             heartbeat = null;
             settle(answered);
         }
+        if (rounds.isOwnDiskStalled(getServer())) {
+            // Stepping down would need the disk. Silence has the followers elect another.
+            return;
+        }
         long next = getFollower().getNextIndex();
         TermIndex previous = getPrevious(next);
         if (next < getRaftLog().getStartIndex() || (next > 0 && previous == null)) {

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -184,13 +185,23 @@ public final class RaftDivision implements AutoCloseable {
     }
 
     public boolean isLeader() {
-        return isAlive() && division.getInfo().isLeaderReady();
+        return isAlive() && division.getInfo().isLeaderReady() && !rounds.isOwnDiskStalled(division);
     }
 
     /** Until it runs, Ratis has no timer by which to forget a leader. */
     public boolean knowsLeader() {
         return division.getInfo().getLifeCycleState() == LifeCycle.State.RUNNING
                 && division.getInfo().getLeaderId() != null;
+    }
+
+    /** The voter that this member follows. */
+    public Optional<Peer> leader() {
+        RaftPeerId leader = division.getInfo().getLeaderId();
+        return leader == null || leader.equals(server.getId())
+                ? Optional.empty()
+                : voters().stream()
+                        .filter(voter -> voter.id().equals(leader.toString()))
+                        .findAny();
     }
 
     /** Rises several times a second while there is a leader with a majority, since it commits ticks. */

@@ -21,6 +21,9 @@ import org.apache.ratis.server.RaftServer;
 final class Rounds {
     private static final long TIMEOUT_MILLIS = 1_000;
 
+    /** In election timeouts: two seconds, unless the members are all slow. */
+    private static final int STALL_TIMEOUTS = 4;
+
     private record Mark(long term, long round) {}
 
     private record Question(Mark mark, CompletableFuture<Void> confirmed) {}
@@ -33,6 +36,8 @@ final class Rounds {
     private final Set<Question> open = ConcurrentHashMap.newKeySet();
 
     private final AtomicLong latest = new AtomicLong();
+    private long ownFlushIndex = -1;
+    private long keptUpNanos = System.nanoTime();
 
     long latest() {
         return latest.get();
@@ -56,6 +61,25 @@ final class Rounds {
 
     long flushedIndex(RaftPeerId follower) {
         return flushed.getOrDefault(follower, -1L);
+    }
+
+    /**
+     * Whether this leader has for seconds flushed nothing of what a majority without it has flushed. Ratis commits nothing beyond
+     * the leader's own disk. If the others are no better off, an election would not help.
+     */
+    synchronized boolean isOwnDiskStalled(RaftServer.Division division) {
+        long own = division.getRaftLog().getFlushIndex();
+        Collection<RaftPeer> voters = division.getRaftConf().getCurrentPeers();
+        long ahead = voters.stream()
+                .filter(voter -> flushedIndex(voter.getId()) > own)
+                .count();
+        long now = System.nanoTime();
+        if (own != ownFlushIndex || 2 * ahead <= voters.size()) {
+            ownFlushIndex = own;
+            keptUpNanos = now;
+        }
+        return now - keptUpNanos
+                > STALL_TIMEOUTS * division.properties().minRpcTimeout().toLong(TimeUnit.NANOSECONDS);
     }
 
     /** An index that covers all that was committed before the call. Fails unless this member leads. */

@@ -96,7 +96,7 @@ final class CallHandler extends FrameHandler {
     protected void onFrame(Channel channel, WireReader in) {
         long number = in.varlong();
         Call call = Call.read(in);
-        if (!(call instanceof Call.Ask || call instanceof Call.Locate)) {
+        if (!(call instanceof Call.Ask || call instanceof Call.Relay || call instanceof Call.Locate)) {
             if (!mayActAsMember) {
                 throw new MalformedException("only a member of the registry may make that call");
             }

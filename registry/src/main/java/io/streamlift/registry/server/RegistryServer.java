@@ -46,7 +46,11 @@ public final class RegistryServer implements AutoCloseable {
         member = new Member(settings, directory, new Wires(raftLoop.next(), calling), this::fail);
         Neighbours neighbours = new Neighbours(loops, calling, settings.members());
         try {
-            port = new Port(settings.listen(), settings.tls(), loops, new Service(member, neighbours)::answer);
+            port = new Port(
+                    settings.listen(),
+                    settings.tls(),
+                    loops,
+                    new Service(member, neighbours, new Wires(loops.next(), calling))::answer);
         } catch (IOException e) {
             stopNetwork();
             throw e;

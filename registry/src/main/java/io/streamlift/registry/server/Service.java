@@ -24,8 +24,11 @@ final class Service {
 
     private final Member member;
     private final Neighbours neighbours;
+    private final Wires relays;
 
-    Service(Member member, Neighbours neighbours) {
+    /** The relays have connections of their own, so that nodes cannot hold up Raft's messages. */
+    Service(Member member, Neighbours neighbours, Wires relays) {
+        this.relays = relays;
         this.neighbours = neighbours;
         this.member = member;
     }
@@ -48,6 +51,12 @@ final class Service {
             case Call.Ask(UUID cluster, RegistryMark seen, RegistryRequest request)
             when run != null && serves(run, cluster) && canServe(run, request) ->
                 wrap(run, seen, ask(run, seen, request));
+            case Call.Relay(Call.Ask ask)
+            when run != null && serves(run, ask.cluster()) ->
+                run.raft()
+                        .leader()
+                        .map(leader -> relays.relay(leader.address(), ask).thenApply(answer -> answer.orElse(NOT_HERE)))
+                        .orElseGet(() -> answer(ask));
             case Call.Join join
             when run != null && run.raft().isLeader() ->
                 wrap(run, RegistryMark.NONE, run.changes().join(join));

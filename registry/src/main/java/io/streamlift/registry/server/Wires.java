@@ -2,6 +2,7 @@ package io.streamlift.registry.server;
 
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
+import io.streamlift.protocol.registry.RequestLimits;
 import io.streamlift.registry.raft.Carrier;
 import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +29,15 @@ final class Wires implements Carrier {
 
     private static final long SERVES_MILLIS = 1_000;
     private static final long WATCH_MILLIS = 250;
+    private static final long RELAY_MILLIS = 3_000;
+    private static final int RELAYED_KIB = 16 << 10;
 
     private record Wire(Connection connection, CompletableFuture<Void> settled) {}
 
     private final EventLoop loop;
     private final @Nullable SslContext tls;
     private final Map<String, Wire> wires = new HashMap<>();
+    private final Semaphore relayRoom = new Semaphore(RELAYED_KIB);
 
     Wires(EventLoop loop, @Nullable SslContext tls) {
         this.tls = tls;
@@ -59,6 +64,18 @@ final class Wires implements Carrier {
                 .thenApply(answer -> answer.orElse(null) instanceof Answer.Directions directions
                         && !directions.members().isEmpty())
                 .completeOnTimeout(false, SERVES_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Asks the leader on a node's behalf. Gives nothing if too many such questions are open already. */
+    CompletableFuture<Optional<Answer>> relay(String address, Call.Ask ask) {
+        int kib = Math.ceilDiv(RequestLimits.sizeBytes(ask.request()), 1024);
+        if (!relayRoom.tryAcquire(kib)) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return call(address, ask)
+                .whenComplete((_, _) -> relayRoom.release(kib))
+                .copy()
+                .completeOnTimeout(Optional.empty(), RELAY_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** Gives nothing if the connection closes first, or this member is stopping. */

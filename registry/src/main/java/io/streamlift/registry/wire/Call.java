@@ -13,6 +13,9 @@ public sealed interface Call {
     /** Answered {@code Reply}, or {@code Directions} if this member cannot serve it. {@code seen} is the last command that the caller knows of. */
     record Ask(UUID cluster, RegistryMark seen, RegistryRequest request) implements Call {}
 
+    /** From a node that cannot reach the leader. A follower passes the question on, once, and the answer back. */
+    record Relay(Ask ask) implements Call {}
+
     /** Answered {@code Directions} at once, which also shows that the process is running. */
     record Locate(UUID cluster) implements Call {}
 
@@ -71,23 +74,36 @@ public sealed interface Call {
     static Call read(WireReader in) {
         int code = in.u8();
         return switch (code) {
-            case 1 -> new Ask(in.uuid(), RegistryMark.read(in), RegistryCodec.readRequest(in));
+            case 1 -> readAsk(in);
             case 2 -> new Locate(in.uuid());
             case 3 -> new Probe();
             case 4 -> new Join(in.uuid(), Peer.read(in), in.bool());
             case 5 -> new Raft(in.string(), in.oneOf(Raft.Kind.values()), in.bytes());
             case 6 -> new Introduce(Peer.read(in));
+            case 7 -> new Relay(readAsk(in));
             default -> throw new MalformedException("unknown call " + code);
         };
     }
 
+    private static Ask readAsk(WireReader in) {
+        return new Ask(in.uuid(), RegistryMark.read(in), RegistryCodec.readRequest(in));
+    }
+
+    private static void writeAsk(Ask ask, WireWriter out) {
+        out.uuid(ask.cluster());
+        ask.seen().write(out);
+        RegistryCodec.writeRequest(ask.request(), out);
+    }
+
     default void write(WireWriter out) {
         switch (this) {
-            case Ask(UUID cluster, RegistryMark seen, RegistryRequest request) -> {
+            case Ask ask -> {
                 out.u8(1);
-                out.uuid(cluster);
-                seen.write(out);
-                RegistryCodec.writeRequest(request, out);
+                writeAsk(ask, out);
+            }
+            case Relay(Ask ask) -> {
+                out.u8(7);
+                writeAsk(ask, out);
             }
             case Locate(UUID cluster) -> {
                 out.u8(2);

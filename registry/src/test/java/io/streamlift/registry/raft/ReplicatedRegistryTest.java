@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -34,6 +35,10 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class ReplicatedRegistryTest {
     private static final UUID GROUP = new UUID(1, 1);
+
+    /** Ratis's hook at the start of the thread that writes its log. */
+    private static final String LOG_WRITER = "SegmentedRaftLogWorker.runWorker";
+
     private static final List<Peer> PEERS = Stream.of("a", "b", "c")
             .map(name -> new Peer(name + "@1", name + ":1"))
             .toList();
@@ -177,5 +182,28 @@ class ReplicatedRegistryTest {
         long index = leader.nextIndex();
         await(() -> leader.flushes(PEERS.get(1), index).join());
         assertThat(leader.flushes(PEERS.get(2), index).join()).isFalse();
+    }
+
+    @Test
+    void aLeaderThatCannotFlushGivesWay() throws Exception {
+        CompletableFuture<Void> healed = new CompletableFuture<>();
+        CodeInjectionForTesting.put(LOG_WRITER, (member, _, _) -> {
+            if (String.valueOf(member).equals(PEERS.getFirst().id())) {
+                healed.join();
+            }
+            return true;
+        });
+        try {
+            mayNotStand.addAll(List.of("b:1", "c:1"));
+            start(0, Floor.NONE);
+            RaftDivision b = start(1, Floor.NONE).raft();
+            RaftDivision c = start(2, Floor.NONE).raft();
+            await(() -> b.nextIndex() > 0 && c.nextIndex() > 0);
+            mayNotStand.clear();
+            await(() -> b.isLeader() || c.isLeader());
+        } finally {
+            healed.complete(null);
+            CodeInjectionForTesting.remove(LOG_WRITER);
+        }
     }
 }

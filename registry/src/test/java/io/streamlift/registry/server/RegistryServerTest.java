@@ -3,6 +3,9 @@ package io.streamlift.registry.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.Activity;
@@ -26,6 +29,8 @@ import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.link.MembersFile;
 import io.streamlift.registry.link.RegistryLink;
 import io.streamlift.registry.wire.Addresses;
+import io.streamlift.registry.wire.Answer;
+import io.streamlift.registry.wire.Call;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -38,6 +43,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -339,6 +345,33 @@ class RegistryServerTest {
             RegistrySettings occupied =
                     RegistrySettings.of("b", root, members.address("b"), List.of(members.address("a")), false);
             assertThatThrownBy(() -> members.start(occupied)).hasMessageContaining("is not empty");
+        }
+    }
+
+    @Test
+    void aNodeThatReachesOnlyAFollowerIsServedThroughIt() throws IOException {
+        EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+        try (Members members = three()) {
+            Neighbours caller = new Neighbours(loops, null, List.of());
+            String follower = members.address(members.followers().getFirst());
+            Answer noLeader = new Answer.Directions(false, List.of());
+            // A way to that follower alone, which tells of no other member.
+            try (var _ = new Port(
+                            members.address("gate"),
+                            null,
+                            loops,
+                            call -> call instanceof Call.Locate
+                                    ? CompletableFuture.completedFuture(noLeader)
+                                    : caller.call(follower, call, 10_000)
+                                            .thenApply(answer -> answer.orElse(noLeader)));
+                    RegistryLink link = new RegistryLink(List.of(members.address("gate")))) {
+                var create =
+                        new NodeRequest.Change(members.node(), List.of(new RecordChange.Create(StreamName.of("s0"))));
+                members.await("a creation", () -> link.ask(create).join() instanceof Records);
+            }
+            members.assertExist("s", 1);
+        } finally {
+            var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         }
     }
 }
