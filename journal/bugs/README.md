@@ -65,3 +65,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [One flipped bit was copied to every registry member](damaged-snapshot-spreads.md)
 - [Statuses froze while the registry could not commit](statuses-froze-with-the-registry.md)
 - [The registry hung on a leader that could not flush, or that the nodes could not reach](registry-hangs-on-its-leader.md)
+- [The survivors of a registry could not be brought back](vouched-survivors-elect-nobody.md)

@@ -47,8 +47,9 @@ public final class RunRegistryCommand implements Callable<Integer> {
 
     @Option(
             names = "--trust-this-directory",
-            description = "Vote without waiting for members that are gone for good. Records can be lost if this"
-                    + " directory is an old copy.")
+            description =
+                    "Vote without waiting for members that are gone for good. If the members in --registry can"
+                            + " elect nobody, the one with the best log goes on alone. Records can be lost if this directory is an old copy.")
     boolean vouched;
 
     @Option(

@@ -20,6 +20,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,7 @@ import org.slf4j.LoggerFactory;
  * otherwise                                          wait for every voter, which gives it a floor; see Survey
  * below its floor, and there is no leader            copy the best log first; see Copier
  * the other of two voters has moved                  give it a new id at its new address; see Survey
+ * vouched for, and those left can elect nobody        the one with the best log makes itself the only voter
  * it leads, and a voter has long been silent         suspend that voter, so that no restart has to wait for it
  * a majority runs, and commits nothing               start Ratis again with longer timeouts; see Patience
  * the log to follow lacks what it knew committed     wait, and say so: following would overwrite the newer copy
@@ -52,6 +54,9 @@ final class Admission implements Runnable {
     /** How long a member of a registry that is behind stays, so that the others learn of it too. */
     private static final long FAREWELL_MILLIS = 1_500;
 
+    /** How long a member that is vouched for gives the others to start, before it goes on without them. */
+    private static final long TRUST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     /** Members that are too slow to elect a leader are too slow for the usual probe as well. */
     private static final long SLOW_PROBE_MILLIS = 8_000;
 
@@ -64,6 +69,9 @@ final class Admission implements Runnable {
     private final CountDownLatch stopped = new CountDownLatch(1);
     private volatile String obstacle = "it is starting";
     private long complainedNanos = System.nanoTime();
+
+    /** When the operator's word began to count. It is null without one, and once there has been a leader. */
+    private @Nullable Long trustedSinceNanos;
 
     /** Whether the leader has yet to confirm this member's new id as a voter. */
     private boolean joining;
@@ -107,12 +115,31 @@ final class Admission implements Runnable {
     /** The operator's word is about the directory. It gives no vote at another address than the id's own. */
     private void resumeOnTrust() throws IOException {
         standBy();
+        trustedSinceNanos = System.nanoTime();
         Standing own = requireNonNull(member.standing());
         if (own.allVoters().anyMatch(own.peer()::equals) && !Standings.isDisplaced(own, neighbours.probe(own))) {
             LOG.warn("voting on the operator's word that {} is not an old copy", directory.path());
+            obstacle = "it waits for a leader to be elected";
             member.resume(Floor.NONE);
-            voting();
         }
+    }
+
+    private boolean mustGoOnAlone(Standing own, Survey survey) {
+        return trustedSinceNanos != null
+                && System.nanoTime() - trustedSinceNanos > TRUST_WAIT_NANOS
+                && survey.mayGoOnAlone(own, settings.members().size());
+    }
+
+    /** If commands are lost by this, the first node that has seen one shows it. */
+    private void goOnAlone(Standing own, Member.Run run, Survey survey) throws IOException {
+        LOG.warn("on the operator's word, '{}' becomes the only voter in place of {}", settings.name(), own.voters());
+        own.allVoters()
+                .map(Peer::name)
+                .filter(name -> !name.equals(settings.name()))
+                .forEach(member.namesToInvite()::add);
+        run.raft().imposeVoters(List.of(own.peer()), survey.term() + 1);
+        obstacle = CATCHING_UP;
+        member.resume(Floor.NONE);
     }
 
     private void step() throws IOException, InterruptedException {
@@ -137,6 +164,7 @@ final class Admission implements Runnable {
                     patience.slowness());
             member.resumeWithSlowness(patience.slowness());
         } else if (run.raft().isLeader() && obstacle.isEmpty()) {
+            run.changes().inviteFormerVoters();
             run.changes().suspendSilent(settings.suspendMillis() * patience.slowness());
         } else if (!obstacle.isEmpty() || !run.raft().knowsLeader()) {
             stepRunning(own, run);
@@ -257,6 +285,8 @@ final class Admission implements Runnable {
             LOG.warn("a voter has moved while there is no leader, so the voters become {}", moved.get());
             run.raft().imposeVoters(moved.get(), survey.term() + 1);
             standBy();
+        } else if (leader.isEmpty() && mustGoOnAlone(own, survey)) {
+            goOnAlone(own, run, survey);
         } else if (floor.isEmpty() || seat.isEmpty()) {
             neighbours.introduce(own, answers);
             waitFor(survey.obstacle());
@@ -300,10 +330,12 @@ final class Admission implements Runnable {
         if (Standings.isDisplaced(own, answers)) {
             standBy();
         } else if (leader.isEmpty()) {
-            if (mustCopy(own, run, survey) || survey.votersAfterMove(own).isPresent()) {
+            if (mustCopy(own, run, survey) || survey.votersAfterMove(own).isPresent() || mustGoOnAlone(own, survey)) {
                 standBy();
+            } else if (survey.lackOfMajority().isPresent()) {
+                waitFor(survey.lackOfMajority().get());
             } else if (!obstacle.isEmpty()) {
-                waitFor(survey.obstacle());
+                waitFor(trustedSinceNanos == null ? survey.obstacle() : "it waits for a leader to be elected");
             }
         } else if (joining) {
             if (join(leader.get(), run, true)) {
@@ -344,6 +376,7 @@ final class Admission implements Runnable {
     }
 
     private void voting() {
+        trustedSinceNanos = null;
         joining = false;
         if (!obstacle.isEmpty()) {
             obstacle = "";

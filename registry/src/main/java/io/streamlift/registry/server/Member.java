@@ -12,7 +12,9 @@ import io.streamlift.registry.wire.Peer;
 import io.streamlift.registry.wire.Standing;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,7 @@ final class Member implements AutoCloseable {
     private final Peer founder;
 
     private final long process = UUID.randomUUID().getLeastSignificantBits();
+    private final Set<String> namesToInvite = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Run run;
     private int slowness = 1;
 
@@ -53,6 +56,11 @@ final class Member implements AutoCloseable {
     @Nullable
     Run run() {
         return run;
+    }
+
+    /** The voters that it has dropped on the operator's word, until the registry has stored that they may join again. */
+    Set<String> namesToInvite() {
+        return namesToInvite;
     }
 
     /** Null unless it takes part in Raft. */
@@ -176,7 +184,7 @@ final class Member implements AutoCloseable {
                             slowness),
                     wires,
                     onFailure);
-            run = new Run(registry, new MembershipChanges(registry, peer, wires), peer, admitted);
+            run = new Run(registry, new MembershipChanges(registry, peer, wires, namesToInvite), peer, admitted);
         } catch (IOException | RuntimeException e) {
             throw new IOException(
                     "cannot load " + directory.path() + ": " + e

@@ -15,6 +15,7 @@ import io.streamlift.registry.wire.Peer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -31,9 +32,11 @@ final class MembershipChanges {
     private final RaftDivision raft;
     private final Peer self;
     private final Wires wires;
+    private final Set<String> namesToInvite;
     private final AtomicBoolean busy = new AtomicBoolean();
 
-    MembershipChanges(ReplicatedRegistry registry, Peer self, Wires wires) {
+    MembershipChanges(ReplicatedRegistry registry, Peer self, Wires wires, Set<String> namesToInvite) {
+        this.namesToInvite = namesToInvite;
         this.wires = wires;
         this.registry = registry;
         this.self = self;
@@ -152,6 +155,18 @@ final class MembershipChanges {
         }));
     }
 
+    /** Voters that were dropped on the operator's word count as suspended: they show as down, and may join again. */
+    void inviteFormerVoters() {
+        namesToInvite.stream().findAny().ifPresent(name -> {
+            var _ = alone(() -> registry.serve(new AdminRequest.AddMember(name)).thenApply(invited -> {
+                if (!(invited instanceof Unavailable)) {
+                    namesToInvite.remove(name);
+                }
+                return invited;
+            }));
+        });
+    }
+
     private boolean isMajorityUp(List<Peer> voters) {
         return 2 * voters.stream().filter(raft::hears).count() > voters.size();
     }
@@ -167,6 +182,7 @@ final class MembershipChanges {
 
     private boolean isKnown(String name, List<Peer> voters) {
         return voters.stream().anyMatch(peer -> peer.name().equals(name))
+                || namesToInvite.contains(name)
                 || registry.invitedMembers().contains(name);
     }
 

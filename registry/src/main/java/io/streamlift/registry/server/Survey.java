@@ -86,13 +86,7 @@ final class Survey {
                     + ". Start them, even on empty directories. If they have been replaced, restart it with the present"
                     + " members in --registry. Only if neither can be done, vouch for this directory";
         }
-        if (floor().isEmpty()) {
-            return "no majority of the members has its data";
-        }
-        return canElect()
-                ? "it waits for a leader to be elected"
-                : "it waits for a majority of the voters to run at "
-                        + best.allVoters().map(Peer::address).distinct().toList();
+        return lackOfMajority().orElse("it waits for a leader to be elected");
     }
 
     /** An id votes at one address only. A copy of its directory may run elsewhere, and nothing shows which is the original. */
@@ -142,6 +136,35 @@ final class Survey {
         return !isVoter(own) || addresses.isEmpty() || addresses.contains(other.address())
                 ? Optional.empty()
                 : Optional.of(List.of(own.peer(), Peer.fresh(other.name(), addresses.getFirst())));
+    }
+
+    /**
+     * Whether a member that the operator vouches for should make itself the only voter, since those that are left can elect nobody.
+     * It must have the best log, and must have heard from the members that it was told to expect: from all, unless it is in every
+     * majority and so has all that was committed. Then a majority will do, which keeps two from going on apart.
+     */
+    boolean mayGoOnAlone(Standing own, int expected) {
+        long heard =
+                answers.stream().map(answer -> answer.peer().name()).distinct().count();
+        return !canElect()
+                && best.isSameProcessAs(own)
+                && (isInEveryMajority(own) ? 2 * heard > expected : heard >= expected);
+    }
+
+    /** For the operator: whom the members lack for an election, or empty if nobody. */
+    Optional<String> lackOfMajority() {
+        List<String> absent = best.allVoters()
+                .filter(voter -> holders(List.of(voter))
+                        .noneMatch(holder -> holder.peer().equals(voter)))
+                .map(voter -> voter.name() + " at " + voter.address())
+                .distinct()
+                .toList();
+        return canElect()
+                ? Optional.empty()
+                : Optional.of("no leader can be elected while " + absent
+                        + " do not run with their data. Start them. If they are gone for good, restart the others with"
+                        + " --trust-this-directory, and list only the members that run in --registry; '"
+                        + best.peer().name() + "' has the best log");
     }
 
     /** The latest term that any of the answers has seen. */

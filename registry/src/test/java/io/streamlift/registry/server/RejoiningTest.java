@@ -221,4 +221,44 @@ class RejoiningTest {
             }
         }
     }
+
+    @Test
+    void survivorsThatAreVouchedForServeAgainThoughOneHadBeenSuspended() throws IOException {
+        try (Members members = quickToSuspend()) {
+            members.stop("c");
+            awaitSuspension(members, "c");
+            members.create("s", 5);
+            members.stop("a", "b");
+
+            members.start(members.settings("b", false).withVouched(true));
+            members.await("b to name a", () -> members.server("b").obstacle().contains("[a at "));
+            members.start(members.settings("c", false).withVouched(true));
+            members.awaitAllVoting();
+            members.assertExist("s", 5);
+            assertThat(members.failures).isEmpty();
+        }
+    }
+
+    @Test
+    void theOnlyDiskThatIsLeftSaysWhomItLacksAndOnTheOperatorsWordFillsTheOthers() throws IOException {
+        try (Members members = new Members(root, "a", "b", "c")) {
+            members.create("s", 5);
+            String last = members.leader();
+            String[] lost = members.followers().toArray(String[]::new);
+            members.stop(lost);
+            for (String name : lost) {
+                members.wipe(name);
+            }
+            members.start(lost);
+            members.await(
+                    "it to name them", () -> members.server(last).obstacle().contains(lost[0] + " at "));
+
+            members.stop(last);
+            members.start(members.settings(last, false).withVouched(true));
+            members.awaitAllVoting();
+            members.stop(last);
+            members.assertExist("s", 5);
+            assertThat(members.failures).isEmpty();
+        }
+    }
 }

@@ -133,4 +133,23 @@ class SurveyTest {
         assertThat(new Survey(List.of(a, predecessor, member("c", 1, new LogEnd(1, 9)))).missing())
                 .containsExactly("b");
     }
+
+    @Test
+    void onlyTheBestLogGoesOnAloneAndNotWhileAMemberThatIsExpectedMayHaveMore() {
+        Standing a = member("a", 1, new LogEnd(1, 9));
+        assertThat(new Survey(List.of(a, blank("b"))).mayGoOnAlone(a, 3)).isFalse();
+        assertThat(new Survey(List.of(a, blank("b"), blank("c"))).mayGoOnAlone(a, 3))
+                .isTrue();
+        assertThat(new Survey(List.of(a)).mayGoOnAlone(a, 1)).isTrue();
+        assertThat(new Survey(List.of(a, member("b", 1, new LogEnd(1, 5)))).mayGoOnAlone(a, 2))
+                .isFalse();
+
+        Standing oneOfTwo = member("a", 1, new LogEnd(1, 9), TWO, List.of(), TWO);
+        Standing suspended = member("c", 1, new LogEnd(1, 5));
+        assertThat(new Survey(List.of(oneOfTwo)).mayGoOnAlone(oneOfTwo, 3)).isFalse();
+        assertThat(new Survey(List.of(oneOfTwo, suspended)).mayGoOnAlone(oneOfTwo, 3))
+                .isTrue();
+        assertThat(new Survey(List.of(oneOfTwo, suspended)).mayGoOnAlone(suspended, 2))
+                .isFalse();
+    }
 }
