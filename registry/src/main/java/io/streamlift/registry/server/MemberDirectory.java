@@ -23,6 +23,13 @@ import org.jspecify.annotations.Nullable;
 final class MemberDirectory implements AutoCloseable {
     private static final String LOCK = "lock";
     private static final String NOTE = "member.properties";
+
+    /**
+     * Rises whenever the state machine's rules change, as well as its bytes: a log that is replayed under other rules gives other
+     * results than were answered. A note without it has format 1.
+     */
+    private static final String FORMAT = "2";
+
     private static final String MARK = "committed.mark";
     private static final String UNFIT = "unfit.txt";
 
@@ -97,6 +104,7 @@ final class MemberDirectory implements AutoCloseable {
 
     void save(Membership next) throws IOException {
         Properties note = new Properties();
+        note.setProperty("format", FORMAT);
         note.setProperty("group", next.group().toString());
         note.setProperty("id", next.id());
         next.founders().forEach(peer -> note.setProperty("founder." + peer.id(), peer.address()));
@@ -147,6 +155,12 @@ final class MemberDirectory implements AutoCloseable {
             if (!id.startsWith(name + "@")) {
                 throw new IOException("the data directory " + path + " belongs to registry member '"
                         + new Peer(id, "").name() + "', not '" + name + "'");
+            }
+            String format = note.getProperty("format", "1");
+            if (!format.equals(FORMAT)) {
+                throw new IOException(
+                        "the data directory " + path + " has format " + format + ", and this version reads only "
+                                + FORMAT + ". It has not been changed; run the version that wrote it");
             }
             List<Peer> founders = note.stringPropertyNames().stream()
                     .filter(key -> key.startsWith("founder."))

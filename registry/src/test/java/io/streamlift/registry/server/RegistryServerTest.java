@@ -374,4 +374,18 @@ class RegistryServerTest {
             var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         }
     }
+
+    @Test
+    void aDirectoryWhoseLogWasWrittenUnderEarlierRulesIsRefused() throws IOException {
+        try (Members members = new Members(root, "a")) {
+            members.stop("a");
+            Path note = root.resolve("a").resolve("member.properties");
+            List<String> earlier = linesOf(note).stream()
+                    .filter(line -> !line.startsWith("format="))
+                    .toList();
+            Files.write(note, earlier);
+            assertThatThrownBy(() -> members.start("a")).hasMessageContaining("has format 1");
+            assertThat(linesOf(note)).isEqualTo(earlier);
+        }
+    }
 }
