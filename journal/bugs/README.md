@@ -120,3 +120,5 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [An owner on an old disk aborted its move, and with it events that three disks had acknowledged](owner-aborts-without-asking.md)
 - [A late mend replaced new events with abandoned ones](late-mend-after-a-recovery.md)
 - [Two old disks of five proved each other, and lost an event](two-old-disks-prove-each-other.md)
+- [The registry hung on a leader that could not flush, or that the nodes could not reach](registry-hangs-on-its-leader.md)
+- [The survivors of a registry could not be brought back](vouched-survivors-elect-nobody.md)
