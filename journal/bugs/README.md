@@ -22,6 +22,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [After a restart of everything, the cluster said that it was healthy before it was fast](healthy-before-it-is-fast.md)
 - [A new sole owner forgot a vote while former members still competed](heir-forgets-its-vote.md)
 - [HTTP ignored a deletion's condition, and the first of two keys](input-that-was-ignored.md)
+- [The journal was not reused for as long as an import saturated the disk](journal-not-reused-during-an-import.md)
 - [An append to a settled stream was answered after 9 s while the registry was down](late-answer-without-registry.md)
 - [A lone owner could forget what it had synced](lone-owner-forgets-its-sync.md)
 - [Streams lost in mid-move counted as moving for ever](lost-streams-count-as-moving.md)
