@@ -17,6 +17,12 @@ public interface ShardStorage {
      */
     void journal(byte[] batch, LongConsumer durable);
 
+    /** False once the disk is so full that the rest is needed to spill, to free deleted history, and to restart. */
+    boolean hasRoomForAppends();
+
+    /** The same for events that a leader has already taken, which are let in for a little longer. */
+    boolean hasRoomForReplication();
+
     /**
      * Applies the seals, each atomically and in order, but not before every batch journalled so far is durable.
      * Reads begun after the callback see them.

@@ -22,8 +22,15 @@ final class DiskFolder implements Folder {
 
     private final Path directory;
     private final boolean writable;
+    private final Runnable afterFlush;
 
     DiskFolder(Path directory, boolean writable) {
+        this(directory, writable, () -> {});
+    }
+
+    /** {@code afterFlush} runs whenever a file has been flushed, on the thread that did it. */
+    DiskFolder(Path directory, boolean writable, Runnable afterFlush) {
+        this.afterFlush = afterFlush;
         this.directory = directory;
         this.writable = writable;
     }
@@ -86,7 +93,7 @@ final class DiskFolder implements Folder {
 
     private OpenFile open(String name, OpenOption... options) {
         Path path = directory.resolve(name);
-        return new ChannelFile(path, attempt("open", path, () -> openChannel(path, options)));
+        return new ChannelFile(path, attempt("open", path, () -> openChannel(path, options)), afterFlush);
     }
 
     private static FileChannel openChannel(Path path, OpenOption... options) throws IOException {
@@ -102,7 +109,7 @@ final class DiskFolder implements Folder {
     }
 
     /** Goes through the page cache; direct I/O measured no better (journal/journal-format.md). */
-    private record ChannelFile(Path path, FileChannel channel) implements OpenFile {
+    private record ChannelFile(Path path, FileChannel channel, Runnable afterFlush) implements OpenFile {
         @Override
         public long size() {
             return attempt("measure", path, channel::size);
@@ -138,6 +145,7 @@ final class DiskFolder implements Folder {
                 channel.force(false);
                 return channel;
             });
+            afterFlush.run();
         }
 
         @Override

@@ -27,6 +27,9 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class DiskVolume implements Volume, AutoCloseable {
 
+    /** Appends are refused by the free space, so while the disk is being written that must be fresh. */
+    private static final long MEASURE_FREE_NANOS = 2_000_000;
+
     private static final String LOCK = "node.lock";
     private static final String LIVE = "node";
     private static final String SET_ASIDE = "set-aside-";
@@ -39,6 +42,7 @@ final class DiskVolume implements Volume, AutoCloseable {
     private final FileChannel lock;
     private volatile long usedBytes;
     private volatile long freeBytes;
+    private volatile long freeMeasuredNanos;
 
     DiskVolume(Path directory) throws IOException {
         DiskFolder.createDirectory(directory);
@@ -64,7 +68,7 @@ final class DiskVolume implements Volume, AutoCloseable {
 
     @Override
     public Folder folder() {
-        return new DiskFolder(live, true);
+        return new DiskFolder(live, true, this::measureFreeIfDue);
     }
 
     @Override
@@ -94,6 +98,17 @@ final class DiskVolume implements Volume, AutoCloseable {
     /** Refreshes the two sizes. */
     void measure() {
         usedBytes = sizeOf(root.toFile());
+        measureFree();
+    }
+
+    private void measureFreeIfDue() {
+        if (System.nanoTime() - freeMeasuredNanos >= MEASURE_FREE_NANOS) {
+            measureFree();
+        }
+    }
+
+    private void measureFree() {
+        freeMeasuredNanos = System.nanoTime();
         freeBytes = root.toFile().getUsableSpace();
     }
 

@@ -11,12 +11,27 @@ final class Running implements Flusher.Listener {
     final Sealer sealer;
     final Flusher flusher;
     final Upkeep upkeep;
+    final Room room;
 
-    Running(Journal journal, SealedStore store, EngineSettings settings, Workers workers, InstantSource clock) {
+    Running(
+            Journal journal,
+            SealedStore store,
+            Volume volume,
+            EngineSettings settings,
+            Workers workers,
+            InstantSource clock) {
         this.journal = journal;
+        room = new Room(volume, store, journal::durablePosition, settings);
         flusher = new Flusher(store, journal, settings, workers, clock, this);
         sealer = new Sealer(journal, store, workers.sealer(), flusher::consider);
-        upkeep = new Upkeep(store, settings.upkeep(), workers.merger(), workers.scheduler(), clock, flusher::consider);
+        upkeep = new Upkeep(
+                store,
+                settings.upkeep(),
+                workers.merger(),
+                workers.scheduler(),
+                clock,
+                room::spareBytes,
+                flusher::consider);
         flusher.consider();
     }
 
@@ -28,6 +43,9 @@ final class Running implements Flusher.Listener {
     @Override
     public void spilled(boolean awaited) {
         upkeep.spilled(awaited);
+        if (!room.isEnoughForAppends()) {
+            journal.shrink();
+        }
     }
 
     @Override

@@ -32,6 +32,7 @@ final class Shard implements ShardStorage {
     private final Sealer sealer;
     private final Flusher flusher;
     private final Upkeep upkeep;
+    private final Room room;
     private final Holds holds;
     private final States states;
     private final History history;
@@ -47,6 +48,7 @@ final class Shard implements ShardStorage {
         sealer = running.sealer;
         flusher = running.flusher;
         upkeep = running.upkeep;
+        room = running.room;
         this.workers = workers;
         holds = sealer.addShard();
         states = new States(store);
@@ -64,6 +66,16 @@ final class Shard implements ShardStorage {
                     submitSeals();
                     durable.accept(position);
                 }));
+    }
+
+    @Override
+    public boolean hasRoomForAppends() {
+        return room.isEnoughForAppends();
+    }
+
+    @Override
+    public boolean hasRoomForReplication() {
+        return room.isEnoughForReplication();
     }
 
     @Override

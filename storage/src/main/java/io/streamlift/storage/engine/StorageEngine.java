@@ -97,10 +97,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
             throw new DamagedException("the journal ends at position " + recovery.end()
                     + ", but the store covers it up to " + progress.journalEnd());
         }
-        store().makeDurable();
-        if (recovery.end() > progress.journalEnd()) {
-            recovery.makeDurable();
-        }
+        makeDurable(recovery, progress);
         replayed = recovery;
         recovery.replay(batches);
         return recovery.end();
@@ -200,6 +197,24 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         Journal.format(volume.folder(), settings.geometry());
     }
 
+    /** That takes room, and so will the first spill. On a full disk it is made by deleting what nothing needs. */
+    private void makeDurable(Recovery recovery, Progress progress) {
+        boolean full = !new Room(volume, store(), recovery::end, settings).isEnoughForAppends();
+        if (full) {
+            recovery.deleteSpareSegments();
+            store().deleteDrafts();
+        }
+        store().makeDurable();
+        if (full) {
+            // Only now can no earlier manifest come back, which might need these.
+            recovery.deleteSealedSegments();
+            store().deleteUnlisted();
+        }
+        if (recovery.end() > progress.journalEnd()) {
+            recovery.makeDurable();
+        }
+    }
+
     private void writeDuringStartUp(List<Seal> seals, long replayFrom) {
         check(running == null, "once shards are open, only they seal");
         Recovery recovery = requireNonNull(replayed, "nothing is sealed before the journal is replayed");
@@ -213,7 +228,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         check(store().progress().replayFrom() == recovery.end(), "the replay is finished before shards open");
         Journal journal =
                 new Journal(volume.folder(), recovery, workers.gatherer(), workers.journal(), workers.preparer());
-        return new Running(journal, store(), settings, workers, clock);
+        return new Running(journal, store(), volume, settings, workers, clock);
     }
 
     private SealedStore store() {

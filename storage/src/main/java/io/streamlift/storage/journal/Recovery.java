@@ -76,6 +76,21 @@ public final class Recovery {
         Segments.replace(folder, segment, bytes);
     }
 
+    /** Deletes the segments that wait to be used, but for the next. The journal must be intact. */
+    public void deleteSpareSegments() {
+        Segments.deleteDraft(folder);
+        while (segments.last() > geometry.segmentOf(end) + 1) {
+            folder.delete(Segments.name(segments.removeLast()));
+        }
+    }
+
+    /** Deletes the segments that lie wholly before the start. The journal must be intact. */
+    public void deleteSealedSegments() {
+        while (segments.first() < geometry.segmentOf(start)) {
+            folder.delete(Segments.name(segments.removeFirst()));
+        }
+    }
+
     /** Hands over every batch that lies wholly between the start and the end. */
     public void replay(Consumer<byte[]> batches) {
         Assembler assembler = new Assembler(batches);

@@ -75,6 +75,10 @@ final class Segments {
         folder.rename(DRAFT, name(segment));
     }
 
+    static void deleteDraft(Folder folder) {
+        folder.delete(DRAFT);
+    }
+
     OpenFile open(long segment) {
         return folder.open(name(segment));
     }

@@ -39,6 +39,14 @@ record Manifest(long sequence, Progress progress, Runs states, Runs history) {
             return with(runs);
         }
 
+        long largestTableBytes() {
+            return newestFirst.stream()
+                    .flatMap(run -> run.tables().stream())
+                    .mapToLong(table -> table.info().storedBytes())
+                    .max()
+                    .orElse(0);
+        }
+
         private static Runs read(WireReader in, TableFiles files) {
             return new Runs(in.list(from -> SortedRun.read(from, files)), in.varlong());
         }

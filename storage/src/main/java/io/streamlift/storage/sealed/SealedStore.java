@@ -36,6 +36,7 @@ public final class SealedStore implements AutoCloseable {
     private final ManifestFiles manifestFiles;
 
     private volatile Manifest manifest;
+    private volatile long largestTableBytes;
 
     // Changed under this, which is never held during I/O.
     private volatile Layers layers;
@@ -51,6 +52,7 @@ public final class SealedStore implements AutoCloseable {
         manifestFiles = new ManifestFiles(folder);
         manifest = Manifest.decode(manifestFiles.load(), stateFiles, historyFiles);
         progress = manifest.progress();
+        largestTableBytes = manifest.history().largestTableBytes();
         layers = new Layers(List.of(new SealBuffer(0)), manifest);
     }
 
@@ -78,6 +80,18 @@ public final class SealedStore implements AutoCloseable {
         }
     }
 
+    /** Deletes the tables that the last process left unfinished. Only before any is written. */
+    public void deleteDrafts() {
+        stateFiles.deleteUnclaimed(true);
+        historyFiles.deleteUnclaimed(true);
+    }
+
+    /** Deletes all the tables that the manifest does not list. Only after {@link #makeDurable}. */
+    public void deleteUnlisted() {
+        stateFiles.deleteUnclaimed(false);
+        historyFiles.deleteUnclaimed(false);
+    }
+
     /** Makes seals visible, and notes how much of the journal they cover. See {@link Progress}. */
     public synchronized void apply(List<Seal> seals, long replayFrom, long journalEnd) {
         layers.buffers().getFirst().add(seals);
@@ -97,6 +111,24 @@ public final class SealedStore implements AutoCloseable {
     /** That of the last seals, which the next spill makes durable. */
     public Progress progress() {
         return progress;
+    }
+
+    public Progress durableProgress() {
+        return manifest.progress();
+    }
+
+    /** The size of the seals that are not on disk yet. */
+    public long bufferedBytes() {
+        long bytes = 0;
+        for (SealBuffer buffer : layers.buffers()) {
+            bytes += buffer.sizeBytes();
+        }
+        return bytes;
+    }
+
+    /** Of the tables of history. */
+    public long largestTableBytes() {
+        return largestTableBytes;
     }
 
     /** How full the buffer that takes seals is: 0 if it holds nothing, and 1 or more if it should take no more. */
@@ -217,6 +249,7 @@ public final class SealedStore implements AutoCloseable {
     private void commit(Manifest next, boolean endsSpill) {
         manifestFiles.save(next.encode());
         manifest = next;
+        largestTableBytes = next.history().largestTableBytes();
         synchronized (this) {
             layers = new Layers(endsSpill ? List.of(layers.buffers().getFirst()) : layers.buffers(), next);
             spill = endsSpill ? null : spill;

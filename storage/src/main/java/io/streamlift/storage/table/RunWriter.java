@@ -22,15 +22,21 @@ public final class RunWriter {
     private final CRC32C crc = new CRC32C();
     private final List<Table> finished = new ArrayList<>();
     private long finishedBytes;
+    private int returnedTables;
+    private long returnedBytes;
     private boolean hurried;
     private @Nullable TableWriter table;
 
     public RunWriter(TableFiles files, StoreSizes sizes, long expectedBytes) {
         this.files = files;
         this.sizes = sizes;
-        tableBytes =
-                Math.clamp(expectedBytes / TABLES_PER_RUN, sizes.tableBytes(), MAX_ENLARGEMENT * sizes.tableBytes());
+        tableBytes = tableBytes(sizes, expectedBytes);
         piece = new byte[sizes.pieceBytes()];
+    }
+
+    /** The size at which the tables of such a run end, or at twice that within one stream. */
+    public static long tableBytes(StoreSizes sizes, long expectedBytes) {
+        return Math.clamp(expectedBytes / TABLES_PER_RUN, sizes.tableBytes(), MAX_ENLARGEMENT * sizes.tableBytes());
     }
 
     /** Adds an entry whose value is the parts together. */
@@ -68,7 +74,22 @@ public final class RunWriter {
     /** Ends the present table, and returns all so far, which are durable. More may be added afterwards. */
     public List<Table> finish() {
         endTable();
+        returnedTables = finished.size();
+        returnedBytes = finishedBytes;
         return List.copyOf(finished);
+    }
+
+    /** What has been added since the last {@link #finish}. */
+    public long unfinishedBytes() {
+        return storedBytes() - returnedBytes;
+    }
+
+    /** Gives up all that has been added since the last {@link #finish}. Nothing may be added afterwards. */
+    public void abandon() {
+        if (table != null) {
+            table.discard();
+        }
+        files.retire(finished.subList(returnedTables, finished.size()));
     }
 
     private TableWriter tableFor(byte[] name) {

@@ -61,6 +61,19 @@ public final class SortedRun {
         return anyFlagged;
     }
 
+    /** The most that the tables which hold one stream may take together. */
+    public long longestStreamBytes() {
+        long longest = 0;
+        long present = 0;
+        byte[] last = START;
+        for (Table table : tables) {
+            present = table.info().storedBytes() + (Arrays.equals(table.info().firstName(), last) ? present : 0);
+            longest = Math.max(longest, present);
+            last = table.info().lastName();
+        }
+        return longest;
+    }
+
     public boolean isVersionOf(SortedRun other) {
         return lineage.equals(other.lineage);
     }

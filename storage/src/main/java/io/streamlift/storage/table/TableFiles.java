@@ -90,6 +90,16 @@ public final class TableFiles implements AutoCloseable {
         }
     }
 
+    /** Deletes at once what a crash left behind, for a start that needs the room. */
+    public synchronized void deleteUnclaimed(boolean draftsOnly) {
+        for (String name : List.copyOf(unclaimed)) {
+            if (!draftsOnly || name.endsWith(DRAFT)) {
+                folder.delete(name);
+                unclaimed.remove(name);
+            }
+        }
+    }
+
     /**
      * Frees part of a file that is no longer needed, and says whether there was one. A file system that discards what
      * is freed holds up other flushes meanwhile, so it must not be given much at once. One thread at a time.
@@ -151,6 +161,11 @@ public final class TableFiles implements AutoCloseable {
             drafts.put(number, file);
         }
         return file;
+    }
+
+    synchronized void discardDraft(long number) {
+        requireNonNull(drafts.remove(number)).close();
+        doomed.add(nameOf(number) + DRAFT);
     }
 
     /** Closes a draft that has been flushed, and makes its name durable. */

@@ -101,6 +101,10 @@ final class TableWriter {
         return valueBytes + 2L * indexBytes();
     }
 
+    void discard() {
+        files.discardDraft(number);
+    }
+
     /** Makes the table durable. */
     Table finish() {
         if (section.sizeBytes() > 0) {

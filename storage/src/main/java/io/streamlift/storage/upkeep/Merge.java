@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A merge commits whenever it finishes a table: the output so far becomes a run just above the inputs, which give up
  * the names that it covers. So it needs little spare room, and a restart loses little of its work. It commits only
  * between two streams, since the output's cut would otherwise hide the part of a stream that is still in the inputs.
+ * So it does need room for its longest stream: see {@link #roomFor}.
  */
 final class Merge {
     /** How many inputs can each read ahead by a whole piece. More share as much. */
@@ -59,6 +60,24 @@ final class Merge {
         sieve = tree == Tree.STATES
                 ? new StateSieve(store)
                 : new HistorySieve(store, inputs, this::newerCuts, nowMillis, findings);
+    }
+
+    /** The most by which a merge of these runs may add to the disk before it frees any. */
+    static long roomFor(List<SortedRun> inputs, StoreSizes sizes) {
+        long total = MergePolicy.bytesOf(inputs);
+        long stillHeld =
+                inputs.stream().mapToLong(SortedRun::longestStreamBytes).sum();
+        return Math.min(total, stillHeld + 2 * RunWriter.tableBytes(sizes, total));
+    }
+
+    /** The output that has taken the place of no input yet. */
+    long uncommittedBytes() {
+        return writer.unfinishedBytes();
+    }
+
+    /** Ends the merge as a restart would: what it has committed stays. */
+    void abandon() {
+        writer.abandon();
     }
 
     /** Whether the run is an input or the output, and so not for any other merge to touch. */

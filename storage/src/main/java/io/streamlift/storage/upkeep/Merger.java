@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * one does not let small runs pile up.
  *
  * <p>Merges can be {@link #holdBack held back}, until there are so many runs that reads would suffer.
+ *
+ * <p>The merges under way may need at most half of the spare room. If that runs out all the same, they are abandoned.
  */
 final class Merger {
     /** How long a merge waits before it tries again to read what the disk has refused. */
@@ -41,12 +44,14 @@ final class Merger {
 
     private final class Job {
         final Merge merge;
+        final long roomBytes;
         final long cutsAtStart = store.spillsWithCuts();
         private double sealedAtStart = store.bytesSealed(tree);
         private boolean paused;
 
-        Job(Merge merge) {
+        Job(Merge merge, long roomBytes) {
             this.merge = merge;
+            this.roomBytes = roomBytes;
         }
 
         boolean mayStep() {
@@ -83,23 +88,33 @@ final class Merger {
     private final Lane lane;
     private final InstantSource clock;
     private final Findings findings;
+    private final LongSupplier spareBytes;
     private final Listener listener;
     private final List<Job> jobs = new ArrayList<>();
     private final Set<Table> toRewrite = new LinkedHashSet<>();
     private boolean wantsOneRun;
     private boolean running;
+    private boolean awaitingRoom;
     private int holds;
 
-    Merger(SealedStore store, Tree tree, Lane lane, InstantSource clock, Findings findings, Listener listener) {
+    Merger(
+            SealedStore store,
+            Tree tree,
+            Lane lane,
+            InstantSource clock,
+            Findings findings,
+            LongSupplier spareBytes,
+            Listener listener) {
         this.store = store;
         this.tree = tree;
         this.lane = lane;
         this.clock = clock;
         this.findings = findings;
+        this.spareBytes = spareBytes;
         this.listener = listener;
     }
 
-    /** Callable from any thread. A crowded tree always has a merge running, or about to. */
+    /** Callable from any thread. A crowded tree always has a merge running, or about to, or waiting for room. */
     boolean isCrowded() {
         return hasRuns(CROWDED);
     }
@@ -145,6 +160,7 @@ final class Merger {
         List<Job> ready = jobs.stream().filter(Job::mayStep).toList();
         if (ready.isEmpty() && !deleted) {
             running = false;
+            awaitRoomIfCrowded();
             return;
         }
         if (!ready.isEmpty()) {
@@ -153,6 +169,9 @@ final class Merger {
             if (job.merge.step(job.isBehind() && hasRuns(BEHIND))) {
                 plan();
                 listener.merged(store.spillsWithCuts() != job.cutsAtStart);
+            } else if (job.merge.uncommittedBytes() > store.sizes().pieceBytes() && spareBytes.getAsLong() < 0) {
+                job.merge.abandon();
+                plan();
             } else {
                 jobs.add(job);
                 if (job.merge.wantsPause()) {
@@ -161,6 +180,22 @@ final class Merger {
             }
         }
         lane.after(jobs.stream().anyMatch(job -> job.mayStep() && job.isBehind()) ? 0 : REST_MILLIS, this::step);
+    }
+
+    /** Nothing is spilled into a crowded tree, so nothing else would have it planned again. */
+    private void awaitRoomIfCrowded() {
+        if (isCrowded() && jobs.isEmpty() && !awaitingRoom) {
+            awaitingRoom = true;
+            lane.after(PAUSE_MILLIS, () -> {
+                awaitingRoom = false;
+                consider();
+            });
+        }
+    }
+
+    private boolean hasRoomFor(List<SortedRun> inputs) {
+        long promised = jobs.stream().mapToLong(job -> job.roomBytes).sum();
+        return promised + Merge.roomFor(inputs, store.sizes()) <= spareBytes.getAsLong() / 2;
     }
 
     private boolean isHeldBack() {
@@ -174,7 +209,7 @@ final class Merger {
     private void plan() {
         if (wantsOneRun && jobs.isEmpty()) {
             wantsOneRun = false;
-            if (store.runs(tree).size() > 1) {
+            if (store.runs(tree).size() > 1 && hasRoomFor(store.runs(tree))) {
                 start(store.runs(tree), null);
             }
         }
@@ -194,7 +229,7 @@ final class Merger {
         for (int start = 0, end = 0; end <= runs.size(); end++) {
             if (end == runs.size() || isInUse(runs.get(end))) {
                 boolean replacesOldest = tree == Tree.STATES && end == runs.size();
-                List<SortedRun> chosen = MergePolicy.choose(runs.subList(start, end), replacesOldest, store.sizes());
+                List<SortedRun> chosen = chooseWithinRoom(runs.subList(start, end), replacesOldest);
                 if (!chosen.isEmpty()) {
                     return chosen;
                 }
@@ -202,6 +237,15 @@ final class Merger {
             }
         }
         return List.of();
+    }
+
+    /** Leaves out the oldest runs, which are the largest, until there is room. */
+    private List<SortedRun> chooseWithinRoom(List<SortedRun> runs, boolean replacesOldest) {
+        List<SortedRun> chosen = MergePolicy.choose(runs, replacesOldest, store.sizes());
+        while (!chosen.isEmpty() && !hasRoomFor(chosen)) {
+            chosen = MergePolicy.choose(runs.subList(0, runs.indexOf(chosen.getLast())), false, store.sizes());
+        }
+        return chosen;
     }
 
     private void planRewrite() {
@@ -220,6 +264,8 @@ final class Merger {
     }
 
     private void start(List<SortedRun> inputs, @Nullable Table onlyTable) {
-        jobs.add(new Job(new Merge(store, tree, inputs, onlyTable, clock.millis(), findings)));
+        // A rewrite is always tried: it gives room back, and needs none if all of its table is deleted.
+        long roomBytes = onlyTable == null ? Merge.roomFor(inputs, store.sizes()) : 0;
+        jobs.add(new Job(new Merge(store, tree, inputs, onlyTable, clock.millis(), findings), roomBytes));
     }
 }

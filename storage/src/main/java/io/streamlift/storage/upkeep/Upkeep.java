@@ -8,6 +8,7 @@ import io.streamlift.storage.task.Scheduler;
 import java.time.InstantSource;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** The way in. Any thread may call it, and nothing blocks. */
 public final class Upkeep {
@@ -23,10 +24,22 @@ public final class Upkeep {
     private final Runnable afterMerge;
     private final long afterImportMillis;
 
+    /** For a disk that cannot fill. */
+    Upkeep(
+            SealedStore store,
+            UpkeepTimes times,
+            Executor executor,
+            Scheduler scheduler,
+            InstantSource clock,
+            Runnable afterMerge) {
+        this(store, times, executor, scheduler, clock, () -> Long.MAX_VALUE, afterMerge);
+    }
+
     /**
      * Does nothing until it is told of a spill.
      *
      * @param executor may run two tasks at once, one for each tree
+     * @param spareBytes how much more of the disk merges may use
      * @param afterMerge told whenever the store may have ceased to be {@link #isCrowded crowded}
      */
     public Upkeep(
@@ -35,14 +48,15 @@ public final class Upkeep {
             Executor executor,
             Scheduler scheduler,
             InstantSource clock,
+            LongSupplier spareBytes,
             Runnable afterMerge) {
         this.afterMerge = afterMerge;
         afterImportMillis = times.reclaimMillis() / 3;
         stateLane = new Lane(executor, scheduler);
         historyLane = new Lane(executor, scheduler);
         findings = new Findings(store, historyLane, times.firstScrubMillis());
-        stateMerger = new Merger(store, Tree.STATES, stateLane, clock, findings, _ -> afterMerge.run());
-        historyMerger = new Merger(store, Tree.HISTORY, historyLane, clock, findings, this::historyMerged);
+        stateMerger = new Merger(store, Tree.STATES, stateLane, clock, findings, spareBytes, _ -> afterMerge.run());
+        historyMerger = new Merger(store, Tree.HISTORY, historyLane, clock, findings, spareBytes, this::historyMerged);
         tidier = new StateTidier(store, stateMerger, stateLane, times.reclaimMillis());
         reclaimer = new Reclaimer(store, historyMerger, historyLane, times.reclaimMillis());
         stateScrubber = new Scrubber(store, Tree.STATES, stateMerger, findings, stateLane, times);

@@ -194,6 +194,26 @@ class StorageEngineTest {
     }
 
     @Test
+    void aStartOnAFullDiskFirstDeletesWhatNothingNeeds() {
+        ShardStorage shard = begin();
+        journal(shard, 30, 3000);
+        shard.seal(List.of(Samples.adding(ORDERS, List.of())), 30, () -> {});
+        tasks.runFor(3_000);
+        journal(shard, 1, 100);
+        assertThat(segments()).hasSizeGreaterThan(2);
+        List<String> garbage = List.of("history-000000000077", "history-000000000078.draft", "segment.draft");
+        garbage.forEach(name -> disk.folder().replace(name, new byte[100]));
+        disk.setCapacity(disk.usedBytes());
+
+        assertThat(replayAfterCrash()).hasSize(1);
+
+        assertThat(disk.folder().list()).doesNotContainAnyElementsOf(garbage);
+        assertThat(segments()).hasSize(2);
+        assertThat(replayAfterCrash()).hasSize(1);
+        assertThat(storage.loadNow(ORDERS)).isEqualTo(ORDERS.utf8());
+    }
+
+    @Test
     void aFullDiskStopsTheNodeButIsNotDamage() {
         ShardStorage shard = begin();
         journal(shard, 2, 100);

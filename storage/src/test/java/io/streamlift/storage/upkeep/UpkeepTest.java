@@ -40,12 +40,20 @@ class UpkeepTest {
     private final SealedStore store;
     private final Upkeep upkeep;
     private boolean importing;
+    private long capacityBytes = Long.MAX_VALUE;
     private long nowMillis = Samples.NOW_MILLIS;
 
     UpkeepTest() {
         SealedStore.format(folder, 0);
         store = new SealedStore(folder, StoreSizes.TINY);
-        upkeep = new Upkeep(store, UpkeepTimes.BRIEF, tasks, tasks, () -> Instant.ofEpochMilli(nowMillis), () -> {});
+        upkeep = new Upkeep(
+                store,
+                UpkeepTimes.BRIEF,
+                tasks,
+                tasks,
+                () -> Instant.ofEpochMilli(nowMillis),
+                () -> capacityBytes - folder.sizeBytes(),
+                () -> {});
     }
 
     @Test
@@ -248,6 +256,43 @@ class UpkeepTest {
         upkeep.scrub(reports::add);
         tasks.runFor(A_SCRUB_MILLIS);
         assertThat(tables(Tree.HISTORY)).isNotEmpty().allMatch(Table::copiesAgree);
+    }
+
+    @Test
+    void aLongStreamIsMergedOnlyAsFarAsThereIsRoom() {
+        spillALongStream();
+        int runs = store.runs(Tree.HISTORY).size();
+        capacityBytes = folder.sizeBytes() * 3 / 2;
+
+        for (int step = 0; step < 2_000; step++) {
+            tasks.runFor(5);
+            assertThat(folder.sizeBytes()).isLessThanOrEqualTo(capacityBytes);
+        }
+
+        assertThat(store.runs(Tree.HISTORY)).hasSizeLessThan(runs / 2);
+        assertThat(readFrom(0)).hasSize(1_200);
+    }
+
+    @Test
+    void aMergeWhoseRoomIsTakenGivesBackWhatItHasWritten() {
+        spillALongStream();
+        long before = folder.sizeBytes();
+        while (folder.sizeBytes() < before * 5 / 4) {
+            tasks.runFor(5);
+        }
+
+        capacityBytes = 0;
+        tasks.idle();
+
+        assertThat(folder.sizeBytes()).isLessThanOrEqualTo(before);
+        assertThat(store.runs(Tree.HISTORY)).hasSize(30);
+        assertThat(readFrom(0)).hasSize(1_200);
+    }
+
+    private void spillALongStream() {
+        for (int first = 0; first < 1_200; first += 40) {
+            seal(Samples.adding(STREAM, chunks(first, first + 40)));
+        }
     }
 
     @Test

@@ -1,0 +1,19 @@
+# A full disk stopped a node for good
+
+**How it showed.** One writer filled the disks of all three replicas. The nodes stopped, and every restart failed for want of room, so nothing could be read or deleted.
+With nobody writing, the merge of one long stream did the same to disks that were 63% full, and the restart then failed beside the merge's own abandoned output.
+
+**Cause.** Nothing asked how much room there was, except before a new copy. A merge commits only between two streams, so it copies a long one whole. What a crash left behind was deleted only after the first spill, which needs room itself.
+
+**Fix.** The end of the disk is divided (`Room`). Three journal segments are kept free, and as much as has yet to be spilled. Above that there is room to rewrite the largest table, which a follower does not use for events,
+and above that one more table, which a leader does not use for appends. Merges are planned to need at most half of what is spare, and are abandoned if that runs out. A start on a full disk first deletes
+drafts, unlisted tables and the segments that it does not need.
+
+**Not fixed.**
+- A merge still needs room for its longest stream, so without that room the stream stays in more runs. Committing inside a stream would change the manifest's format and how deletions apply, and was not tried.
+- A disk that something else fills still stops the node.
+- If a majority of a stream's members are full while its leader is not, its last appends cannot commit, and an election then waits until one of them has room.
+
+**Tests.** `FullDiskTest` in the simulator; `aLongStreamIsMergedOnlyAsFarAsThereIsRoom` and `aMergeWhoseRoomIsTakenGivesBackWhatItHasWritten` in `UpkeepTest`; `StorageEngineTest.aStartOnAFullDiskFirstDeletesWhatNothingNeeds`.
+
+**Cost.** Appends are refused with at least 88 MiB of the disk still free: more by what is not yet spilled, and up to about 570 MiB beside the largest tables. No format changed.

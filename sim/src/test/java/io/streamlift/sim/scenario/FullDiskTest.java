@@ -1,0 +1,74 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.sim.cluster.SimClient;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A simulated disk takes writes beyond its capacity, so these watch that none is made. */
+class FullDiskTest {
+    private static final long SEED = 4;
+    private static final long CAPACITY_BYTES = 8 << 20;
+    private static final String LARGE = "x".repeat(50_000);
+
+    private final SimulatedCluster cluster = SimulatedCluster.of(SEED, "a", "b", "c");
+    private final SimStream large = cluster.createStreamOn("a");
+    private final SimStream other = cluster.createStreamOn("a");
+
+    @BeforeEach
+    void replicate() {
+        other.appendAndAwaitAck("kept");
+        large.moveAndAwaitSettled("a", "b", "c");
+        other.moveAndAwaitSettled("a", "b", "c");
+    }
+
+    @Test
+    void appendsAreRefusedInTimeAndTakenAgainAfterADeletion() {
+        assertThat(fill(cluster.nodes())).isBetween(CAPACITY_BYTES / 2, CAPACITY_BYTES);
+
+        cluster.nodes().forEach(SimNode::crash);
+        cluster.nodes().forEach(SimNode::start);
+        cluster.runUntil(() -> cluster.nodes().stream().allMatch(SimNode::isServing));
+        assertThat(other.readAll()).contains("kept");
+        large.retainAndAwait(new RetentionChange(Request.END, null, true));
+        cluster.runFor(ofSeconds(60));
+
+        other.appendAndAwaitAck(LARGE);
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aFollowerWithASmallerDiskFallsBehindAndCatchesUpOnceItHasRoom() {
+        SimNode follower = cluster.node("c");
+        assertThat(fill(List.of(follower))).isGreaterThan(CAPACITY_BYTES);
+
+        follower.disk().setCapacity(Long.MAX_VALUE);
+        cluster.healAndVerify();
+        assertThat(large.inspectOn("c").end()).isEqualTo(large.inspectOn("a").end());
+    }
+
+    /** Offers half as much again as those nodes' disks hold, or until an append fails. Returns how much was stored. */
+    private long fill(List<SimNode> small) {
+        small.forEach(node -> node.disk().setCapacity(CAPACITY_BYTES));
+        long storedBytes = 0;
+        for (boolean stored = true; stored && storedBytes < CAPACITY_BYTES * 3 / 2; ) {
+            var outcome = large.append(LARGE);
+            do {
+                cluster.runFor(ofMillis(20));
+                assertThat(small).allMatch(node -> node.disk().usedBytes() <= CAPACITY_BYTES);
+            } while (!outcome.isDone());
+            stored = outcome.join() == SimClient.Outcome.STORED;
+            storedBytes += stored ? LARGE.length() : 0;
+        }
+        return storedBytes;
+    }
+}
