@@ -1,5 +1,7 @@
 package io.streamlift.registry.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.registry.ClusterTime;
 import io.streamlift.protocol.registry.NodeRequest.CompareClocks;
@@ -64,7 +66,7 @@ final class Clocks {
                 .toArray();
         LongStream ahead = Arrays.stream(voters)
                 .filter(this::hasVoted)
-                .mapToLong(node -> votes.get(node).aheadMillis());
+                .mapToLong(node -> requireNonNull(votes.get(node)).aheadMillis());
         long[] times = LongStream.concat(LongStream.of(0), ahead)
                 .map(each -> leaderMillis + each)
                 .sorted()
@@ -86,7 +88,7 @@ final class Clocks {
         if (!hasVoted(node)) {
             return false;
         }
-        long own = leaderMillis + votes.get(node).aheadMillis();
+        long own = leaderMillis + requireNonNull(votes.get(node)).aheadMillis();
         long right = time.agreed() ? Math.clamp(own, time.earliestMillis(), time.latestMillis()) : leaderMillis;
         return Math.abs(own - right) > Limits.MAX_CLOCK_SKEW_MILLIS;
     }
