@@ -13,7 +13,9 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [With TLS, no peer could connect](early-frames-decrypted-twice.md)
 - [gRPC's "stream exists" was checked, and then the write was unconditional](exists-checked-before-the-write.md)
 - [Expired events were shown from above damaged history](expired-above-damage.md)
+- [What had failed to flush was trusted after a restart](failed-flush-trusted.md)
 - [What the first 10,000 seeds found in the core](first-simulator-runs.md)
+- [A full disk stopped a node for good](full-disk-stops-a-node.md)
 - [A stamp from the future kept deleted events on disk](future-stamp-keeps-deleted-events.md)
 - [The gRPC server wrote frames inside a frame](frames-inside-a-frame.md)
 - [One gRPC read could have a gap inside it](grpc-read-with-a-gap.md)
@@ -21,15 +23,20 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [After a restart of everything, the cluster said that it was healthy before it was fast](healthy-before-it-is-fast.md)
 - [A new sole owner forgot a vote while former members still competed](heir-forgets-its-vote.md)
 - [HTTP ignored a deletion's condition, and the first of two keys](input-that-was-ignored.md)
+- [The journal was not reused for as long as an import saturated the disk](journal-not-reused-during-an-import.md)
 - [An append to a settled stream was answered after 9 s while the registry was down](late-answer-without-registry.md)
 - [A lone owner could forget what it had synced](lone-owner-forgets-its-sync.md)
 - [Streams lost in mid-move counted as moving for ever](lost-streams-count-as-moving.md)
+- [A merge made one wrong read permanent](merge-makes-a-misread-last.md)
+- [Names with one hash stalled a node](names-with-one-hash.md)
 - [Nine unfinished requests blocked every HTTP append](nine-requests-block-all-appends.md)
+- [A shortage of file descriptors stopped the node](no-descriptor-stops-storage.md)
 - [One client could run a node out of memory by reading](one-reader-exhausts-the-heap.md)
 - [Pausing a capped wave made it copy faster](pause-lifts-the-cap.md)
 - [A node was reported proven, and some of its streams then could not lose a peer](proven-before-every-replica-is.md)
 - [A forward read of a busy stream went on until it had its limit](read-chases-the-tail.md)
 - [A forced recovery could keep half of an append](recovery-inside-an-append.md)
+- [A start that was refused put a sound disk out of use](refused-start-sets-a-disk-aside.md)
 - [A node could lose the registry when its members were replaced](registry-link-missed-new-members.md)
 - [A restarted registry member never got back in](registry-member-deaf-after-cold-start.md)
 - [A linearizable read could stop a registry member for ever](registry-read-barrier-deadlock.md)
@@ -56,10 +63,13 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A cluster that fell behind never came back](the-idle-leader.md)
 - [Truncating before position -1 deleted the whole stream](truncating-before-minus-one.md)
 - [An unproven node could be promoted to be the whole quorum](unproven-sole-target.md)
+- [One unreadable sector stopped the node, each time](unreadable-sector.md)
 - [Tails on upgraded streams waited behind streams that were down](upgraded-tails-go-silent.md)
 - [A stream that was recovered with no events could not be recovered again](recovered-empty-and-lost-again.md)
 - [A home with no record of a stream holds its append for three seconds](new-home-waits-for-the-registry.md)
 - [A conflict was answered while its stream was still closed](answered-while-closed.md)
+- [An evicted replica was changed, and sealed over the live one](evicted-replica-sealed-over-the-live-one.md)
+- [A sound disk was set aside for a position of its previous boot](position-of-an-earlier-boot.md)
 - [With no UTF-8 locale, the command line altered names and text](arguments-altered-by-the-locale.md)
 - [`--expect -1` dropped the condition](expect-minus-one.md)
 - [A recovery took a damaged journal for a short one](recovery-stops-at-journal-damage.md)
@@ -73,3 +83,44 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [The command line reported an unknown deletion as a plain failure](command-line-hides-an-unknown-outcome.md)
 - [`read` and `tail` stopped at one valid event, and printed others altered](read-alters-json.md)
 - [`read` printed a gap, and exited 0](read-prints-a-gap.md)
+- [A node was retired without force though its disk had the only copy of an event](retiring-a-disk-that-is-needed.md)
+- [A node was called safe to wipe while new streams were given one copy on it](safe-while-new-streams-get-one-copy.md)
+- [A clone or a namesake displaced a node that was running](newcomer-displaces-a-running-node.md)
+- [A paused node woke and replayed an old admin request](stale-admin-request.md)
+- [A wave was done while its streams had one copy or two](wave-done-too-soon.md)
+- [A cancelled wave dropped copies after a later one was done](plan-of-a-cancelled-wave.md)
+- [Streams that served were listed as waiting](serving-stream-listed-as-waiting.md)
+- [An accepted drain left a wave, or itself, unable to end](drain-that-blocks-a-wave.md)
+- [A wave never ended while streams were being created](wave-never-ends-while-streams-are-created.md)
+- [One wrong clock deleted unexpired events, or had a retry stored twice](one-wrong-clock.md)
+- [A retry that began within two minutes outlasted the memory of ids](retry-outlasts-the-ids.md)
+- [A paused leader made a tail skip events that were kept](paused-leader-skips-a-tail.md)
+- [A limit that had been lifted, with an answer, landed afterwards](lifted-limit-lands-later.md)
+- [The winner of a position was told that it had lost](winner-is-told-conflict.md)
+- [A conditional deletion was not refused while the registry was down](deletion-not-refused-without-registry.md)
+- [Two registry members voted under one Raft id](two-members-with-one-raft-id.md)
+- [A registry that was behind its nodes went unnoticed, and the cure destroyed its newest data](registry-behind-its-nodes.md)
+- [One flipped bit was copied to every registry member](damaged-snapshot-spreads.md)
+- [Statuses froze while the registry could not commit](statuses-froze-with-the-registry.md)
+- [A paused node ran old requests when it woke](paused-node-runs-old-requests.md)
+- [One gRPC message, with no token, killed a node](grpc-message-swells.md)
+- [Asking for the view killed nodes](asking-for-the-view-kills-nodes.md)
+- [Connections that sent nothing stopped a node](idle-connections-stop-the-node.md)
+- [Metadata was confirmed while an older limit went on deleting](metadata-confirmed-but-not-in-force.md)
+- [HTTP altered input before acting on it](null-drops-the-condition.md)
+- [Binary metadata came back altered over HTTP](binary-metadata-altered.md)
+- [A "no stream" append was told that it lost to its own event](no-stream-retry-conflicts-with-itself.md)
+- [gRPC said UNAUTHENTICATED, and then stored the append](grpc-denied-yet-stored.md)
+- [JSON took far more memory than its bytes](json-swells.md)
+- [One admin request killed a small node](admin-request-with-millions-of-names.md)
+- [HTTP/2 frames of an unknown type piled up without a bound](unknown-http2-frames-pile-up.md)
+- [Another site's page created streams on a plain node](another-site-creates-streams.md)
+- [Appends whose caller had gone locked everyone out of HTTP and gRPC](abandoned-appends-lock-others-out.md)
+- [One idle token kept everyone from opening a tail](one-token-holds-every-subscription.md)
+- [A revoked token kept working while it flooded the registry](revoked-token-floods-dry-runs.md)
+- [The system deleted sound copies, since it took "left out" for "held elsewhere"](left-out-was-taken-for-copied.md)
+- [An owner on an old disk aborted its move, and with it events that three disks had acknowledged](owner-aborts-without-asking.md)
+- [A late mend replaced new events with abandoned ones](late-mend-after-a-recovery.md)
+- [Two old disks of five proved each other, and lost an event](two-old-disks-prove-each-other.md)
+- [The registry hung on a leader that could not flush, or that the nodes could not reach](registry-hangs-on-its-leader.md)
+- [The survivors of a registry could not be brought back](vouched-survivors-elect-nobody.md)

@@ -88,7 +88,8 @@ public final class NodeCommand {
             header = "List the nodes, and count the streams.",
             description =
                     "A node that is up may not be ready to stand in for a peer: it is unproven (after a restart),"
-                            + " unreachable for some peer, catching up, or backlogged. The cluster is healthy if every process is up and"
+                            + " unreachable for some peer, catching up, backlogged, or on a wrong clock."
+                            + " The cluster is healthy if every process is up and"
                             + " ready, and no stream is degraded, waiting or lost. Retired nodes are shown while any stream lists them.")
     void list(@Mixin Target target, @Mixin Output output) {
         ClusterStatus status = target.ask(new AdminRequest.Status(), RegistryReply.Cluster.class)
@@ -144,11 +145,21 @@ public final class NodeCommand {
                     + " cannot be undone. No file is deleted. If the node can still run, drain it first.")
     void retire(
             @Parameters(paramLabel = "NODE") String node,
-            @Option(names = "--force", description = "Even if it is up and holds streams, or streams would be lost.")
+            @Option(
+                            names = "--force",
+                            description = "Even if it is up and holds streams, or its disk may have the only copy of an"
+                                    + " event. Such streams then count as lost until they are recovered. Without this"
+                                    + " option, the refusal says how many there are.")
                     boolean force,
+            @Option(
+                            names = "--accept-data-loss",
+                            description = "With --force, if its disk is gone: streams that wait for it to vouch for a"
+                                    + " crashed peer go on with what their other nodes hold, and are not lost.")
+                    boolean acceptDataLoss,
             @Mixin Target target,
             @Mixin Output output) {
-        RegistryReply.Done done = target.ask(new AdminRequest.Retire(node, force), RegistryReply.Done.class);
+        RegistryReply.Done done =
+                target.ask(new AdminRequest.Retire(node, force, acceptDataLoss), RegistryReply.Done.class);
         output.print(done, done.message());
     }
 
@@ -156,7 +167,8 @@ public final class NodeCommand {
             name = "safe-to-restart",
             header = "Say whether every stream would go on without a node. Exits 1 if not.",
             description = "It is safe if the other members of each of its streams are up, proven, caught up and free of"
-                    + " a backlog, and have reached each other since this command began.")
+                    + " a backlog, and have reached each other since this command began. Without --allow-unreplicated, it must also neither"
+                    + " have streams at factor 1 or 2, nor be about to get any.")
     int safeToRestart(
             @Parameters(paramLabel = "NODE") String node,
             @Option(

@@ -10,6 +10,7 @@ import io.streamlift.node.log.LiveCopy;
 import io.streamlift.node.log.RecoveryPlan;
 import io.streamlift.node.log.RecoveryPlan.Copy;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -24,8 +25,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -116,6 +119,7 @@ final class RecoverCommand implements Callable<Integer> {
     private record InDirectory(OldDirectory directory) implements Holder {}
 
     private final List<OldDirectory> directories = new ArrayList<>();
+    private final Set<Integer> warnedOf = ConcurrentHashMap.newKeySet();
 
     @Override
     public Integer call() {
@@ -136,7 +140,8 @@ final class RecoverCommand implements Callable<Integer> {
 
     private boolean recoverOne(Session session, ClusterStatus status, String stream) {
         StreamRecord record = session.client().blocking().describe(stream).record();
-        if (record.quorum().majority(id -> ReplicaReport.infoOf(status, id).state() != NodeInfo.State.RETIRED)) {
+        if (record.quorum().majority(id -> ReplicaReport.infoOf(status, id).state() != NodeInfo.State.RETIRED)
+                && !session.client().view().join().isLost(record)) {
             throw new IllegalStateException(stream + " is not lost: a majority of its quorum is not retired");
         }
         Recovery recovery = recover(session, status, new StreamEntry(StreamName.of(stream), record));
@@ -184,7 +189,8 @@ final class RecoverCommand implements Callable<Integer> {
         }
         NodeList survivors = stream.record()
                 .nodes()
-                .filter(id -> ReplicaReport.infoOf(status, id).state() != NodeInfo.State.RETIRED);
+                .filter(id -> ReplicaReport.infoOf(status, id).state() != NodeInfo.State.RETIRED)
+                .union(formerHolders(session, status, stream));
         RecoveryPlan<Holder> plan = plan(session, status, stream, survivors);
         if (plan.isDamaged() && onDamage == null) {
             return failed(stream, damageOf(plan) + "; see --on-damage", replicas);
@@ -194,6 +200,27 @@ final class RecoverCommand implements Callable<Integer> {
         }
         boolean keepsEvents = onDamage == OnDamage.KEEP_EVENTS && plan.keepsEvents();
         return carryOut(session, status, stream, keepsEvents ? plan : plan.keepingPositions(), survivors, replicas);
+    }
+
+    /** The nodes that the stream has left, and that still have their copies. They come last, since theirs are older. */
+    private NodeList formerHolders(Session session, ClusterStatus status, StreamEntry stream) {
+        NodeList holders = NodeList.EMPTY;
+        for (ClusterStatus.NodeStatus node : status.nodes()) {
+            NodeInfo info = node.info();
+            if (node.toDrop() == 0 || stream.record().lists(info.id())) {
+                continue;
+            }
+            if (info.state() == NodeInfo.State.UP) {
+                Response.CopyPart part =
+                        BlockingClient.await(session.client().readCopy(info.id(), stream.stream(), Long.MAX_VALUE));
+                holders = LiveCopy.isLeftOver(part, stream.record()) ? holders.union(NodeList.of(info.id())) : holders;
+            } else if (warnedOf.add(info.id())) {
+                output.warn(
+                        info.name() + " is down, and still has " + node.toDrop()
+                                + " copies of streams that have left it. Start it, or give its directory with --from-dir, if it may have one that is lost.");
+            }
+        }
+        return holders;
     }
 
     /** Reads all that those nodes and the directories hold of the stream. */

@@ -1,5 +1,6 @@
 package io.streamlift.client.core;
 
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ClusterView;
@@ -21,12 +22,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Nothing is sent until {@link #poll}, so all that was asked since the last one leaves as one batch for each node.
  */
 public final class ClientCore {
-    /** The longest timeout. It leaves half a minute of P6's two for a last attempt that is slow to arrive. */
-    public static final long MAX_TIMEOUT_MILLIS = 90_000;
+    /** The longest timeout. Nodes remember ids for this much longer than P6's two minutes. */
+    public static final long MAX_TIMEOUT_MILLIS = Limits.MAX_DEADLINE_MILLIS;
 
     private final Transport transport;
     private final Dispatcher dispatcher;
     private boolean patient;
+    private Consent consent = Consent.ALWAYS;
 
     /**
      * Starts to look for the cluster at the first {@link #poll}.
@@ -48,6 +50,7 @@ public final class ClientCore {
         long now = transport.nowMillis();
         Call call = new AppendCall(stream, expected, events, deadline(now, timeoutMillis), to);
         call.patient = patient;
+        call.consent = consent;
         dispatcher.dispatch(call, now);
     }
 
@@ -72,7 +75,9 @@ public final class ClientCore {
     /** Answers {@code Retained} once the change is in force, {@code WrongPosition}, or {@code Failure}. */
     public void retain(
             StreamName stream, long expected, RetentionChange change, long timeoutMillis, Consumer<Response> to) {
-        dispatcher.dispatch(new RetainCall(stream, expected, change, deadline(timeoutMillis), to));
+        Call call = new RetainCall(stream, expected, change, deadline(timeoutMillis), to);
+        call.consent = change.equals(RetentionChange.NONE) ? Consent.ALWAYS : consent;
+        dispatcher.dispatch(call);
     }
 
     /**
@@ -126,15 +131,22 @@ public final class ClientCore {
 
     /**
      * Answers {@code Administered} with any reply but {@code Unavailable}, or {@code Failure}. The request is repeated
-     * when its answer is lost.
+     * when its answer is lost, but a change is applied only once, and never after a later one.
      */
     public void administer(AdminRequest request, long timeoutMillis, Consumer<Response> to) {
-        dispatcher.dispatch(new AdminCall(request, deadline(timeoutMillis), to));
+        Call call = new AdminCall(request, deadline(timeoutMillis), to);
+        call.consent = consent;
+        dispatcher.dispatch(call);
     }
 
     /** Whether the appends and reads that are started from now on wait their turn under overload, instead of being refused. */
     public void setPatient(boolean patient) {
         this.patient = patient;
+    }
+
+    /** What the appends, changes of retention and admin requests that are started from now on ask before each attempt. */
+    public void setConsent(Consent consent) {
+        this.consent = consent;
     }
 
     /** The newest view that has come by, or null if none has yet. */

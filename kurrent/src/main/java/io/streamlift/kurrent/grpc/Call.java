@@ -5,7 +5,10 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2StreamChannelOption;
+import io.streamlift.client.core.Consent;
 import io.streamlift.protocol.budget.Budget;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
@@ -22,8 +25,14 @@ public final class Call {
     private final Http2Headers headers;
     private final Shares shares;
     private boolean opened;
-    private boolean ended;
-    private boolean reading = true;
+    private volatile boolean ended;
+
+    /** Changes that have been begun, and whose outcome the caller has not been sent. */
+    private int changesInDoubt;
+
+    private boolean beganAChange;
+    private final InputWatch watch;
+    private long arrivedNanos;
 
     /** What a call is charged for: its connection, its place among the node's calls, and its bytes. */
     record Shares(Budget.Share connection, Budget.Share slot, Budget.Share memory) {}
@@ -32,6 +41,8 @@ public final class Call {
         this.stream = stream;
         this.headers = headers;
         this.shares = shares;
+        watch = InputWatch.of(stream.parent());
+        noteInput();
     }
 
     /** {@code /service/method}. */
@@ -49,6 +60,32 @@ public final class Call {
         return Optional.of(header("grpc-timeout"))
                 .filter(value -> !value.isEmpty())
                 .map(Headers::timeout);
+    }
+
+    /** When the message that is being handed on reached this machine, by {@link System#nanoTime}. */
+    public long arrivedNanos() {
+        return arrivedNanos;
+    }
+
+    /** For handing on a message that was kept for a while. */
+    public void setArrivedNanos(long nanos) {
+        arrivedNanos = nanos;
+    }
+
+    void noteInput() {
+        arrivedNanos = watch.arrivedNanos();
+    }
+
+    /** Lets a change be attempted until that time, and only while the caller is known to be waiting for it. */
+    public Consent consentUntil(long dueNanos) {
+        return () -> {
+            // In this order, since the thread becomes alert only after it has seen what ended the call.
+            boolean alert = watch.isAlert();
+            if (ended || stream.closeFuture().isDone() || System.nanoTime() - dueNanos >= 0) {
+                return Consent.Answer.WITHDRAWN;
+            }
+            return alert ? Consent.Answer.GIVEN : Consent.Answer.NOT_KNOWN;
+        };
     }
 
     /** Charges the call and its connection to the identity that the function gives for the caller's address. */
@@ -108,8 +145,40 @@ public final class Call {
         end(null);
     }
 
+    /** Every error but "unknown" says that the call had no effect, so while a change is in doubt there is no other. */
     public void fail(CallException failure) {
-        end(failure);
+        end(changesInDoubt > 0 ? unknown(String.valueOf(failure.getMessage())) : failure);
+    }
+
+    public void changeBegun() {
+        changesInDoubt++;
+        beganAChange = true;
+    }
+
+    /** Its outcome must be sent before the call's thread does anything else. */
+    public void changeEnded() {
+        changesInDoubt--;
+    }
+
+    /**
+     * Prepares for the reset that evicts the call, and returns its code. The reset drops the answers that are unsent, so
+     * a call that ever began a change is told "unknown", or "cancelled" if that is stuck behind them.
+     */
+    Http2Error evicted() {
+        if (!beganAChange) {
+            return Http2Error.ENHANCE_YOUR_CALM;
+        }
+        if (!ended) {
+            ended = true;
+            CallException failure = unknown("the node was at its limit, and evicted the call");
+            var _ = stream.writeAndFlush(new DefaultHttp2HeadersFrame(Headers.closing(opened, failure), true));
+        }
+        return Http2Error.CANCEL;
+    }
+
+    private static CallException unknown(String reason) {
+        return new CallException(
+                Status.DEADLINE_EXCEEDED, "the outcome is unknown; repeat the very same request: " + reason);
     }
 
     public boolean hasEnded() {
@@ -121,15 +190,10 @@ public final class Call {
         var _ = stream.closeFuture().addListener(_ -> action.run());
     }
 
-    /** While it is off, the caller is held back. Messages that have arrived are still handed on. */
+    /** While it is off, the caller is granted no more window. What it sends within the last is still handed on. */
     public void setReading(boolean on) {
-        reading = on || ended;
-        if (!reading) {
-            stream.config().setAutoRead(false);
-        } else if (!stream.config().isAutoRead()) {
-            // Later, because Netty hands on what it has queued at once, and so inside whatever is calling this.
-            thread().execute(() -> stream.config().setAutoRead(reading));
-        }
+        // Not by turning reads off. Netty would queue the frames, where nothing charges them or notes their age.
+        stream.config().setOption(Http2StreamChannelOption.AUTO_STREAM_FLOW_CONTROL, on || ended);
     }
 
     /** Counts bytes that the method keeps for this call against the node's budget. False if that ends the call. */

@@ -14,7 +14,7 @@ public final class Membership {
     private final int self;
     private final int boot;
     private final NodeList excused;
-    private ClusterView view;
+    private volatile ClusterView view;
     private NodeList toCompare;
 
     public Membership(RegistryReply.Booted booted) {
@@ -67,6 +67,9 @@ public final class Membership {
      * that its disk forgot. Empty if the replica is proven.
      */
     public NodeList needs(ReplicaState state) {
+        if (view.needsRetiredDisk(state.record())) {
+            return state.record().quorum().filter(view::isRetired);
+        }
         if ((toCompare.isEmpty() && state.waitsFor().isEmpty()) || state.provenBoot() == boot) {
             return NodeList.EMPTY;
         }

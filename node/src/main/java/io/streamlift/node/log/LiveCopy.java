@@ -2,6 +2,7 @@ package io.streamlift.node.log;
 
 import io.streamlift.node.log.RecoveryPlan.Copy;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.StreamRecord;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -28,6 +29,16 @@ public final class LiveCopy implements RecoveryPlan.Source {
         Point committed = Point.ofRank(live.first.committed());
         return new Copy<>(
                 holder, live.first.epoch(), live.floor, last, committed, readable, RecoveryPlan.Hidden.NOTHING, live);
+    }
+
+    /**
+     * Whether a node that the record does not list has a copy from when it did, judging by any part of it. What an unfinished
+     * recovery has left there is stored with the present record, and does not count.
+     */
+    public static boolean isLeftOver(Response.CopyPart part, StreamRecord record) {
+        return Point.ofRank(part.last()).position() > 0
+                && part.epoch() < record.epoch()
+                && record.recovery().continues(part.epoch(), part.last());
     }
 
     int node() {

@@ -189,6 +189,11 @@ public final class Salvage {
             if (change instanceof Change.Learn(var record)) {
                 // The log so far keeps its epoch: the missing change may have dropped it.
                 epoch = Math.max(epoch, record.epoch());
+            } else if (change instanceof Change.Leave leave) {
+                epoch = Math.max(epoch, leave.record().epoch());
+            } else if (change instanceof Change.Free) {
+                remnants.clear();
+                add(new StreamLog(), false, false);
             } else if (change instanceof Change.Drop drop) {
                 epoch = Math.max(epoch, drop.record().epoch());
                 remnants.clear();
@@ -244,7 +249,7 @@ public final class Salvage {
 
         private static Remnant remnantOf(ReplicaState state) {
             boolean isCertain = state.certainlyCommitted().equals(state.log().committed());
-            return new Remnant(state.record().epoch(), state.log(), true, isCertain);
+            return new Remnant(state.copyEpoch(), state.log(), true, isCertain);
         }
     }
 }

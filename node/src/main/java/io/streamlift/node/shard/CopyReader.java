@@ -35,7 +35,7 @@ final class CopyReader {
         shard.cache.with(request.stream(), replica -> {
             ReplicaState state = replica.state();
             StreamLog log = state.log();
-            int epoch = state.record().epoch();
+            int epoch = state.copyEpoch();
             byte[] last = log.last().rank();
             byte[] committed = state.certainlyCommitted().rank();
             read(

@@ -126,6 +126,12 @@ final class Restorer {
         if (count > 0 && (!part.ballot().isAbove(Ballot.NONE) || part.ballot().epoch() > record.epoch())) {
             return "no copy of " + stream + " can end in ballot " + part.ballot();
         }
+        // A copy with no events goes only to a node that the operator has named.
+        if (copy.start < copy.end.position()
+                && replica.state().hasLeft()
+                && !replica.state().isAbandoned()) {
+            return "this node still has a copy of " + stream + " from before it was left out; run the command again";
+        }
         long left = copy.end.position() - part.firstPosition();
         if (part.firstPosition() < copy.start || count > left || (count == 0 && left > 0)) {
             return "the part does not fit its copy";

@@ -20,8 +20,26 @@ public final class Quorums {
             NodeList voters =
                     candidates.filter(member -> !unreachable.apply(leader).contains(member)
                             && !unreachable.apply(member).contains(leader));
-            return quorum.majority(member -> voters.contains(member)
-                    && needs.apply(member).filter(quorum::contains).all(voters::contains));
+            return quorum.majority(counting(voters, quorum, needs)::contains);
         });
+    }
+
+    /** The voters that have among them all whom they need, and whom those need in turn. */
+    private static NodeList counting(NodeList voters, NodeList quorum, IntFunction<NodeList> needs) {
+        NodeList rest = voters.filter(
+                member -> needs.apply(member).filter(quorum::contains).all(voters::contains));
+        return rest.size() == voters.size() ? rest : counting(rest, quorum, needs);
+    }
+
+    /**
+     * Whether no majority of votes that count can ever form again. A member's vote is gone once it is retired, or once a
+     * member is retired that had yet to vouch for it: only that one's disk may show what a crash made it forget.
+     *
+     * @param unvouched gives the peers that still needed a retired node's word
+     */
+    public static boolean isLost(NodeList quorum, IntPredicate retired, IntFunction<NodeList> unvouched) {
+        return quorum.count(retired) > 0
+                && !quorum.majority(member -> !retired.test(member)
+                        && quorum.count(peer -> unvouched.apply(peer).contains(member)) == 0);
     }
 }

@@ -19,12 +19,18 @@ public sealed interface RecordChange {
     /**
      * Sets {@code next} on a settled record. Refused if it names a retired node, or changes the factor against the
      * stream's latest wave.
+     *
+     * @param wave the wave that it is for, or 0 for none; it is refused unless that wave is running and wants the stream moved
      */
-    record Plan(StreamName stream, int epoch, NodeList next) implements RecordChange {}
+    record Plan(StreamName stream, int epoch, NodeList next, long wave) implements RecordChange {
+        public Plan(StreamName stream, int epoch, NodeList next) {
+            this(stream, epoch, next, 0);
+        }
+    }
 
     /**
      * Makes {@code next} the quorum, and witnesses the disks relied on. Refused if any of them is retired or has booted
-     * again, or if a member of {@code next} is not among them.
+     * again, if a member of {@code next} is not among them, or if no majority of {@code next} is up.
      */
     record Promote(StreamName stream, int epoch, List<Witness> reliedOn) implements RecordChange {}
 
@@ -39,4 +45,7 @@ public sealed interface RecordChange {
 
     /** Says that the sender has durably dropped its copy as of this epoch. Leaves the record as it is. */
     record Dropped(StreamName stream, int epoch) implements RecordChange {}
+
+    /** Says that the sender durably knows that this epoch leaves it out, and still has its copy. Leaves the record as it is. */
+    record Left(StreamName stream, int epoch) implements RecordChange {}
 }

@@ -2,6 +2,7 @@ package io.streamlift.registry.server;
 
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.registry.raft.Copier;
 import io.streamlift.registry.raft.Floor;
@@ -19,6 +20,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,17 +33,29 @@ import org.slf4j.LoggerFactory;
  * a leader counts it as no voter, or it is blank     have the leader end any old membership; catch up, join under a new id
  * otherwise                                          wait for every voter, which gives it a floor; see Survey
  * below its floor, and there is no leader            copy the best log first; see Copier
+ * the other of two voters has moved                  give it a new id at its new address; see Survey
+ * vouched for, and those left can elect nobody        the one with the best log makes itself the only voter
  * it leads, and a voter has long been silent         suspend that voter, so that no restart has to wait for it
  * a majority runs, and commits nothing               start Ratis again with longer timeouts; see Patience
+ * the log to follow lacks what it knew committed     wait, and say so: following would overwrite the newer copy
+ * a node shows that the registry is behind           mark the directory unfit, and stop; it then counts as lost
  * left out, or closed by Ratis                       begin again
  * </pre>
  */
 final class Admission implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
     private static final String CATCHING_UP = "it is catching up";
+    private static final String DISPLACED =
+            "its address leads to another process of the same name. Stop one of the two";
     private static final long RETRY_MILLIS = 100;
     private static final long WATCH_MILLIS = 500;
     private static final long COMPLAINT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** How long a member of a registry that is behind stays, so that the others learn of it too. */
+    private static final long FAREWELL_MILLIS = 1_500;
+
+    /** How long a member that is vouched for gives the others to start, before it goes on without them. */
+    private static final long TRUST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** Members that are too slow to elect a leader are too slow for the usual probe as well. */
     private static final long SLOW_PROBE_MILLIS = 8_000;
@@ -55,6 +69,9 @@ final class Admission implements Runnable {
     private final CountDownLatch stopped = new CountDownLatch(1);
     private volatile String obstacle = "it is starting";
     private long complainedNanos = System.nanoTime();
+
+    /** When the operator's word began to count. It is null without one, and once there has been a leader. */
+    private @Nullable Long trustedSinceNanos;
 
     /** Whether the leader has yet to confirm this member's new id as a voter. */
     private boolean joining;
@@ -84,10 +101,8 @@ final class Admission implements Runnable {
     @Override
     public void run() {
         try {
-            if (directory.membership() != null && settings.vouched()) {
-                LOG.warn("voting on the operator's word that {} is not an old copy", directory.path());
-                member.resume(Floor.NONE);
-                voting();
+            if (directory.membership() != null && directory.unfit() == null && settings.vouched()) {
+                resumeOnTrust();
             }
             do {
                 step();
@@ -97,10 +112,46 @@ final class Admission implements Runnable {
         }
     }
 
-    private void step() throws IOException {
+    /** The operator's word is about the directory. It gives no vote at another address than the id's own. */
+    private void resumeOnTrust() throws IOException {
+        standBy();
+        trustedSinceNanos = System.nanoTime();
+        Standing own = requireNonNull(member.standing());
+        if (own.allVoters().anyMatch(own.peer()::equals) && !Standings.isDisplaced(own, neighbours.probe(own))) {
+            LOG.warn("voting on the operator's word that {} is not an old copy", directory.path());
+            obstacle = "it waits for a leader to be elected";
+            member.resume(Floor.NONE);
+        }
+    }
+
+    private boolean mustGoOnAlone(Standing own, Survey survey) {
+        return trustedSinceNanos != null
+                && System.nanoTime() - trustedSinceNanos > TRUST_WAIT_NANOS
+                && survey.mayGoOnAlone(own, settings.members().size());
+    }
+
+    /** If commands are lost by this, the first node that has seen one shows it. */
+    private void goOnAlone(Standing own, Member.Run run, Survey survey) throws IOException {
+        LOG.warn("on the operator's word, '{}' becomes the only voter in place of {}", settings.name(), own.voters());
+        own.allVoters()
+                .map(Peer::name)
+                .filter(name -> !name.equals(settings.name()))
+                .forEach(member.namesToInvite()::add);
+        run.raft().imposeVoters(List.of(own.peer()), survey.term() + 1);
+        obstacle = CATCHING_UP;
+        member.resume(Floor.NONE);
+    }
+
+    private void step() throws IOException, InterruptedException {
         Standing own = member.standing();
         Member.Run run = member.run();
-        if (own == null) {
+        if (run != null) {
+            keepEvidence(run);
+        }
+        String unfit = directory.unfit();
+        if (unfit != null) {
+            waitFor("its data directory must not be used again, since " + unfit);
+        } else if (own == null) {
             standBy();
         } else if (run == null) {
             stepWithoutData(own);
@@ -113,10 +164,44 @@ final class Admission implements Runnable {
                     patience.slowness());
             member.resumeWithSlowness(patience.slowness());
         } else if (run.raft().isLeader() && obstacle.isEmpty()) {
+            run.changes().inviteFormerVoters();
             run.changes().suspendSilent(settings.suspendMillis() * patience.slowness());
         } else if (!obstacle.isEmpty() || !run.raft().knowsLeader()) {
             stepRunning(own, run);
         }
+    }
+
+    private void keepEvidence(Member.Run run) throws IOException, InterruptedException {
+        directory.committed().advanceTo(run.registry().history().latest());
+        var _ = directory.committed().save();
+        Optional<String> failure = run.registry().failure();
+        if (failure.isPresent()) {
+            obstacle = failure.get();
+            directory.markUnfit(failure.get());
+            var _ = stopped.await(FAREWELL_MILLIS, TimeUnit.MILLISECONDS);
+            throw new IOException(failure.get());
+        }
+    }
+
+    /**
+     * Raft ranks logs by their terms, and members that were started on old copies soon have a higher one. Following them would
+     * cut committed entries from this log, which may be the only one that has them.
+     */
+    private boolean mayFollow(Standing own, Standing other) {
+        RegistryMark mark = directory.committed().latest();
+        if (mark.position() == 0 || other.isSameProcessAs(own)) {
+            return true;
+        }
+        Optional<Boolean> holds = neighbours.holds(other.peer(), mark);
+        String name = other.peer().name();
+        if (holds.isEmpty()) {
+            waitFor("it waits to compare logs with [" + name + "]");
+        } else if (!holds.get()) {
+            waitFor("'" + name + "' lacks position " + mark.position() + ", which this member knows to be committed,"
+                    + " so one of them was started on an old copy. Keep a copy of both directories, and start the members"
+                    + " that have the wrong history on empty ones");
+        }
+        return holds.orElse(false);
     }
 
     private boolean adjustTimeouts(Standing own, Member.Run run) {
@@ -142,11 +227,14 @@ final class Admission implements Runnable {
                 .filter(other -> other.voters().contains(own.peer()))
                 .findAny();
         Optional<Standing> leader = Standings.leaderAmong(answers);
-        if (foundedWithUs.isPresent()) {
+        if (Standings.isDisplaced(own, answers)) {
+            waitFor(DISPLACED);
+        } else if (foundedWithUs.isPresent()) {
             found(foundedWithUs.get().group(), foundedWithUs.get().voters());
         } else if (leader.isPresent()) {
             member.enter(leader.get().group());
         } else if (answers.size() == settings.members().size()
+                && answers.stream().map(other -> other.peer().name()).distinct().count() == answers.size()
                 && answers.stream().allMatch(other -> other.phase() == Standing.Phase.FOUNDING)) {
             List<Peer> founders = answers.stream().map(Standing::peer).toList();
             String ids = founders.stream().map(Peer::id).sorted().collect(Collectors.joining(","));
@@ -156,6 +244,7 @@ final class Admission implements Runnable {
             if (survey.floor().isPresent() && survey.seatFor(own).isPresent()) {
                 member.enter(survey.best().group());
             } else {
+                neighbours.introduce(own, answers);
                 waitFor(survey.obstacle());
             }
         } else {
@@ -171,9 +260,13 @@ final class Admission implements Runnable {
         Collection<Standing> everyone = neighbours.probe(own);
         List<Standing> answers = Standings.ofSameRegistry(own, everyone);
         Optional<Standing> leader = Standings.leaderAmong(answers);
+        if (Standings.isDisplaced(own, answers)) {
+            waitFor(DISPLACED);
+            return;
+        }
         if (leader.isPresent() && !leader.get().voters().contains(own.peer())) {
             // The old id is given up only once it counts no more.
-            if (join(leader.get(), run, false)) {
+            if (mayFollow(own, leader.get()) && join(leader.get(), run, false)) {
                 member.admit(leader.get().log());
                 joining = true;
                 stepRunning(requireNonNull(member.standing()), run);
@@ -187,10 +280,19 @@ final class Admission implements Runnable {
         Survey survey = new Survey(answers);
         Optional<Floor> floor = survey.floor();
         Optional<Peer> seat = survey.seatFor(own);
-        if (floor.isEmpty() || seat.isEmpty()) {
+        Optional<List<Peer>> moved = leader.isPresent() ? Optional.empty() : survey.votersAfterMove(own);
+        if (moved.isPresent()) {
+            LOG.warn("a voter has moved while there is no leader, so the voters become {}", moved.get());
+            run.raft().imposeVoters(moved.get(), survey.term() + 1);
+            standBy();
+        } else if (leader.isEmpty() && mustGoOnAlone(own, survey)) {
+            goOnAlone(own, run, survey);
+        } else if (floor.isEmpty() || seat.isEmpty()) {
+            neighbours.introduce(own, answers);
             waitFor(survey.obstacle());
-        } else if ((leader.isPresent() && survey.isVoter(own))
-                || copy(run, survey.best().peer(), floor.get().log())) {
+        } else if (mayFollow(own, leader.orElse(survey.best()))
+                && ((leader.isPresent() && survey.isVoter(own))
+                        || copy(run, survey.best().peer(), floor.get().log()))) {
             obstacle = CATCHING_UP;
             member.resumeAs(seat.get(), survey.best(), floor.get());
         }
@@ -225,11 +327,15 @@ final class Admission implements Runnable {
         // The log that set the floor may have lost its unflushed end since, or its disk.
         survey.floor().map(run.raft().floor()::lowest).ifPresent(run.raft()::setFloor);
         Optional<Standing> leader = Standings.leaderAmong(answers);
-        if (leader.isEmpty()) {
-            if (mustCopy(own, run, survey)) {
+        if (Standings.isDisplaced(own, answers)) {
+            standBy();
+        } else if (leader.isEmpty()) {
+            if (mustCopy(own, run, survey) || survey.votersAfterMove(own).isPresent() || mustGoOnAlone(own, survey)) {
                 standBy();
+            } else if (survey.lackOfMajority().isPresent()) {
+                waitFor(survey.lackOfMajority().get());
             } else if (!obstacle.isEmpty()) {
-                waitFor(survey.obstacle());
+                waitFor(trustedSinceNanos == null ? survey.obstacle() : "it waits for a leader to be elected");
             }
         } else if (joining) {
             if (join(leader.get(), run, true)) {
@@ -270,6 +376,7 @@ final class Admission implements Runnable {
     }
 
     private void voting() {
+        trustedSinceNanos = null;
         joining = false;
         if (!obstacle.isEmpty()) {
             obstacle = "";

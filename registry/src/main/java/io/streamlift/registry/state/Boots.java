@@ -17,6 +17,7 @@ import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.work.JobBoard;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -24,9 +25,6 @@ import java.util.function.IntPredicate;
 
 /** Witnesses every disk, and lets only one that is not behind start (P5). */
 final class Boots {
-    /** Four missed heartbeats: how long a process must be silent before one that does not follow on from it may start. */
-    private static final long SILENCE_MILLIS = 2_000;
-
     /** A node's report of its traffic covers half a minute, so one in this many is enough to add up. */
     private static final int GROWTH_BEATS = 60;
 
@@ -34,12 +32,16 @@ final class Boots {
     private final NodeTable nodes;
     private final Roster roster;
     private final JobBoard jobs;
+    private final Claims claims;
+    private final Clocks clocks;
 
-    Boots(Tables tables, Roster roster, JobBoard jobs) {
+    Boots(Tables tables, Roster roster, JobBoard jobs, Clocks clocks) {
         this.tables = tables;
         this.roster = roster;
         this.jobs = jobs;
+        this.clocks = clocks;
         nodes = tables.nodes;
+        claims = new Claims(tables);
     }
 
     RegistryReply boot(Boot boot) {
@@ -59,13 +61,14 @@ final class Boots {
             return new Retired("the disk is damaged");
         }
         NodeEntry predecessor = nodes.named(boot.name());
-        if (predecessor != null && mayBeRunning(predecessor)) {
-            return new Unavailable("a node named '" + boot.name() + "' is running at " + predecessor.info.address()
-                    + "; a new data directory takes over that name only once it has stopped");
+        String obstacle = predecessor == null ? null : claims.obstacle(predecessor, boot);
+        if (obstacle != null) {
+            return new Unavailable(obstacle);
         }
         if (predecessor != null && !predecessor.isRetired()) {
-            requireDispensable(predecessor, boot.replacesLostDisk());
-            if (!boot.replacesLostDisk() && !isOutlived(predecessor)) {
+            Dependents dependents = new Dependents(tables, predecessor);
+            requireDispensable(predecessor, dependents, boot.replacesLostDisk());
+            if (dependents.pending || (!boot.replacesLostDisk() && !isOutlived(predecessor))) {
                 return new Unavailable("the peers of node '" + boot.name()
                         + "' may have stopped with it, and have yet to show that they have not");
             }
@@ -81,14 +84,14 @@ final class Boots {
      * unmounted. So the old id is retired unasked only if each of its streams has a majority up without it. That majority
      * must be proven, since an unproven replica may lack events that only the old disk has.
      */
-    private void requireDispensable(NodeEntry old, boolean replacesLostDisk) {
-        long dependent = tables.census.sum(shape -> shape.quorum().contains(old.id())
-                && (replacesLostDisk
-                        ? wouldLoseSecondDisk(shape.quorum(), old.id())
-                        : !shape.quorum()
+    private void requireDispensable(NodeEntry old, Dependents dependents, boolean replacesLostDisk) {
+        long dependent = replacesLostDisk
+                ? dependents.doomedReplicated
+                : tables.census.sum(shape -> shape.quorum().contains(old.id())
+                        && !shape.quorum()
                                 .majority(id -> id != old.id()
                                         && nodes.isUp(id)
-                                        && nodes.get(id).health.isProven())));
+                                        && nodes.get(id).health.isProven()));
         require(
                 dependent == 0,
                 "this is not the data directory that node '" + old.name() + "' last ran on, and " + dependent
@@ -96,21 +99,22 @@ final class Boots {
                         + " start again. If the disk is gone for good, "
                         + (replacesLostDisk ? "" : "start once with --replace-lost-disk, or ")
                         + "run `streamlift node retire " + old.name() + " --force` first");
+        require(
+                dependents.total() == dependents.doomed,
+                "this is not the data directory that node '" + old.name() + "' last ran on, and that one is needed: "
+                        + dependents.describe()
+                        + ". If its volume is not mounted, mount it and start again. If the disk"
+                        + " is gone for good, see what `streamlift node retire " + old.name() + "` says");
     }
 
     /** Nodes that fail together all look up and proven for some seconds, so only later heartbeats count. */
     private boolean isOutlived(NodeEntry old) {
         IntPredicate survivor = id -> nodes.isUp(id)
                 && nodes.get(id).health.isProven()
-                && nodes.get(id).heardMillis - old.heardMillis >= SILENCE_MILLIS;
+                && nodes.get(id).heardMillis - old.heardMillis >= NodeEntry.SILENCE_MILLIS;
         return tables.census.sum(shape ->
                         shape.quorum().contains(old.id()) && !shape.quorum().majority(survivor))
                 == 0;
-    }
-
-    /** Whether a quorum that is meant to survive a lost disk would be lost with this node, as others are retired already. */
-    private boolean wouldLoseSecondDisk(NodeList quorum, int node) {
-        return quorum.majority(id -> id != node) && nodes.wouldBeLostWith(quorum, node);
     }
 
     private RegistryReply restart(NodeEntry node, Boot boot) {
@@ -135,21 +139,18 @@ final class Boots {
                     + ", position " + boot.position() + ", but had reached boot " + node.witnessedBoot + ", position "
                     + node.witnessedPosition);
         }
-        if (boot.lastBoot() < node.boot && mayBeRunning(node)) {
-            return new Unavailable(
-                    "another start of node '" + node.name() + "' was admitted a moment ago, and may be running");
+        String obstacle = claims.obstacle(node, boot);
+        if (obstacle != null) {
+            return new Unavailable(obstacle);
         }
         issueBoot(nodes.edit(node.id()), boot);
         return booted(node);
     }
 
-    private boolean mayBeRunning(NodeEntry node) {
-        return node.isUp() && tables.globals.nowMillis - node.heardMillis < SILENCE_MILLIS;
-    }
-
     private void issueBoot(NodeEntry node, Boot boot) {
         node.boot++;
         node.attempt = boot.attempt();
+        node.claims = List.of();
         node.bootedCompared = node.farewell && node.compared;
         node.farewell = false;
         node.compared = node.bootedCompared;
@@ -173,7 +174,14 @@ final class Boots {
         }
         NodeList toCompare =
                 NodeList.of(peers.stream().mapToInt(Integer::intValue).toArray());
-        return new Booted(node.id(), node.boot, toCompare, node.shunned, nodes.view());
+        return new Booted(
+                node.id(),
+                node.boot,
+                toCompare,
+                node.shunned,
+                nodes.view(),
+                clocks.time(),
+                clocks.retriesSinceMillis(node.id()));
     }
 
     RegistryReply heartbeat(Heartbeat beat) {
@@ -183,6 +191,7 @@ final class Boots {
         }
         requireCurrent(beat.disk());
         witness(beat.disk());
+        claims.heard(beat);
         NodeEntry node = nodes.edit(id);
         if (beat.sequence() >= node.sequence && !node.farewell) {
             if (beat.sequence() / GROWTH_BEATS > node.sequence / GROWTH_BEATS) {

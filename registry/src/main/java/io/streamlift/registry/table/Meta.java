@@ -22,7 +22,12 @@ public final class Meta {
         WAVE,
         WAVE_TALLY,
         TOKEN,
-        PLANS
+        PLANS,
+        TICKETS,
+        ADMIN_CHANGE,
+        WAVE_OVERRULED,
+        WAVE_REACHED,
+        AUTHOR
     }
 
     private final KeyValueStore store;

@@ -11,10 +11,12 @@ public final class Tables {
 
     public final Meta meta;
     public final Globals globals;
+    public final History history;
     public final NodeTable nodes;
     public final RecordTable records;
     public final DropTable drops;
     public final TokenTable tokens;
+    public final TicketTable tickets;
 
     /** How many records there are of each shape. */
     public final Tally census;
@@ -25,12 +27,14 @@ public final class Tables {
         writes = new Writes(store);
         meta = new Meta(store, writes);
         globals = new Globals(meta);
+        history = new History(meta, globals);
         nodes = new NodeTable(meta, globals);
         census = new Tally(meta, Meta.key(Meta.Kind.CENSUS, 0));
         records = new RecordTable(store, writes, meta, MovingRows.LIMIT);
         census.forEach((shape, _) -> records.noteQuorum(shape.quorum()));
         drops = new DropTable(store, writes, nodes);
         tokens = new TokenTable(meta);
+        tickets = new TicketTable(meta);
     }
 
     /** Ends a command: writes everything it changed. */

@@ -5,6 +5,8 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.util.concurrent.FastThreadLocal;
+import io.streamlift.kurrent.grpc.InputWatch;
+import io.streamlift.node.ClientSession;
 import io.streamlift.node.host.ClientLink;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.budget.Budget;
@@ -23,6 +25,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +54,11 @@ final class ClientConnection extends Connection implements ClientLink {
     /** Serving a request takes about as long as this many bytes of events do, however short it is. */
     private static final int REQUEST_WEIGHT_BYTES = 256;
 
+    /** A view is asked for in two bytes, and takes tens of thousands. */
+    private static final int VIEW_WEIGHT_BYTES = 32 << 10;
+
+    private static final int MAX_VIEWS_OWED = 16;
+
     static final int READ_BYTES = 64 << 10;
 
     private static final int SCRATCH_KEPT_BYTES = 4 << 20;
@@ -61,6 +69,7 @@ final class ClientConnection extends Connection implements ClientLink {
         }
     };
 
+    private final InputWatch arrivals;
     private final Loop loop;
     private final Intake intake;
     private final Budget.Share slot;
@@ -69,10 +78,12 @@ final class ClientConnection extends Connection implements ClientLink {
     private final Endpoint node;
     private final Gate gate;
     private final Caller caller;
+    private final Object identity;
     private final Consumer<List<Response>> answers = this::send;
     private final Queue<Unsent> outbox = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean writeScheduled = new AtomicBoolean();
     private final AtomicLong unsentBytes = new AtomicLong();
+    private final AtomicInteger viewsOwed = new AtomicInteger();
     private final Runnable write = this::write;
     private final Runnable resume = this::updateReading;
     private volatile boolean closed;
@@ -93,9 +104,11 @@ final class ClientConnection extends Connection implements ClientLink {
             Budget.Share slot,
             Budget memory) {
         super(channel, Limits.MAX_FRAME_BYTES);
+        arrivals = InputWatch.of(channel);
         this.node = node;
         this.gate = gate;
         this.caller = caller;
+        identity = caller.identity(channel.remoteAddress());
         this.loop = loop;
         this.intake = intake;
         this.slot = slot;
@@ -139,12 +152,19 @@ final class ClientConnection extends Connection implements ClientLink {
         slot.touch();
         holdUnfinished(0);
         List<Response> rejections = new ArrayList<>();
-        List<Request> requests = gate.screen(caller, ClientCodec.decodeRequests(payload, rejections::add), answers);
+        List<Request> decoded = ClientCodec.decodeRequests(payload, rejections::add);
+        long arrivedNanos = arrivals.arrivedNanos();
+        long waitedNanos = System.nanoTime() - arrivedNanos;
+        decoded.removeIf(request -> {
+            Response refusal = refusalOf(request, waitedNanos);
+            return refusal != null && rejections.add(refusal);
+        });
+        List<Request> requests = gate.screen(caller, decoded, answers);
         if (!rejections.isEmpty()) {
             send(rejections);
         }
         if (session != null && !requests.isEmpty()) {
-            session.receive().accept(requests);
+            session.receive().accept(requests, arrivedNanos);
             intake.handedOut(payload.length + REQUEST_WEIGHT_BYTES * requests.size());
         }
     }
@@ -185,23 +205,30 @@ final class ClientConnection extends Connection implements ClientLink {
         if (closed) {
             return;
         }
-        ByteBuf encoded = encode(responses);
-        int bytes = encoded.readableBytes();
-        long earlier = unsentBytes.getAndAdd(bytes);
-        boolean charged = earlier + bytes > ALLOWANCE_BYTES;
-        if (charged) {
-            held.hold(bytes);
+        WireWriter out = SCRATCH.get();
+        for (int next = 0; next < responses.size() && !closed; ) {
+            out.clear();
+            next = ClientCodec.writeResponseFrame(responses, next, out);
+            queue(out);
         }
-        outbox.add(new Unsent(encoded, charged));
-        if (earlier > DISCONNECT_BYTES) {
-            closed = true;
-            close("the client is " + earlier + " bytes behind with its answers");
+        if (out.array().length > SCRATCH_KEPT_BYTES) {
+            SCRATCH.remove();
+        }
+        for (Response response : responses) {
+            if (response instanceof Response.View) {
+                viewsOwed.decrementAndGet();
+            }
         }
         if (loop.isCurrent()) {
             write();
         } else if (writeScheduled.compareAndSet(false, true)) {
             loop.execute(write);
         }
+    }
+
+    @Override
+    public Object identity() {
+        return identity;
     }
 
     @Override
@@ -212,14 +239,34 @@ final class ClientConnection extends Connection implements ClientLink {
                         || (unsent < UNWRITABLE_BYTES && memory.used() <= memory.capacity() / 2));
     }
 
-    private ByteBuf encode(List<Response> responses) {
-        WireWriter out = SCRATCH.get();
-        out.clear();
-        ClientCodec.writeResponseFrames(responses, out);
-        if (out.array().length > SCRATCH_KEPT_BYTES) {
-            SCRATCH.remove();
+    /** One frame at a time, and charged before it is copied, so that no turn's answers can outgrow the budget. */
+    private void queue(WireWriter frame) {
+        int bytes = frame.size();
+        long earlier = unsentBytes.getAndAdd(bytes);
+        boolean charged = earlier + bytes > ALLOWANCE_BYTES;
+        if (charged && !held.hold(bytes)) {
+            closed = true;
+            return;
         }
-        return channel.alloc().directBuffer(out.size()).writeBytes(out.array(), 0, out.size());
+        outbox.add(new Unsent(channel.alloc().directBuffer(bytes).writeBytes(frame.array(), 0, bytes), charged));
+        if (earlier > DISCONNECT_BYTES) {
+            closed = true;
+            close("the client is " + earlier + " bytes behind with its answers");
+        }
+    }
+
+    /** The answer to a request that the node must not serve, or null. */
+    private @Nullable Response refusalOf(Request request, long waitedNanos) {
+        if (!(request instanceof Request.FetchView)) {
+            // The core does this too, but the gate passes some requests to the registry by itself.
+            return ClientSession.refusalIfStale(request, waitedNanos);
+        }
+        if (viewsOwed.get() >= MAX_VIEWS_OWED || !isWritable()) {
+            return new Response.Failure(request.id(), ErrorCode.REFUSED, "too many views are unsent");
+        }
+        viewsOwed.incrementAndGet();
+        intake.handedOut(VIEW_WEIGHT_BYTES);
+        return null;
     }
 
     private void write() {

@@ -131,6 +131,8 @@ class HttpApiTest {
                 "Host: " + own + "\r\nSec-Fetch-Site: cross-site",
                 "Host: " + own + "\r\nSec-Fetch-Site: same-site",
                 "Host: rebound.example\r\nOrigin: http://rebound.example",
+                "Host: 0.0.0.0:7",
+                "Host: [::ffff:7f00:1]:7",
                 "Host: 127.0.0.1.rebound.example")) {
             assertThat(raw("POST /v1/waves/1/cancel", headers)).as(headers).contains("403", "cross_site");
             assertThat(raw("GET /v1/streams/a/events", headers)).as(headers).contains("403", "cross_site");
@@ -140,6 +142,26 @@ class HttpApiTest {
         for (String host : List.of(own, "localhost:7", "[::1]:7")) {
             assertThat(raw("POST /v1/waves/1/cancel", "Host: " + host + "\r\nOrigin: http://" + host))
                     .contains("the client is closed");
+        }
+    }
+
+    @Test
+    void inputThatWouldBeAlteredIsRefused() throws Exception {
+        for (List<String> request : List.of(
+                List.of("POST", "events", "{\"expected_position\":null,\"events\":[{\"data\":1}]}"),
+                List.of("POST", "truncate", "{\"before\":2,\"expected_position\":null}"),
+                List.of("PUT", "retention", "{\"max_count\":null}"),
+                List.of("POST", "events", "{\"events\":[{\"type\":\"a\\ud83d\",\"data\":1}]}"),
+                // The bytes C0 AF, which are an overlong slash.
+                List.of("POST", "events", "{\"events\":[{\"type\":\"À¯\",\"data\":1}]}"))) {
+            URI uri = URI.create("http://127.0.0.1:" + api.address().getPort() + "/v1/streams/a/" + request.get(1));
+            var body = HttpRequest.BodyPublishers.ofString(request.get(2), StandardCharsets.ISO_8859_1);
+            HttpRequest sent =
+                    HttpRequest.newBuilder(uri).method(request.get(0), body).build();
+
+            assertThat(http.send(sent, HttpResponse.BodyHandlers.discarding()).statusCode())
+                    .as(request.get(2))
+                    .isEqualTo(400);
         }
     }
 

@@ -1,11 +1,9 @@
 package io.streamlift.sim.cluster;
 
-import io.streamlift.node.log.Run;
-import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.sim.check.WrongClocks;
 import io.streamlift.storage.DamagedException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -13,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.stream.IntStream;
 
 /**
  * Every exception that the checks make, in one place. Each is earned by a fault that was really injected, and reaches
@@ -23,6 +20,7 @@ final class Excuses {
     private record Replica(int node, StreamName stream) {}
 
     private final SimulatedCluster cluster;
+    private final ClockExcuses clocks;
     /** Ids whose disk may lack what it confirmed. Only these may be retired. */
     private final Set<Integer> harmed = new HashSet<>();
 
@@ -35,12 +33,16 @@ final class Excuses {
     /** Replicas that a harmed disk holds less of than it did, and where they now end, until that disk boots. */
     private final Map<Replica, Long> shortened = new LinkedHashMap<>();
 
+    private long lastHarmNanos = Long.MIN_VALUE;
+
     Excuses(SimulatedCluster cluster) {
         this.cluster = cluster;
+        this.clocks = new ClockExcuses(cluster);
     }
 
     /** The id's disk is wiped, or the operator has given it up. */
     void diskLost(int node) {
+        lastHarmNanos = cluster.world().nowNanos();
         harmed.add(node);
         cluster.streams().stream()
                 .filter(stream -> stream.record().lists(node))
@@ -77,8 +79,9 @@ final class Excuses {
 
     /** The known limit: at factor 1, a disk that lacks only what came after it was last witnessed passes for good. */
     void booted(int node) {
-        shortened.forEach((replica, end) -> {
+        shortened.forEach((replica, ownEnd) -> {
             if (replica.node == node && isOnlyCopy(replica)) {
+                long end = Math.max(ownEnd, endOnSyncNodes(cluster.stream(replica.stream)));
                 cluster.world()
                         .note("checker", replica.stream, "the only copy lost its events from " + end + " unnoticed");
                 cluster.count("rollbacks_of_the_only_copy_unnoticed");
@@ -88,57 +91,8 @@ final class Excuses {
         shortened.keySet().removeIf(replica -> replica.node == node);
     }
 
-    /** A wrong clock excuses something only for the streams that its node holds. See {@link WrongClocks}. */
-    void clockStepped(SimNode machine, boolean forward) {
-        for (SimStream stream : streamsOn(machine)) {
-            noteClocks(stream);
-            if (forward) {
-                stream.history().clocks().steppedForward();
-            }
-        }
-    }
-
-    void started(SimNode machine) {
-        streamsOn(machine).forEach(this::nodesChanged);
-    }
-
-    void nodesChanged(SimStream stream) {
-        stream.history().clocks().processesChanged(stream.record().nodes().size() == 1);
-        noteClocks(stream);
-    }
-
-    /** A leader that the record has just dropped goes on stamping events until it hears so. Its clock counts for those. */
-    void sent(StreamMessage message) {
-        if (message.body() instanceof StreamMessage.Replicate replicate) {
-            SimStream stream = cluster.stream(message.stream());
-            NodeList nodes = stream.record().nodes();
-            int leader = replicate.ballot().node();
-            if (!nodes.contains(leader) && replicate.piece().runs().stream().anyMatch(Excuses::hasEvents)) {
-                noteClocks(stream, IntStream.concat(nodes.stream(), IntStream.of(leader)));
-                nodesChanged(stream);
-            }
-        }
-    }
-
-    private static boolean hasEvents(Run run) {
-        return run.events().count() > 0;
-    }
-
-    private void noteClocks(SimStream stream) {
-        noteClocks(stream, stream.record().nodes().stream());
-    }
-
-    private void noteClocks(SimStream stream, IntStream nodes) {
-        long[] skewsMillis =
-                nodes.mapToLong(id -> cluster.machineOf(id).clock.skewMillis()).toArray();
-        stream.history().clocks().are(skewsMillis);
-    }
-
-    private List<SimStream> streamsOn(SimNode machine) {
-        return cluster.streams().stream()
-                .filter(stream -> stream.record().nodes().stream()
-                        .anyMatch(id -> cluster.machineOf(id).equals(machine)))
-                .toList();
+    ClockExcuses clocks() {
+        return clocks;
     }
 
     /** No answer from before a rollback is on its way any more, so what came after it is held to every promise. */
@@ -210,7 +164,19 @@ final class Excuses {
         return damaged.contains(machine.id());
     }
 
-    /** Whether the stream's only copy has damaged history. It must then fail, rather than show a gap. */
+    boolean wasAnyHarmedSince(long nanos) {
+        return lastHarmNanos >= nanos;
+    }
+
+    /** The node's copy has been seen to be whole again. */
+    void mended(int node, SimStream stream) {
+        unreadable.remove(new Replica(node, stream.name()));
+    }
+
+    /**
+     * Whether the stream's only copy has damaged history. It must then fail, rather than show a gap. {@link OtherCopies} sees
+     * to it that the system neither deleted nor overlooks a sound copy.
+     */
     boolean mayBeUnreadable(SimStream stream) {
         NodeList quorum = stream.record().quorum();
         return quorum.size() == 1 && unreadable.contains(new Replica(quorum.get(0), stream.name()));
@@ -237,10 +203,21 @@ final class Excuses {
         if (end < before.end(replica.stream)) {
             shortened.put(replica, end);
         }
-        long floor = after.floor(replica.stream);
-        if (floor + after.ids(replica.stream, floor, end).size() < end) {
+        if (after.intactEnd(replica.stream) < end) {
             unreadable.add(replica);
         }
+    }
+
+    /** What a sync node has of the present plan is not lost with the owner's disk. */
+    private long endOnSyncNodes(SimStream stream) {
+        StreamRecord record = stream.record();
+        return record.next().stream()
+                .filter(id -> !record.quorum().contains(id) && !isHarmed(id))
+                .mapToObj(id -> cluster.machineOf(id).disk().autopsy())
+                .filter(disk -> disk.copyEpoch(stream.name()) == record.epoch())
+                .mapToLong(disk -> disk.end(stream.name()))
+                .max()
+                .orElse(0);
     }
 
     private boolean isOnlyCopy(Replica replica) {

@@ -7,6 +7,7 @@ import io.streamlift.node.log.RecoveryPlan;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ForcedRecovery;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -107,10 +108,25 @@ public final class SimStream {
         order(new AdminRequest.Recover(name, record.epoch(), node, source, first), false, Long.MAX_VALUE);
     }
 
-    /** The choice of {@code stream recover}, among the copies of the record's nodes and those from old disks. */
+    /** The choice of {@code stream recover}, among the copies of present and former nodes, and those from old disks. */
     public RecoveryPlan<CopyHolder> planRecovery(List<OldDisk.Copy> salvaged) {
+        return planRecovery(record.nodes().union(formerHolders()), salvaged);
+    }
+
+    /** The running nodes that the stream has left, and that still have their copies. */
+    public NodeList formerHolders() {
+        return NodeList.of(cluster.nodes().stream()
+                .filter(machine -> machine.isServing()
+                        && !record.lists(machine.id())
+                        && !cluster.registry().view().isRetired(machine.id()))
+                .filter(machine -> LiveCopy.isLeftOver(readCopyOn(machine, Long.MAX_VALUE), record))
+                .mapToInt(SimNode::id)
+                .toArray());
+    }
+
+    private RecoveryPlan<CopyHolder> planRecovery(NodeList running, List<OldDisk.Copy> salvaged) {
         List<RecoveryPlan.Copy<CopyHolder>> copies = new ArrayList<>();
-        for (int id : record.nodes().stream().toArray()) {
+        for (int id : running.stream().toArray()) {
             if (!cluster.registry().view().isRetired(id)) {
                 SimNode machine = cluster.machineOf(id);
                 copies.add(LiveCopy.examine(machine, id, from -> readCopyOn(machine, from)));
@@ -125,9 +141,9 @@ public final class SimStream {
         return RecoveryPlan.of(record, copies);
     }
 
-    /** The operator's {@code stream recover --accept-data-loss --from-dir}, with that machine as the heir if one is needed. */
+    /** The operator's {@code stream recover --accept-data-loss --from-dir}, with that machine as the heir if one is needed. Nodes that the stream has left are passed over, as if they were down. */
     public void salvageOnto(String node, OldDisk.Copy... copies) {
-        recover(planRecovery(List.of(copies)), cluster.node(node));
+        recover(planRecovery(record.nodes(), List.of(copies)), cluster.node(node));
     }
 
     private Response.CopyPart readCopyOn(SimNode machine, long from) {
@@ -269,7 +285,7 @@ public final class SimStream {
         boolean moved = !record.nodes().equals(changed.nodes());
         record = changed;
         if (moved) {
-            cluster.excuses().nodesChanged(this);
+            cluster.excuses().clocks().nodesChanged(this);
         }
         if (existed) {
             history.keeping().recorded(changed.retention());

@@ -79,6 +79,16 @@ public final class MemoryFolder implements Folder {
         file(name).flipBit(bit);
     }
 
+    /** Has the next reads of that byte, this many, come back with a wrong bit. The file stays sound. */
+    public void misread(String name, int offset, int times) {
+        file(name).misread(offset, times);
+    }
+
+    /** Has every read that covers that byte fail, as on a bad sector. A negative offset ends this. */
+    public void refuseReads(String name, int offset) {
+        file(name).refuseReads(offset);
+    }
+
     public long sizeBytes() {
         return files.values().stream().mapToLong(MemoryFile::size).sum();
     }
@@ -132,6 +142,9 @@ public final class MemoryFolder implements Folder {
 
         @Override
         public void flush() {
+            if (isFailing()) {
+                file.failFlush();
+            }
             change();
             file.flush();
         }

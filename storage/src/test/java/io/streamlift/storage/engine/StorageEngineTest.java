@@ -20,6 +20,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -159,6 +160,60 @@ class StorageEngineTest {
     }
 
     @Test
+    void aStateThatIsMisreadOnceIsNotDamaged() {
+        ShardStorage shard = begin();
+        shard.seal(List.of(Samples.adding(ORDERS, List.of())), 0, () -> {});
+        tasks.idle();
+        disk.folder().misread("states-000000000000", 0, 1);
+
+        List<byte[]> states = new ArrayList<>();
+        shard.load(List.of(ORDERS), states::addAll);
+        tasks.drain();
+
+        assertThat(failures).isEmpty();
+        assertThat(states).containsExactly(ORDERS.utf8());
+    }
+
+    @Test
+    void aLastFrameThatIsMisreadOnceIsNoTornTail() {
+        journal(begin(), 1, 100);
+        disk.folder().misread("journal-000000000000", 50, 1);
+
+        assertThat(replayAfterCrash()).hasSize(1);
+    }
+
+    @Test
+    void theTokenOfAJoinOutlastsTheOldDirectoryAndACrash() {
+        begin();
+        UUID token = restart().joinToken(() -> new UUID(1, 1));
+        storage.setAside();
+
+        assertThat(restart().joinToken(() -> new UUID(2, 2))).isEqualTo(token);
+        storage.forgetJoinToken();
+        assertThat(restart().joinToken(() -> new UUID(2, 2))).isNotEqualTo(token);
+    }
+
+    @Test
+    void aStartOnAFullDiskFirstDeletesWhatNothingNeeds() {
+        ShardStorage shard = begin();
+        journal(shard, 30, 3000);
+        shard.seal(List.of(Samples.adding(ORDERS, List.of())), 30, () -> {});
+        tasks.runFor(3_000);
+        journal(shard, 1, 100);
+        assertThat(segments()).hasSizeGreaterThan(2);
+        List<String> garbage = List.of("history-000000000077", "history-000000000078.draft", "segment.draft");
+        garbage.forEach(name -> disk.folder().replace(name, new byte[100]));
+        disk.setCapacity(disk.usedBytes());
+
+        assertThat(replayAfterCrash()).hasSize(1);
+
+        assertThat(disk.folder().list()).doesNotContainAnyElementsOf(garbage);
+        assertThat(segments()).hasSize(2);
+        assertThat(replayAfterCrash()).hasSize(1);
+        assertThat(storage.loadNow(ORDERS)).isEqualTo(ORDERS.utf8());
+    }
+
+    @Test
     void aFullDiskStopsTheNodeButIsNotDamage() {
         ShardStorage shard = begin();
         journal(shard, 2, 100);
@@ -171,6 +226,57 @@ class StorageEngineTest {
         assertThat(failures).singleElement().isInstanceOf(UncheckedIOException.class);
         disk.folder().stopFailing();
         assertThat(replayAfterCrash()).hasSizeBetween(2, 3);
+    }
+
+    @Test
+    void aFrameWhoseFlushFailedIsOnTheDiskOnceItHasBeenReplayed() {
+        journal(begin(), 2, 100);
+        restart().replay(_ -> {});
+        storage.finishReplay();
+        ShardStorage shard = storage.openShard(tasks.newLoop());
+        tasks.drain();
+        disk.folder().failAfter(1);
+        journal(shard, 1, 1000);
+        assertThat(failures).hasSize(1);
+        disk.folder().stopFailing();
+
+        disk.kill();
+        List<byte[]> replayed = new ArrayList<>();
+        open().replay(replayed::add);
+
+        assertThat(replayed).hasSize(1);
+        afterEachPowerCut(() -> assertThat(replayAfterCrash()).hasSize(1));
+    }
+
+    @Test
+    void aManifestWhoseFlushFailedIsOnTheDiskOnceItHasBeenReplayed() {
+        MemoryDisk blank = disk;
+        for (int changes = 0; changes == 0 || !failures.isEmpty(); changes++) {
+            failures.clear();
+            disk = blank.copy();
+            restart();
+            ShardStorage shard = begin();
+            disk.folder().failAfter(changes);
+            // Like history that is copied from a peer, this is in no journal.
+            shard.seal(List.of(Samples.adding(ORDERS, List.of())), 0, () -> {});
+            tasks.idle();
+            disk.folder().stopFailing();
+
+            disk.kill();
+            open().replay(_ -> {});
+            byte[] served = storage.loadNow(ORDERS);
+
+            afterEachPowerCut(() -> assertThat(restart().loadNow(ORDERS)).isEqualTo(served));
+        }
+    }
+
+    /** Runs the check on several copies of the disk, since what a power cut takes is a matter of chance. */
+    private void afterEachPowerCut(Runnable check) {
+        MemoryDisk before = disk;
+        for (int i = 0; i < 20; i++) {
+            disk = before.copy();
+            check.run();
+        }
     }
 
     @Test
@@ -200,6 +306,10 @@ class StorageEngineTest {
 
     private NodeStorage restart() {
         disk.crash(random);
+        return open();
+    }
+
+    private NodeStorage open() {
         storage = disk.open(
                 tasks.workers(), InstantSource.fixed(Instant.ofEpochMilli(Samples.NOW_MILLIS)), random, failures::add);
         return storage;
