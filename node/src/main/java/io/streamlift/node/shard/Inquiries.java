@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +87,20 @@ final class Inquiries {
         } else {
             inquiry.later.add(call);
             waitingCalls++;
+        }
+    }
+
+    /** Routes the stream's waiting calls that a peer's message has settled, so that a later call does not overtake them. */
+    void release(Replica replica, Predicate<Call> settled) {
+        Inquiry inquiry = open.isEmpty() ? null : open.get(replica.stream());
+        if (inquiry != null) {
+            List<Call> ready = Stream.concat(inquiry.covered.stream(), inquiry.later.stream())
+                    .filter(settled)
+                    .toList();
+            inquiry.covered.removeIf(settled);
+            inquiry.later.removeIf(settled);
+            waitingCalls -= ready.size();
+            ready.forEach(call -> route.accept(call, replica));
         }
     }
 

@@ -76,6 +76,10 @@ public final class SessionWatch {
     }
 
     public void answered(Response response) {
+        if (response instanceof Response.Deferred) {
+            // It only says that the request still waits.
+            return;
+        }
         Waiting request = waiting.remove(response.id());
         if (request != null) {
             requireInTime(request);
