@@ -8,6 +8,7 @@ import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.DamagedException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -142,7 +143,7 @@ public final class Salvage {
             this.stream = stream;
             try {
                 state = ReplicaState.of(stream, sealed.apply(stream));
-            } catch (DamagedException | MalformedException e) {
+            } catch (DamagedException | MalformedException | UncheckedIOException e) {
                 hidden = Hidden.STATE;
                 addOlderState();
                 remnants.add(rebuiltFromChunks());

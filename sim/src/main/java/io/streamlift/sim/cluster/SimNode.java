@@ -217,6 +217,13 @@ public final class SimNode implements CopyHolder {
         cluster.excuses().harm(this, true, () -> parts.forEach(disk::flipBit));
     }
 
+    /** Whether all that its disk claims to hold of the stream can be read there. */
+    public boolean canReadAllOf(SimStream stream) {
+        Autopsy copy = disk.autopsy();
+        long floor = copy.floor(stream.name());
+        return floor + copy.ids(stream.name(), floor, Long.MAX_VALUE).size() == copy.end(stream.name());
+    }
+
     /** Flips a bit in the sealed history while the node runs on, none the wiser. */
     public void rotHistory() {
         world.note(this, "has a bit rot in its history");

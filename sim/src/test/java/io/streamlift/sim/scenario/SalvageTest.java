@@ -245,7 +245,7 @@ class SalvageTest {
         stream.recover(plan.keepingPositions(), a);
 
         assertThat(cluster.await(stream.send(stream.prepare(10, "next")))).isEqualTo(SimClient.Outcome.STORED);
-        assertThat(stream.readAll()).hasSizeGreaterThan(1).endsWith(LONG, "next");
+        assertThat(stream.readAll()).endsWith("in no chunk", "next");
     }
 
     @Test
@@ -264,12 +264,17 @@ class SalvageTest {
     /** Returns the copy that a has set aside. */
     private List<OldDisk.Copy> loseAStreamWithDamageOnB() {
         stream.moveAndAwaitSettled("a", "b");
-        for (int i = 0; i < 10; i++) {
+        for (int i = 0; i < 9; i++) {
             stream.appendAndAwaitAck(LONG);
         }
         cluster.runFor(ofMinutes(1));
+        stream.appendAndAwaitAck("in no chunk");
         OldDisk.Copy copy = setAside(a);
-        b.rotHistory();
+        // A flip may hit a chunk's ids instead, which are not needed. Then the copy must not be called damaged.
+        for (int flips = 0; flips < 20 && b.canReadAllOf(stream); flips++) {
+            assertThat(stream.planRecovery(List.of()).isDamaged()).isFalse();
+            b.rotHistory();
+        }
         return List.of(copy);
     }
 

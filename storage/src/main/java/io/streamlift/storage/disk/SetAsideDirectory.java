@@ -13,6 +13,7 @@ import io.streamlift.storage.sealed.Progress;
 import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.States;
 import io.streamlift.storage.table.StoreSizes;
+import io.streamlift.storage.table.UnreadableException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -67,7 +68,7 @@ public final class SetAsideDirectory implements AutoCloseable {
     public List<Chunk> readHistory(StreamName stream, long from, long toExclusive, int maxBytes) {
         try {
             return new History(store).read(stream, from, toExclusive, false, maxBytes);
-        } catch (DamagedException e) {
+        } catch (DamagedException | UnreadableException e) {
             return List.of();
         }
     }

@@ -20,6 +20,9 @@ public final class Remains {
     private final Consumer<String> damage;
     private @Nullable WireWriter partial;
 
+    /** The last position at which a frame is broken, or may be. */
+    private long brokenAt = -1;
+
     /** @param damage told, in order with the batches, of each place where some may be missing */
     public Remains(Folder folder, Geometry geometry, long salt, Consumer<byte[]> batches, Consumer<String> damage) {
         this.folder = folder;
@@ -32,7 +35,6 @@ public final class Remains {
     /** Hands over every intact batch from {@code start} on. The journal is known to have reached {@code knownEnd}. */
     public void replay(long start, long knownEnd) {
         long end = start;
-        long brokenAt = -1;
         for (long segment : Segments.list(folder).tailSet(geometry.segmentOf(start), true)) {
             byte[] bytes = read(segment);
             long segmentEnd = geometry.startOf(segment) + bytes.length;
@@ -40,7 +42,7 @@ public final class Remains {
                 int offset = geometry.offsetOf(position);
                 int size = Frames.intactSize(bytes, offset, salt, position);
                 if (size == 0) {
-                    brokenAt = Frames.wasBegun(bytes, offset, salt, position) ? position : brokenAt;
+                    brokenAt = Frames.wasBegun(bytes, offset, salt, position) ? Math.max(brokenAt, position) : brokenAt;
                     position += geometry.blockBytes();
                     continue;
                 }
@@ -62,16 +64,35 @@ public final class Remains {
         }
     }
 
-    /** As much of the segment as can be read. */
+    /** As much of the segment as can be read. A block that the disk refuses is left as zeros. */
     private byte[] read(long segment) {
         if (!Segments.list(folder).contains(segment)) {
             return new byte[0];
         }
         try (OpenFile file = folder.open(Segments.name(segment))) {
-            return file.read(0, (int) Math.min(file.size(), geometry.segmentBytes()));
+            int size = (int) Math.min(file.size(), geometry.segmentBytes());
+            try {
+                return file.read(0, size);
+            } catch (UncheckedIOException refused) {
+                return readByBlocks(file, geometry.startOf(segment), size);
+            }
         } catch (DamagedException | UncheckedIOException unreadable) {
+            brokenAt = Math.max(brokenAt, geometry.startOf(segment));
             return new byte[0];
         }
+    }
+
+    private byte[] readByBlocks(OpenFile file, long start, int size) {
+        byte[] bytes = new byte[size];
+        for (int offset = 0; offset < size; offset += geometry.blockBytes()) {
+            int length = Math.min(geometry.blockBytes(), size - offset);
+            try {
+                System.arraycopy(file.read(offset, length), 0, bytes, offset, length);
+            } catch (UncheckedIOException refused) {
+                brokenAt = Math.max(brokenAt, start + offset);
+            }
+        }
+        return bytes;
     }
 
     private void join(byte[] bytes, int offset, int length, boolean first, boolean last) {

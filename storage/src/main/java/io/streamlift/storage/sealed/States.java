@@ -52,7 +52,7 @@ public final class States {
         try {
             Entry entry = run.mayHold(name, NameFilter.hash(name)) ? run.find(name, Kind.STATE, 0) : null;
             return entry == null ? null : entry.value();
-        } catch (DamagedException e) {
+        } catch (DamagedException | UnreadableException e) {
             return null;
         }
     }

@@ -80,6 +80,18 @@ class JournalTest {
     }
 
     @Test
+    void aSalvageLosesOnlyTheFrameWithAnUnreadableSector() {
+        Journal journal = resume();
+        List.of(10, 11, 12).forEach(size -> append(journal, size));
+        folder.refuseReads(Segments.name(0), GEOMETRY.blockBytes());
+        List<Integer> found = new ArrayList<>();
+
+        new Remains(folder, GEOMETRY, SALT, batch -> found.add(batch.length), _ -> found.add(-1)).replay(0, 0);
+
+        assertThat(found).containsExactly(10, -1, 12);
+    }
+
+    @Test
     void anyMissingOrShortenedSegmentInUseIsDamage() {
         Journal journal = resume();
         append(journal, 1200);
