@@ -191,7 +191,8 @@ class SmallHeapTest {
 
         @Test
         void gossipMessagesThatNeverEnd() throws Exception {
-            byte[] part = join(RawCaller.messagePrefix(1 << 20), new byte[16_000]);
+            // The largest that gossip takes. Together they are still more than the memory for gRPC.
+            byte[] part = join(RawCaller.messagePrefix(4 << 10), new byte[4_000]);
             byte[] calls = calls(60, id -> join(stranger.call(id, GOSSIP), frame(RawCaller.DATA, 0, id, part)));
             withstands(() -> {
                 repeat(150, () -> stranger.grpc(calls));
