@@ -65,6 +65,10 @@ class OldCopiesTest {
 
     private void restartOnOldCopies(Members members, String... names) throws IOException {
         members.stop(names);
+        startOnOldCopies(members, names);
+    }
+
+    private void startOnOldCopies(Members members, String... names) throws IOException {
         for (String name : names) {
             Files.move(root.resolve(name), root.resolve(name + ".newest"));
             members.rollBack(name);
@@ -131,8 +135,12 @@ class OldCopiesTest {
         try (Members members = new Members(root, UnaryOperator.identity(), "a", "b", "c")) {
             restartAndKeepCopies(members, "a", "b", "c");
             members.create("s", 20);
-            long newestTerm = members.standing(members.leader()).term();
-            restartOnOldCopies(members, "a", "b", "c");
+            // Without c they hold no election, so this is the last term that their directories will see.
+            members.stop("a", "b", "c");
+            members.start("a", "b");
+            long newestTerm = Math.max(members.standing("a").term(), members.standing("b").term());
+            members.stop("a", "b");
+            startOnOldCopies(members, "a", "b", "c");
             while (members.standing("c").log().term() <= newestTerm) {
                 String leader = members.leader();
                 members.stop(leader);
