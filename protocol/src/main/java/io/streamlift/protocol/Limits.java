@@ -25,11 +25,26 @@ public final class Limits {
 
     public static final int MAX_FACTOR = 5;
 
+    /** How long a copy that a record has left out is kept at least, unless its node is to copy the stream afresh. */
+    public static final long LEFT_COPY_MILLIS = 30_000;
+
     /** How far apart the nodes' clocks may be. A time that is further ahead than this came from a wrong clock. */
     public static final long MAX_CLOCK_SKEW_MILLIS = 30_000;
 
-    /** How long event ids are remembered: the two minutes of P6, and slack for clocks that disagree. */
-    public static final long ID_MEMORY_MILLIS = 120_000 + MAX_CLOCK_SKEW_MILLIS;
+    /** The longest that a call may go on trying, on any API. */
+    public static final long MAX_DEADLINE_MILLIS = 90_000;
+
+    /**
+     * How long event ids are remembered: the two minutes within which P6 lets a retry begin, the time that it may then
+     * take, and slack for clocks that disagree.
+     */
+    public static final long ID_MEMORY_MILLIS = 120_000 + MAX_DEADLINE_MILLIS + MAX_CLOCK_SKEW_MILLIS;
+
+    /** A node begins no change that has waited this long to be read, or for its loop. It is the two seconds of P4. */
+    public static final long MAX_UNREAD_MILLIS = 2_000;
+
+    /** A client sends each node an empty frame this often, so that only one that is frozen or cut off falls silent. */
+    public static final long KEEP_ALIVE_MILLIS = 5_000;
 
     private Limits() {}
 

@@ -17,6 +17,12 @@ public interface ShardStorage {
      */
     void journal(byte[] batch, LongConsumer durable);
 
+    /** False once the disk is so full that the rest is needed to spill, to free deleted history, and to restart. */
+    boolean hasRoomForAppends();
+
+    /** The same for events that a leader has already taken, which are let in for a little longer. */
+    boolean hasRoomForReplication();
+
     /**
      * Applies the seals, each atomically and in order, but not before every batch journalled so far is durable.
      * Reads begun after the callback see them.
@@ -73,6 +79,9 @@ public interface ShardStorage {
      * that cannot be read, or {@code toExclusive} if all can.
      */
     void verifyHistory(StreamName stream, long from, long toExclusive, LongConsumer intactEnd);
+
+    /** Gives the next position worth reading after one that is damaged, or {@link Long#MAX_VALUE} if there is none. */
+    void nextChunkBoundary(StreamName stream, long position, Consumer<Long> next);
 
     /**
      * Starts checking all shards' sealed data, slowly and for good; one shard calls this, once. Damaged history is

@@ -29,7 +29,9 @@ public final class Acceptor {
 
     public void replicate(Replica replica, int from, StreamMessage.Replicate message) {
         Piece piece = message.piece();
-        if (!piece.runs().isEmpty() && shard.hasNoRoomFor(replica, message.ballot())) {
+        // A full disk still takes a ballot's mark, so that its streams can elect leaders and be read and deleted.
+        if ((!piece.runs().isEmpty() && shard.hasNoRoomFor(replica, message.ballot()))
+                || (piece.sizeBytes() > 0 && !shard.storage.hasRoomForReplication())) {
             // As good as lost: the leader finds out when it next probes, and sends it again.
             shard.stats.count(Stat.PIECES_SHED);
             return;
@@ -78,13 +80,24 @@ public final class Acceptor {
 
     /** Serves the log that was voted and no other: a disk that was rolled back may promise again with less. */
     public void fetch(Replica replica, int from, StreamMessage.Fetch fetch) {
-        if (fetch.voted().equals(replica.log().last()) && replica.log().holds(fetch.after())) {
+        if (!replica.state().hasLeft()
+                && fetch.voted().equals(replica.log().last())
+                && replica.log().holds(fetch.after())) {
             shard.history.piece(replica, fetch.after(), false, piece -> {
                 if (piece != null && fetch.voted().equals(replica.log().last())) {
                     answer(replica, from, new StreamMessage.Fetched(fetch.ballot(), piece));
                 }
             });
         }
+    }
+
+    /** Answers a {@link SyncNodeSurvey}. A copy that has left is from before the plan. */
+    public void tellLast(Replica replica, int from) {
+        answer(
+                replica,
+                from,
+                new StreamMessage.Last(
+                        replica.state().hasLeft() ? Point.START : replica.log().last()));
     }
 
     /** Promises the ballot if it may, and otherwise tells its owner why not. */
@@ -98,7 +111,7 @@ public final class Acceptor {
             shard.send(from, replica, new StreamMessage.Notice());
             return false;
         }
-        if (!JointRule.admit(shard, replica, ballot)) {
+        if (replica.state().hasLeft() || !JointRule.admit(shard, replica, ballot)) {
             return false;
         }
         shard.replicas.promise(replica, ballot);

@@ -3,6 +3,7 @@ package io.streamlift.node.host;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.stream.StreamName;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -20,7 +21,7 @@ public interface Host extends Executor {
     /** A monotonic clock, for every duration and timer. */
     long nanoTime();
 
-    /** The system's time of day, for stamping events and judging their age. It may step either way at any time. */
+    /** The system's time of day, which is only a vote on the cluster's. It may step either way at any time. */
     long wallMillis();
 
     /** Sends a frame, connecting if need be. It may be lost, but never reaches a node with another id. */
@@ -31,4 +32,7 @@ public interface Host extends Executor {
 
     /** Asks the registry. The callback runs exactly once, on the loop, within a few seconds. */
     void ask(RegistryRequest request, Consumer<RegistryReply> reply);
+
+    /** Is told just before a copy's events are deleted. The simulator then checks that other disks can read them. */
+    default void freeing(StreamName stream) {}
 }

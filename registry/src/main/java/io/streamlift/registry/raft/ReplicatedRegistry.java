@@ -56,6 +56,7 @@ public final class ReplicatedRegistry implements AutoCloseable {
             Thread.ofPlatform().name("registry-proposer").daemon().factory());
     private final ExecutorService barrierThread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("registry-barrier").daemon().factory());
+    private final SeparateQueries separateQueries = new SeparateQueries();
     private final ExecutorService queryThreads = new ThreadPoolExecutor(
             QUERY_THREADS,
             QUERY_THREADS,
@@ -142,6 +143,7 @@ public final class ReplicatedRegistry implements AutoCloseable {
             raft.close();
         } finally {
             leaderThread.shutdownNow();
+            separateQueries.close();
             barrierThread.shutdown();
             queryThreads.shutdown();
         }
@@ -159,6 +161,9 @@ public final class ReplicatedRegistry implements AutoCloseable {
     }
 
     private CompletableFuture<RegistryReply> readLinearizably(RegistryRequest request) {
+        if (SeparateQueries.takes(request)) {
+            return barrier.pass().thenCompose(_ -> separateQueries.run(request, () -> query(request)));
+        }
         return barrier.pass().thenApplyAsync(_ -> query(request), queryThreads);
     }
 

@@ -91,11 +91,11 @@ final class Service {
         if (problem != null) {
             return CompletableFuture.completedFuture(new RegistryReply.Rejected(problem));
         }
-        if (request instanceof AdminRequest.RemoveMember remove) {
+        if (request instanceof AdminRequest admin && admin.unwrapped() instanceof AdminRequest.RemoveMember remove) {
             if (!run.registry().history().holds(seen)) {
                 return run.registry().serve(new NodeRequest.Saw(seen));
             }
-            return run.changes().remove(remove);
+            return run.changes().remove(remove, admin);
         }
         long askedAt = run.raft().nextIndex();
         return run.registry()

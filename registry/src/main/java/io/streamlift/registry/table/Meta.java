@@ -23,6 +23,10 @@ public final class Meta {
         WAVE_TALLY,
         TOKEN,
         PLANS,
+        TICKETS,
+        ADMIN_CHANGE,
+        WAVE_OVERRULED,
+        WAVE_REACHED,
         AUTHOR
     }
 

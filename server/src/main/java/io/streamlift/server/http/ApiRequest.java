@@ -19,7 +19,8 @@ import java.util.concurrent.Executor;
  * @param thread the connection's worker, on which to read and write JSON, so as to hold up neither sockets nor the client
  * @param connection the connection's share, which knows whom to charge for the request
  */
-record ApiRequest(HttpRequest head, byte[] body, Executor thread, Traffic traffic, Budget.Share connection) {
+record ApiRequest(
+        HttpRequest head, byte[] body, Executor thread, Traffic traffic, Budget.Share connection, Requester requester) {
     private static final byte[] EMPTY_OBJECT = {'{', '}'};
 
     /** The bearer token, or empty. Nothing that a browser would add by itself is taken for one. */
@@ -55,7 +56,10 @@ record ApiRequest(HttpRequest head, byte[] body, Executor thread, Traffic traffi
             throw ApiException.malformed("a # in a path or query is written %23");
         }
         try {
-            return new QueryStringDecoder(head.uri()).parameters();
+            QueryStringDecoder query = new QueryStringDecoder(head.uri());
+            // Only to refuse what is not UTF-8, for which the decoder would put U+FFFD.
+            var _ = percentDecode(query.rawQuery());
+            return query.parameters();
         } catch (IllegalArgumentException e) {
             throw ApiException.malformed("the query is not percent-encoded: " + e.getMessage());
         }

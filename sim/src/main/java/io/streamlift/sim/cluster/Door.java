@@ -60,6 +60,7 @@ public final class Door {
         Keeping.Outset outset = history.keeping().outset();
         EventBlock events = EventBlock.of(append.events());
         history.called(append);
+        history.reachedANode(append.events().getFirst().id());
         ask(new Request.Append(ID, stream.name(), 0, insist, append.expected(), events), response -> {
             switch (response) {
                 case Response.Appended stored -> {
@@ -98,11 +99,23 @@ public final class Door {
         });
     }
 
+    CompletableFuture<Response> readCopy(StreamName stream, long from) {
+        CompletableFuture<Response> answer = new CompletableFuture<>();
+        ask(new Request.ReadCopy(ID, stream, from), answer::complete);
+        return answer;
+    }
+
     CompletableFuture<Response> restore(SimStream stream, byte[] rank, OldDisk.Part part) {
         CompletableFuture<Response> answer = new CompletableFuture<>();
         ask(
                 new Request.Restore(
-                        ID, stream.name(), stream.record().epoch(), rank, part.firstPosition(), part.events()),
+                        ID,
+                        stream.name(),
+                        stream.record().epoch(),
+                        rank,
+                        part.copyStart(),
+                        part.firstPosition(),
+                        part.events()),
                 answer::complete);
         return answer;
     }
@@ -114,6 +127,12 @@ public final class Door {
 
     /** The same, for one that also heeds flow control. */
     public Consumer<List<Request>> connect(Consumer<Response> answered, Consumer<Response> flowControl) {
+        return connectAs(ClientLink.class, answered, flowControl);
+    }
+
+    /** The same, for one that the node tells apart from all others, as it does by tokens. */
+    public Consumer<List<Request>> connectAs(
+            Object identity, Consumer<Response> answered, Consumer<Response> flowControl) {
         Life life = requireNonNull(machine.life());
         ClientSession session = life.node.connect(new ClientLink() {
             @Override
@@ -122,11 +141,19 @@ public final class Door {
             }
 
             @Override
+            public Object identity() {
+                return identity;
+            }
+
+            @Override
             public boolean isWritable() {
                 return true;
             }
         });
-        return requests -> life.input.execute(() -> session.receive(requests));
+        return requests -> {
+            long arrivedNanos = machine.clock.nanoTime();
+            life.input.execute(() -> session.receive(requests, arrivedNanos));
+        };
     }
 
     private static boolean isAnswer(Response response) {
@@ -148,17 +175,19 @@ public final class Door {
         private final Request.ForStream request;
         private final Consumer<Response> answered;
         private final ClientSession session;
+        private final long arrivedNanos;
 
         Visit(Life life, Request.ForStream request, Consumer<Response> answered) {
             this.life = life;
             this.request = request;
             this.answered = answered;
             this.session = life.node.connect(this);
+            this.arrivedNanos = life.machine.clock.nanoTime();
         }
 
         void begin() {
             narrate("<- ", request);
-            session.receive(List.of(request));
+            session.receive(List.of(request), arrivedNanos);
         }
 
         @Override

@@ -87,7 +87,7 @@ public final class SimNode implements CopyHolder {
         powered = true;
         if (life == null) {
             world.note(this, "starts");
-            cluster.excuses().started(this);
+            cluster.excuses().clocks().started(this);
             life = new Life(this);
         }
     }
@@ -153,7 +153,7 @@ public final class SimNode implements CopyHolder {
         if (stepMillis != 0) {
             world.note(this, "has a clock that is off by " + skew);
             clock.skewBy(skew);
-            cluster.excuses().clockStepped(this, stepMillis > 0);
+            cluster.excuses().clocks().stepped(this);
         }
     }
 
@@ -210,6 +210,13 @@ public final class SimNode implements CopyHolder {
         });
     }
 
+    /** As {@link #flipBit}, for several at once: after one that is fatal, the disk could not be examined for the next. */
+    public void flipBits(List<SimDisk.Part> parts) {
+        crash();
+        world.note(this, "has bits flipped in its " + parts);
+        cluster.excuses().harm(this, true, () -> parts.forEach(disk::flipBit));
+    }
+
     /** Flips a bit in the sealed history while the node runs on, none the wiser. */
     public void rotHistory() {
         world.note(this, "has a bit rot in its history");
@@ -223,6 +230,12 @@ public final class SimNode implements CopyHolder {
 
     /** The operator declares this node's id gone for good, whether or not it still runs. */
     public void retire() {
+        cluster.excuses().diskLost(id);
+        cluster.registry().administer(new AdminRequest.Retire(name, true, true));
+    }
+
+    /** As {@link #retire}, but the operator has the disk, and wants the streams that need it kept for a recovery. */
+    public void retireKeepingDisk() {
         cluster.excuses().diskLost(id);
         cluster.registry().administer(new AdminRequest.Retire(name, true));
     }
@@ -260,7 +273,8 @@ public final class SimNode implements CopyHolder {
         if (exiting.equals(life)) {
             world.note(this, "exits: " + how);
             endLife();
-            if (replacesLostDisk && how.contains("--force") && cluster.excuses().hasLostASecondDisk(id)) {
+            boolean secondDisk = how.contains("--force") && cluster.excuses().hasLostASecondDisk(id);
+            if (replacesLostDisk && (secondDisk || (how.contains("that one is needed") && isHarmed()))) {
                 // The registry is right to refuse this start, and the operator does what the refusal says.
                 retire();
             }

@@ -16,27 +16,34 @@ import java.util.stream.Stream;
 
 /** A directory of the real file system. */
 final class DiskFolder implements Folder {
-    private interface Operation<T> {
+    interface Operation<T> {
         T run() throws IOException;
     }
 
     private final Path directory;
     private final boolean writable;
+    private final Runnable afterFlush;
 
     DiskFolder(Path directory, boolean writable) {
+        this(directory, writable, () -> {});
+    }
+
+    /** {@code afterFlush} runs whenever a file has been flushed, on the thread that did it. */
+    DiskFolder(Path directory, boolean writable, Runnable afterFlush) {
+        this.afterFlush = afterFlush;
         this.directory = directory;
         this.writable = writable;
     }
 
     @Override
     public List<String> list() {
-        return attempt("list", directory, () -> {
-            try (Stream<Path> entries = Files.list(directory)) {
-                return entries.map(entry -> entry.getFileName().toString())
-                        .sorted()
-                        .toList();
-            }
-        });
+        return attempt("list", directory, () -> Descriptors.awaiting(this::names));
+    }
+
+    private List<String> names() throws IOException {
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
+        }
     }
 
     @Override
@@ -75,9 +82,9 @@ final class DiskFolder implements Folder {
         }
     }
 
-    private static void flushDirectory(Path directory) {
+    static void flushDirectory(Path directory) {
         attempt("flush", directory, () -> {
-            try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+            try (FileChannel channel = openChannel(directory, StandardOpenOption.READ)) {
                 channel.force(true);
                 return directory;
             }
@@ -86,7 +93,11 @@ final class DiskFolder implements Folder {
 
     private OpenFile open(String name, OpenOption... options) {
         Path path = directory.resolve(name);
-        return new ChannelFile(path, attempt("open", path, () -> FileChannel.open(path, options)));
+        return new ChannelFile(path, attempt("open", path, () -> openChannel(path, options)), afterFlush);
+    }
+
+    private static FileChannel openChannel(Path path, OpenOption... options) throws IOException {
+        return Descriptors.awaiting(() -> FileChannel.open(path, options));
     }
 
     private static <T> T attempt(String action, Path path, Operation<T> operation) {
@@ -98,7 +109,7 @@ final class DiskFolder implements Folder {
     }
 
     /** Goes through the page cache; direct I/O measured no better (journal/journal-format.md). */
-    private record ChannelFile(Path path, FileChannel channel) implements OpenFile {
+    private record ChannelFile(Path path, FileChannel channel, Runnable afterFlush) implements OpenFile {
         @Override
         public long size() {
             return attempt("measure", path, channel::size);
@@ -134,6 +145,7 @@ final class DiskFolder implements Folder {
                 channel.force(false);
                 return channel;
             });
+            afterFlush.run();
         }
 
         @Override

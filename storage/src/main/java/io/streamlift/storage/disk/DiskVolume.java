@@ -1,5 +1,6 @@
 package io.streamlift.storage.disk;
 
+import io.streamlift.storage.engine.JoinToken;
 import io.streamlift.storage.engine.Volume;
 import io.streamlift.storage.file.Folder;
 import java.io.File;
@@ -19,11 +20,15 @@ import java.util.concurrent.ConcurrentHashMap;
  * <pre>
  * node.lock
  * registry-members
+ * join-token     only while a new node/ waits to be admitted
  * node/          identity, and the files of the journal and the store
  * set-aside-1/   what node/ once was
  * </pre>
  */
 final class DiskVolume implements Volume, AutoCloseable {
+
+    /** Appends are refused by the free space, so while the disk is being written that must be fresh. */
+    private static final long MEASURE_FREE_NANOS = 2_000_000;
 
     private static final String LOCK = "node.lock";
     private static final String LIVE = "node";
@@ -37,6 +42,7 @@ final class DiskVolume implements Volume, AutoCloseable {
     private final FileChannel lock;
     private volatile long usedBytes;
     private volatile long freeBytes;
+    private volatile long freeMeasuredNanos;
 
     DiskVolume(Path directory) throws IOException {
         DiskFolder.createDirectory(directory);
@@ -45,6 +51,9 @@ final class DiskVolume implements Volume, AutoCloseable {
         requireNothingForeign(root);
         lock = lock(root);
         DiskFolder.createDirectory(live);
+        // A process that was killed just after a rename has left the new name in the cache alone.
+        DiskFolder.flushDirectory(root);
+        DiskFolder.flushDirectory(live);
         measure();
     }
 
@@ -59,7 +68,12 @@ final class DiskVolume implements Volume, AutoCloseable {
 
     @Override
     public Folder folder() {
-        return new DiskFolder(live, true);
+        return new DiskFolder(live, true, this::measureFreeIfDue);
+    }
+
+    @Override
+    public Folder outerFolder() {
+        return new DiskFolder(root, true);
     }
 
     @Override
@@ -84,6 +98,17 @@ final class DiskVolume implements Volume, AutoCloseable {
     /** Refreshes the two sizes. */
     void measure() {
         usedBytes = sizeOf(root.toFile());
+        measureFree();
+    }
+
+    private void measureFreeIfDue() {
+        if (System.nanoTime() - freeMeasuredNanos >= MEASURE_FREE_NANOS) {
+            measureFree();
+        }
+    }
+
+    private void measureFree() {
+        freeMeasuredNanos = System.nanoTime();
         freeBytes = root.toFile().getUsableSpace();
     }
 
@@ -113,6 +138,7 @@ final class DiskVolume implements Volume, AutoCloseable {
         for (String name : names) {
             if (!(name.equals(LOCK)
                     || name.startsWith(SET_ASIDE)
+                    || name.startsWith(JoinToken.NAME)
                     || name.startsWith(DiskStorage.REGISTRY_MEMBERS)
                     || name.startsWith(".")
                     || name.equals("lost+found"))) {

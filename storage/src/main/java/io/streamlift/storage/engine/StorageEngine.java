@@ -17,8 +17,10 @@ import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.States;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -86,20 +88,19 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         if (identity() == null) {
             return 0;
         }
-        return fuse.call(() -> {
-            store().requireNoFileMissing();
-            Progress progress = store().progress();
-            Recovery recovery =
-                    Recovery.scan(volume.folder(), settings.geometry(), progress.salt(), progress.replayFrom());
-            recovery.requireIntact();
-            if (recovery.end() < progress.journalEnd()) {
-                throw new DamagedException("the journal ends at position " + recovery.end()
-                        + ", but the store covers it up to " + progress.journalEnd());
-            }
-            replayed = recovery;
-            recovery.replay(batches);
-            return recovery.end();
-        });
+        closeStore();
+        store().requireNoFileMissing();
+        Progress progress = store().progress();
+        Recovery recovery = Recovery.scan(volume.folder(), settings.geometry(), progress.salt(), progress.replayFrom());
+        recovery.requireIntact();
+        if (recovery.end() < progress.journalEnd()) {
+            throw new DamagedException("the journal ends at position " + recovery.end()
+                    + ", but the store covers it up to " + progress.journalEnd());
+        }
+        makeDurable(recovery, progress);
+        replayed = recovery;
+        recovery.replay(batches);
+        return recovery.end();
     }
 
     @Override
@@ -107,7 +108,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         if (store == null && identity() == null) {
             return null;
         }
-        return fuse.<byte @Nullable []>call(() -> new States(store()).load(stream));
+        return new States(store()).load(stream);
     }
 
     @Override
@@ -122,6 +123,16 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         if (replayed != null) {
             writeDuringStartUp(List.of(), replayed.end());
         }
+    }
+
+    @Override
+    public synchronized UUID joinToken(Supplier<UUID> fresh) {
+        return JoinToken.loadOrCreate(volume.outerFolder(), fresh);
+    }
+
+    @Override
+    public synchronized void forgetJoinToken() {
+        JoinToken.delete(volume.outerFolder());
     }
 
     @Override
@@ -186,6 +197,24 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         Journal.format(volume.folder(), settings.geometry());
     }
 
+    /** That takes room, and so will the first spill. On a full disk it is made by deleting what nothing needs. */
+    private void makeDurable(Recovery recovery, Progress progress) {
+        boolean full = !new Room(volume, store(), recovery::end, settings).isEnoughForAppends();
+        if (full) {
+            recovery.deleteSpareSegments();
+            store().deleteDrafts();
+        }
+        store().makeDurable();
+        if (full) {
+            // Only now can no earlier manifest come back, which might need these.
+            recovery.deleteSealedSegments();
+            store().deleteUnlisted();
+        }
+        if (recovery.end() > progress.journalEnd()) {
+            recovery.makeDurable();
+        }
+    }
+
     private void writeDuringStartUp(List<Seal> seals, long replayFrom) {
         check(running == null, "once shards are open, only they seal");
         Recovery recovery = requireNonNull(replayed, "nothing is sealed before the journal is replayed");
@@ -199,7 +228,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         check(store().progress().replayFrom() == recovery.end(), "the replay is finished before shards open");
         Journal journal =
                 new Journal(volume.folder(), recovery, workers.gatherer(), workers.journal(), workers.preparer());
-        return new Running(journal, store(), settings, workers, clock);
+        return new Running(journal, store(), volume, settings, workers, clock);
     }
 
     private SealedStore store() {

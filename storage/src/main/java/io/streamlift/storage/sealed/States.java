@@ -7,6 +7,7 @@ import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.SealedState;
 import io.streamlift.storage.table.Entry;
 import io.streamlift.storage.table.MergedCursor;
+import io.streamlift.storage.table.UnreadableException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +36,16 @@ public final class States {
         List<byte @Nullable []> states = new ArrayList<>(streams.size());
         streams.forEach(stream -> states.add(load(stream)));
         return states;
+    }
+
+    /** Takes a cursor that has just failed to fetch a state, and throws unless there is a newer one. */
+    public void requireReplaced(MergedCursor failed) {
+        Entry damaged = requireNonNull(failed.entry());
+        boolean newest = store.read(layers -> layers.bufferedState(damaged.stream()) == null
+                && damaged.isSameAs(requireNonNull(layers.storedState(damaged.name()))));
+        if (newest) {
+            throw failureOf(failed);
+        }
     }
 
     /** As {@link ShardStorage#loadRising}. One walk takes the place of a search and a read for each name. */
@@ -123,16 +134,26 @@ public final class States {
     private static byte[] stateAt(MergedCursor runs) {
         Entry entry = requireNonNull(runs.entry());
         int at = runs.fetch();
-        return intact(
-                entry.isIntact(runs.buffer(), at) ? Arrays.copyOfRange(runs.buffer(), at, at + entry.length()) : null,
-                entry);
+        if (!runs.isIntact()) {
+            throw failureOf(runs);
+        }
+        return Arrays.copyOfRange(runs.buffer(), at, at + entry.length());
     }
 
     private static byte[] intact(byte @Nullable [] state, Entry entry) {
         if (state == null) {
-            throw new DamagedException("the state of " + entry.stream() + " fails its checksum");
+            throw damageOf(entry);
         }
         return state;
+    }
+
+    private static RuntimeException failureOf(MergedCursor failed) {
+        UnreadableException unreadable = failed.readFailure();
+        return unreadable != null ? unreadable : damageOf(requireNonNull(failed.entry()));
+    }
+
+    private static DamagedException damageOf(Entry state) {
+        return new DamagedException("the state of " + state.stream() + " fails its checksum");
     }
 
     /** The names in all layers, in order and each once. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A merge commits whenever it finishes a table: the output so far becomes a run just above the inputs, which give up
  * the names that it covers. So it needs little spare room, and a restart loses little of its work. It commits only
  * between two streams, since the output's cut would otherwise hide the part of a stream that is still in the inputs.
+ * So it does need room for its longest stream: see {@link #roomFor}.
  */
 final class Merge {
     /** How many inputs can each read ahead by a whole piece. More share as much. */
@@ -36,6 +37,7 @@ final class Merge {
     private @Nullable NewerCuts newerCuts;
     private byte[] name = {};
     private long passedBytes;
+    private boolean wantsPause;
 
     /** If {@code onlyTable} is given, it is the one table of the one input that is to be rewritten. */
     Merge(
@@ -56,8 +58,26 @@ final class Merge {
         cursor = new MergedCursor(this.inputs, name, false, readAhead);
         writer = new RunWriter(store.files(tree), sizes, MergePolicy.bytesOf(inputs));
         sieve = tree == Tree.STATES
-                ? new StateSieve()
+                ? new StateSieve(store)
                 : new HistorySieve(store, inputs, this::newerCuts, nowMillis, findings);
+    }
+
+    /** The most by which a merge of these runs may add to the disk before it frees any. */
+    static long roomFor(List<SortedRun> inputs, StoreSizes sizes) {
+        long total = MergePolicy.bytesOf(inputs);
+        long stillHeld =
+                inputs.stream().mapToLong(SortedRun::longestStreamBytes).sum();
+        return Math.min(total, stillHeld + 2 * RunWriter.tableBytes(sizes, total));
+    }
+
+    /** The output that has taken the place of no input yet. */
+    long uncommittedBytes() {
+        return writer.unfinishedBytes();
+    }
+
+    /** Ends the merge as a restart would: what it has committed stays. */
+    void abandon() {
+        writer.abandon();
     }
 
     /** Whether the run is an input or the output, and so not for any other merge to touch. */
@@ -72,6 +92,11 @@ final class Merge {
     /** How much of the inputs it has been through. */
     long passedBytes() {
         return passedBytes;
+    }
+
+    /** Whether the last step ended at a value that could not be read. */
+    boolean wantsPause() {
+        return wantsPause;
     }
 
     /** Does about a piece's worth of work, and returns true if that was the last. */
@@ -92,7 +117,10 @@ final class Merge {
                 sieve.beginStream(name);
             }
             long before = writer.storedBytes();
-            sieve.sift(name, entry, cursor, writer);
+            wantsPause = !sieve.sift(name, entry, cursor, writer);
+            if (wantsPause) {
+                return false;
+            }
             passedBytes += entry.storedBytes();
             // What is left out costs only the reading of its entry.
             work += Math.max(writer.storedBytes() - before, entry.storedBytes() - entry.length());

@@ -21,6 +21,7 @@ import io.streamlift.storage.table.Entry;
 import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.StoreSizes;
 import io.streamlift.storage.table.Table;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,12 +40,20 @@ class UpkeepTest {
     private final SealedStore store;
     private final Upkeep upkeep;
     private boolean importing;
+    private long capacityBytes = Long.MAX_VALUE;
     private long nowMillis = Samples.NOW_MILLIS;
 
     UpkeepTest() {
         SealedStore.format(folder, 0);
         store = new SealedStore(folder, StoreSizes.TINY);
-        upkeep = new Upkeep(store, UpkeepTimes.BRIEF, tasks, tasks, () -> Instant.ofEpochMilli(nowMillis), () -> {});
+        upkeep = new Upkeep(
+                store,
+                UpkeepTimes.BRIEF,
+                tasks,
+                tasks,
+                () -> Instant.ofEpochMilli(nowMillis),
+                () -> capacityBytes - folder.sizeBytes(),
+                () -> {});
     }
 
     @Test
@@ -155,12 +164,135 @@ class UpkeepTest {
         seal(Samples.adding(STREAM, List.of()));
         seal(Samples.adding(STREAM, List.of()));
         Stored.damage(folder, stored(Tree.STATES, Kind.STATE).getFirst());
-        mergeWithOtherStreams();
+        assertThatThrownBy(this::mergeWithOtherStreams).isInstanceOf(DamagedException.class);
 
-        assertThat(stored(Tree.STATES, Kind.STATE)).hasSize(1);
+        assertThat(stored(Tree.STATES, Kind.STATE)).hasSize(2);
         assertThatThrownBy(() -> new States(store).load(STREAM)).isInstanceOf(DamagedException.class);
+    }
+
+    @Test
+    void aDamagedStateThatHasBeenReplacedIsCarriedAlongAndHidesTheOlderOne() {
+        seal(Samples.adding(STREAM, List.of()));
+        seal(Samples.adding(STREAM, List.of()));
+        Stored.damage(folder, stored(Tree.STATES, Kind.STATE).getFirst());
+        for (int round = 0; round < 30; round++) {
+            addToTenStreams(round);
+        }
+        store.apply(List.of(Samples.adding(STREAM, List.of())), 0, 0);
+        tasks.idle();
+
+        assertThat(stored(Tree.STATES, Kind.STATE)).singleElement().matches(entry -> entry.value() == null);
+    }
+
+    @Test
+    void theScrubFindsADamagedState() {
+        seal(Samples.adding(STREAM, List.of()));
+        Stored.damage(folder, stored(Tree.STATES, Kind.STATE).getFirst());
         upkeep.scrub(reports::add);
         assertThatThrownBy(() -> tasks.runFor(A_SCRUB_MILLIS)).isInstanceOf(DamagedException.class);
+    }
+
+    @Test
+    void anUnreadableChunkSparesItsNeighboursAndIsReportedUntilItIsMended() {
+        seal(Samples.adding(STREAM, chunks(0, 3)));
+        refuseReadsOf(stored(Kind.CHUNK).get(1));
+        assertThat(readFrom(0)).hasSize(1);
+        assertThat(readFrom(2)).hasSize(1);
+        upkeep.scrub(reports::add);
+        tasks.runFor(A_SCRUB_MILLIS);
+        assertThat(reports).containsOnly(new DamagedRange(STREAM, 1, 2));
+
+        seal(Samples.adding(STREAM, chunks(1, 2)));
+        tasks.runFor(A_SCRUB_MILLIS);
+        assertThat(readFrom(0)).hasSize(3);
+        assertThat(stored(Kind.CHUNK)).allMatch(entry -> entry.value() != null);
+    }
+
+    @Test
+    void aMergeWaitsForADiskThatIsAway() {
+        seal(Samples.adding(STREAM, chunks(0, 3)));
+        Entry away = stored(Kind.CHUNK).get(1);
+        refuseReadsOf(away);
+        IntStream.range(0, 30).forEach(this::addToTenStreams);
+        tasks.runFor(60_000);
+
+        folder.refuseReads(away.table().toString(), -1);
+        tasks.idle();
+        assertThat(away.table().isRetired()).isTrue();
+        assertThat(readFrom(0)).hasSize(3);
+    }
+
+    @Test
+    void aMergeInTheEndGoesOnPastASectorThatStaysBad() {
+        seal(Samples.adding(STREAM, chunks(0, 3)));
+        refuseReadsOf(stored(Kind.CHUNK).get(1));
+        mergeWithOtherStreams();
+
+        assertThat(stored(Kind.CHUNK).stream().map(entry -> entry.value() != null))
+                .containsExactly(true, false, true);
+    }
+
+    @Test
+    void anUnreadableStateIsNotCalledDamagedAndSparesItsNeighbour() {
+        StreamName before = StreamName.of("a");
+        seal(Samples.adding(before, List.of()), Samples.adding(STREAM, List.of()));
+        refuseReadsOf(stored(Tree.STATES, Kind.STATE).getFirst());
+
+        assertThat(new States(store).scan(null, 1)).hasSize(1);
+        assertThatThrownBy(() -> new States(store).scan(null, 2)).isInstanceOf(UncheckedIOException.class);
+        assertThatThrownBy(this::mergeWithOtherStreams).isInstanceOf(UncheckedIOException.class);
+    }
+
+    @Test
+    void theSpareCopiesStandInForAnUnreadableManifestAndIndex() {
+        seal(Samples.adding(STREAM, chunks(0, 3)));
+        Table table = tables(Tree.HISTORY).getFirst();
+        folder.refuseReads(table.toString(), table.info().valueBytes());
+        folder.refuseReads("manifest-a", 0);
+        try (SealedStore reopened = new SealedStore(folder, StoreSizes.TINY)) {
+            assertThat(new History(reopened).read(STREAM, 0, 3, false, 1 << 20)).hasSize(3);
+        }
+
+        upkeep.scrub(reports::add);
+        tasks.runFor(A_SCRUB_MILLIS);
+        assertThat(tables(Tree.HISTORY)).isNotEmpty().allMatch(Table::copiesAgree);
+    }
+
+    @Test
+    void aLongStreamIsMergedOnlyAsFarAsThereIsRoom() {
+        spillALongStream();
+        int runs = store.runs(Tree.HISTORY).size();
+        capacityBytes = folder.sizeBytes() * 3 / 2;
+
+        for (int step = 0; step < 2_000; step++) {
+            tasks.runFor(5);
+            assertThat(folder.sizeBytes()).isLessThanOrEqualTo(capacityBytes);
+        }
+
+        assertThat(store.runs(Tree.HISTORY)).hasSizeLessThan(runs / 2);
+        assertThat(readFrom(0)).hasSize(1_200);
+    }
+
+    @Test
+    void aMergeWhoseRoomIsTakenGivesBackWhatItHasWritten() {
+        spillALongStream();
+        long before = folder.sizeBytes();
+        while (folder.sizeBytes() < before * 5 / 4) {
+            tasks.runFor(5);
+        }
+
+        capacityBytes = 0;
+        tasks.idle();
+
+        assertThat(folder.sizeBytes()).isLessThanOrEqualTo(before);
+        assertThat(store.runs(Tree.HISTORY)).hasSize(30);
+        assertThat(readFrom(0)).hasSize(1_200);
+    }
+
+    private void spillALongStream() {
+        for (int first = 0; first < 1_200; first += 40) {
+            seal(Samples.adding(STREAM, chunks(first, first + 40)));
+        }
     }
 
     @Test
@@ -183,6 +315,14 @@ class UpkeepTest {
         nowMillis += Limits.ID_MEMORY_MILLIS + 1;
         mergeWithOtherStreams();
         assertThat(stored(Kind.IDS)).isEmpty();
+    }
+
+    private void refuseReadsOf(Entry entry) {
+        folder.refuseReads(entry.table().toString(), entry.offset());
+    }
+
+    private List<Chunk> readFrom(long position) {
+        return new History(store).read(STREAM, position, Long.MAX_VALUE, false, Integer.MAX_VALUE);
     }
 
     private void mergeWithOtherStreams() {
