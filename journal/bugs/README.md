@@ -69,3 +69,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Streams that served were listed as waiting](serving-stream-listed-as-waiting.md)
 - [An accepted drain left a wave, or itself, unable to end](drain-that-blocks-a-wave.md)
 - [A wave never ended while streams were being created](wave-never-ends-while-streams-are-created.md)
+- [Two of three copies stayed in one zone for good, in a healthy cluster](two-copies-in-one-zone.md)

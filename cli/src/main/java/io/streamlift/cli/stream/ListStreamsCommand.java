@@ -25,7 +25,9 @@ import picocli.CommandLine.Option;
 final class ListStreamsCommand implements Runnable {
     private static final int PAGE_STREAMS = 1000;
 
-    @Option(names = "--degraded", description = "A member is down or retired, but a majority is up.")
+    @Option(
+            names = "--degraded",
+            description = "A majority is up, but a member is down or retired, or they span too few zones.")
     boolean degraded;
 
     @Option(names = "--waiting", description = "They cannot serve until some node returns or is retired; says which.")

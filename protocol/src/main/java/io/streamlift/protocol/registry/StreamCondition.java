@@ -2,7 +2,7 @@ package io.streamlift.protocol.registry;
 
 /** What can be the matter with a stream. A lost stream is nothing else; any other may be in several conditions. */
 public enum StreamCondition {
-    /** A member of its quorum is down or retired, but a majority is up. */
+    /** A majority of its quorum is up, but a member is down or retired, or it spans fewer zones than it could. */
     DEGRADED,
     /** It may be unable to serve until a node comes back: too few of its quorum are up, in touch and proven. */
     WAITING,

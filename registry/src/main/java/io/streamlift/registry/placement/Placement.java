@@ -67,8 +67,11 @@ public final class Placement {
         if (kept.isEmpty() || kept.size() == factor) {
             return kept;
         }
+        if (kept.size() > factor) {
+            return shrink(kept, factor);
+        }
         int[] chosen = new int[factor];
-        int count = Math.min(kept.size(), factor);
+        int count = kept.size();
         for (int i = 0; i < count; i++) {
             chosen[i] = kept.get(i);
         }
@@ -82,6 +85,22 @@ public final class Placement {
             chosen[count++] = next;
         }
         return NodeList.of(Arrays.copyOf(chosen, count));
+    }
+
+    /** Keeps the first node, and then each time the earliest of those whose zone is used least. */
+    private NodeList shrink(NodeList kept, int factor) {
+        int[] chosen = new int[factor];
+        for (int count = 0; count < factor; count++) {
+            int least = Integer.MAX_VALUE;
+            for (int i = 0; i < kept.size(); i++) {
+                int sharing = sharingZone(kept.get(i), chosen, count);
+                if (sharing < least) {
+                    least = sharing;
+                    chosen[count] = kept.get(i);
+                }
+            }
+        }
+        return NodeList.of(chosen);
     }
 
     private int[] candidates(NodeList usual, int owner, int variant) {

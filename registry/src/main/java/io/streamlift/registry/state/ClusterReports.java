@@ -16,6 +16,8 @@ import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
+import io.streamlift.registry.work.Waves;
+import io.streamlift.registry.work.Zones;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,8 +26,10 @@ import java.util.List;
 final class ClusterReports {
     private final Tables tables;
     private final NodeTable nodes;
+    private final Waves waves;
 
-    ClusterReports(Tables tables) {
+    ClusterReports(Tables tables, Waves waves) {
+        this.waves = waves;
         this.tables = tables;
         nodes = tables.nodes;
     }
@@ -74,8 +78,9 @@ final class ClusterReports {
         if (count(request.condition(), availability) == 0) {
             return new Streams(found, null);
         }
+        Zones zones = new Zones(nodes, waves);
         StreamName last = tables.records.scan(NameRange.ALL.after(request.after()), (stream, row) -> {
-            if (holds(request.condition(), Shape.of(row.record()), availability)) {
+            if (holds(request.condition(), Shape.of(row.record()), availability, zones)) {
                 found.add(new StreamEntry(stream, row.record()));
             }
             return found.size() < request.limit();
@@ -96,15 +101,19 @@ final class ClusterReports {
     }
 
     private long count(StreamCondition condition, Availability availability) {
+        Zones zones = new Zones(nodes, waves);
         return condition == StreamCondition.WAITING
                 ? availability.countWaiting(tables.census)
-                : tables.census.sum(shape -> holds(condition, shape, availability));
+                : tables.census.sum(shape -> holds(condition, shape, availability, zones));
     }
 
-    private boolean holds(StreamCondition condition, Shape shape, Availability availability) {
+    private boolean holds(StreamCondition condition, Shape shape, Availability availability, Zones zones) {
         NodeList quorum = shape.quorum();
         return switch (condition) {
-            case DEGRADED -> quorum.majority(nodes::isUp) && !quorum.all(nodes::isUp) && !nodes.isLost(quorum);
+            case DEGRADED ->
+                quorum.majority(nodes::isUp)
+                        && (!quorum.all(nodes::isUp) || zones.isCrowded(quorum))
+                        && !nodes.isLost(quorum);
             case WAITING -> availability.mayWait(shape);
             case LOST -> nodes.isLost(quorum);
             case MOVING -> shape.isMoving() && !nodes.isLost(quorum);

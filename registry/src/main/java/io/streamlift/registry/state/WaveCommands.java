@@ -25,10 +25,12 @@ import io.streamlift.registry.work.WaveReports;
 import io.streamlift.registry.work.Waves;
 import java.util.HashSet;
 import java.util.Locale;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** An operator's requests about waves, checked and carried out. */
 final class WaveCommands {
@@ -101,6 +103,7 @@ final class WaveCommands {
                     wave -> !wave.spec().onto().isEmpty(),
                     "moves streams onto chosen nodes, which a rebalance would undo");
             require(!nodes.placement().accepting().isEmpty(), "no node is up and has room");
+            requireEveryZone();
             roster.spreadSlots();
             WaveSpec spec = WaveSpec.of(Selection.EVERYTHING, 0).withCap(request.capBytesPerSecond());
             return waves.start(request.token(), Kind.REBALANCE, spec, NodeList.NOBODY);
@@ -194,6 +197,20 @@ final class WaveCommands {
         Rejection.requireFactor(
                 spec.factor(),
                 spec.onto().isEmpty() ? nodes.countLasting() : spec.onto().size());
+    }
+
+    /** Slots are spread over the nodes that are up, so a rebalance would take every stream out of a zone that is down. */
+    private void requireEveryZone() {
+        Set<String> up = nodes.all().stream()
+                .filter(NodeEntry::isUp)
+                .map(node -> node.info.zone())
+                .collect(Collectors.toSet());
+        for (NodeEntry node : nodes.all()) {
+            require(
+                    nodes.isOverdue(node.id()) || node.draining || up.contains(node.info.zone()),
+                    "every node of zone '" + node.info.zone()
+                            + "' is down; wait until one is back, or for the grace period");
+        }
     }
 
     private boolean isBeingDrained(int node) {

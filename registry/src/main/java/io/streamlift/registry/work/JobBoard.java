@@ -76,7 +76,7 @@ public final class JobBoard {
     }
 
     private List<Posting> post() {
-        Targets targets = new Targets(tables.nodes);
+        Targets targets = new Targets(tables.nodes, waves);
         List<Wave> running = waves.active().stream()
                 .filter(wave -> wave.state == WaveStatus.State.RUNNING)
                 .toList();

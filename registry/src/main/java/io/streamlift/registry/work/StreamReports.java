@@ -26,7 +26,7 @@ public final class StreamReports {
         this.tables = tables;
         this.waves = waves;
         nodes = tables.nodes;
-        targets = new Targets(nodes);
+        targets = new Targets(nodes, waves);
     }
 
     public Explanations explain(List<StreamName> streams) {
@@ -67,6 +67,9 @@ public final class StreamReports {
             return "it is being moved to " + names(record.next());
         }
         List<String> reasons = new ArrayList<>();
+        if (down(quorum).isEmpty() && new Zones(nodes, waves).isCrowded(quorum)) {
+            reasons.add("it spans fewer zones than it could");
+        }
         if (targets.needsRepair(quorum)) {
             reasons.add(prospect("repair", quorum, targets.forRepair(stream, quorum)));
         } else if (!down(quorum).isEmpty()) {

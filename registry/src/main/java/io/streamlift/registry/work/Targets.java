@@ -13,15 +13,17 @@ import java.util.Map;
  */
 final class Targets {
     private final NodeTable nodes;
+    private final Zones zones;
     private final Placement anywhere;
     private final Map<Long, Placement> pools = new HashMap<>();
 
-    Targets(NodeTable nodes) {
-        this(nodes, NodeList.EMPTY);
+    Targets(NodeTable nodes, Waves waves) {
+        this(nodes, waves, NodeList.EMPTY);
     }
 
     /** Targets that add none of these nodes to a quorum. */
-    Targets(NodeTable nodes, NodeList avoided) {
+    Targets(NodeTable nodes, Waves waves, NodeList avoided) {
+        zones = new Zones(nodes, waves);
         this.nodes = nodes;
         Placement usual = nodes.placement();
         anywhere = avoided.isEmpty()
@@ -42,16 +44,22 @@ final class Targets {
     }
 
     boolean needsRepair(NodeList quorum) {
-        return quorum.count(nodes::isOverdue) > 0;
+        return hasOverdue(quorum) || zones.canSpread(quorum, anywhere);
     }
 
     boolean canRepair(NodeList quorum) {
-        return canReplace(quorum, NodeList.NOBODY);
+        return hasOverdue(quorum) ? canReplace(quorum, NodeList.NOBODY) : zones.canSpread(quorum, anywhere);
     }
 
     /** Empty if there is none for now. */
     NodeList forRepair(StreamName stream, NodeList quorum) {
-        return replace(stream, quorum, NodeList.NOBODY);
+        return hasOverdue(quorum)
+                ? replace(stream, quorum, NodeList.NOBODY)
+                : zones.spread(quorum, anywhere, nodes.slot(stream.slot()), stream.slot());
+    }
+
+    private boolean hasOverdue(NodeList quorum) {
+        return quorum.count(nodes::isOverdue) > 0;
     }
 
     boolean canAdvance(Wave wave, NodeList quorum) {

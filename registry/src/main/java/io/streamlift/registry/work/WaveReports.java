@@ -72,7 +72,7 @@ public final class WaveReports {
 
     private final class DryRun implements RecordTable.Visitor {
         private final Wave wave;
-        private final Targets targets = new Targets(nodes);
+        private final Targets targets = new Targets(nodes, waves);
         private final long[] replicas = new long[nodes.all().size() + 1];
         private final Map<String, Long> copies = new TreeMap<>();
         private long selected;
@@ -109,7 +109,7 @@ public final class WaveReports {
         if (wave.state == WaveStatus.State.PAUSED) {
             obstacles.add("it is paused");
         }
-        Targets targets = new Targets(nodes);
+        Targets targets = new Targets(nodes, waves);
         Predicate<Shape> waits =
                 shape -> targets.worker(shape.quorum()) == NodeList.NOBODY && !nodes.isLost(shape.quorum());
         long waiting = waves.remaining(wave, waits);
@@ -129,7 +129,7 @@ public final class WaveReports {
         }
         long degraded = waves.awaitingRepair(wave);
         if (degraded > 0) {
-            obstacles.add(degraded + " streams have a retired node, and wait for repair");
+            obstacles.add(degraded + " streams have a retired node or span too few zones, and wait for repair");
         }
         String awaited =
                 names(nodes, node -> !node.draining && !nodes.placement().accepts(node.id()));

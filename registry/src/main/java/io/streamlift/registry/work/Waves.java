@@ -172,7 +172,7 @@ public final class Waves {
         if (wave == null || wave.state != State.RUNNING || !wave.isShort(stream, row.record())) {
             return usual;
         }
-        NodeList goal = new Targets(tables.nodes).forWave(wave, stream, usual);
+        NodeList goal = new Targets(tables.nodes, this).forWave(wave, stream, usual);
         return goal.isEmpty() ? usual : goal;
     }
 
@@ -265,15 +265,19 @@ public final class Waves {
     long shortOfGoal(Wave wave, Predicate<Shape> test) {
         return remaining(wave, test)
                 + wave.overruled.sum(test)
-                + wave.reached.sum(shape -> awaitsRepair(shape) && test.test(shape));
+                + wave.reached.sum(awaitsRepair(wave).and(test));
     }
 
     long awaitingRepair(Wave wave) {
-        return wave.reached.sum(this::awaitsRepair);
+        return wave.reached.sum(awaitsRepair(wave));
     }
 
-    private boolean awaitsRepair(Shape shape) {
-        return shape.quorum().count(id -> tables.nodes.get(id).isRetired()) > 0 && isAlive(shape);
+    /** Repair spreads no stream over the zones during a rebalance, so that cannot wait for it. */
+    private Predicate<Shape> awaitsRepair(Wave wave) {
+        Zones zones = new Zones(tables.nodes, this);
+        return shape -> isAlive(shape)
+                && (shape.quorum().count(id -> tables.nodes.get(id).isRetired()) > 0
+                        || (wave.kind == Kind.UPGRADE && zones.isCrowded(shape.quorum())));
     }
 
     private boolean isAlive(Shape shape) {

@@ -37,8 +37,8 @@ public final class WorkFinder {
         this.tables = tables;
         this.waves = waves;
         this.request = request;
-        targets = new Targets(tables.nodes);
-        preferred = new Targets(tables.nodes, request.avoid());
+        targets = new Targets(tables.nodes, waves);
+        preferred = new Targets(tables.nodes, waves, request.avoid());
     }
 
     public Work find() {

@@ -1,0 +1,13 @@
+# Two of three copies stayed in one zone for good, in a healthy cluster
+
+**What.** With zones a, a, b and c, the node in c was restarted. Every stream created meanwhile got a, a, b and kept that. No status showed it, and the loss of zone a lost them all. A shrink or a rebalance could do the same.
+
+**Cause.** Zones counted only when a node was added to a quorum, and then only among the nodes that were up. They were no part of health, of repair or of a wave's goal, and a shrink kept the first members.
+
+**Fix.** A stream that spans fewer zones than it could is now degraded, keeps an upgrade from being done, and is mended by repair. A shrink keeps the zones, and a rebalance is refused while a zone is down. See [registry.md](../../docs/registry.md#placement).
+
+**Test.** `ZonesTest`.
+
+**Cost.** When a cluster with fewer zones than its factor gains a zone, repair starts to move copies there without being asked. An upgrade may wait for a zone that is down, for up to the grace period.
+
+**Left.** The registry counts streams by their nodes, so it cannot tell those that a wave put `--onto` nodes in too few zones from others on the same nodes. It leaves both alone for as long as it remembers that wave.
