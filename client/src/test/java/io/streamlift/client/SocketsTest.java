@@ -54,6 +54,16 @@ class SocketsTest {
     }
 
     @Test
+    void anIdleClientKeepsItsConnectionsAlive() throws Exception {
+        try (FakeNode node = new FakeNode(() -> SocketsTest::echoExpectedPosition);
+                StreamliftClient client = StreamliftClient.connect(node.address())) {
+            client.blocking().append("s", 0, ONE_EVENT);
+
+            node.keptAlive.await();
+        }
+    }
+
+    @Test
     void truncatingBeforeMinusOneIsNotTakenForDeletingEverything() throws Exception {
         try (FakeNode node = new FakeNode(
                         () -> request -> List.of(new Response.Failure(request.id(), ErrorCode.DENIED, "it was sent")));
@@ -177,6 +187,31 @@ class SocketsTest {
             });
 
             assertThat(ended.get()).hasMessageContaining("must not wait");
+            try (EventCursor other = client.blocking().subscribe("s", 3)) {
+                assertThat(other.poll(Duration.ofSeconds(30)).get(0).position()).isEqualTo(3);
+            }
+        }
+    }
+
+    @Test
+    void aListenerThatThrowsAnErrorEndsOnlyItsOwnSubscription() throws Exception {
+        try (FakeNode node = new FakeNode(() -> new EndlessStream(new AtomicLong()));
+                StreamliftClient client = StreamliftClient.connect(node.address())) {
+            CompletableFuture<StreamliftException> ended = new CompletableFuture<>();
+            client.subscribe("s", 0, new SubscriptionListener() {
+                @Override
+                public void onEvents(EventBatch batch) {
+                    throw new StackOverflowError();
+                }
+
+                @Override
+                public void onError(StreamliftException error) {
+                    ended.complete(error);
+                    throw new NoClassDefFoundError();
+                }
+            });
+
+            assertThat(ended.get()).hasCauseInstanceOf(StackOverflowError.class);
             try (EventCursor other = client.blocking().subscribe("s", 3)) {
                 assertThat(other.poll(Duration.ofSeconds(30)).get(0).position()).isEqualTo(3);
             }

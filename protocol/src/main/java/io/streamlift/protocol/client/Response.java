@@ -52,7 +52,15 @@ public sealed interface Response {
     record Redirect(long id, StreamRecord record, int leader, boolean maybeStored) implements Response {}
 
     /** The request failed here. Ends a subscription. */
-    record Failure(long id, ErrorCode code, String message) implements Response {}
+    record Failure(long id, ErrorCode code, String message) implements Response {
+        /** The message of an "unknown" that no retry can settle. */
+        public static final String PLACE_IS_GONE =
+                "the stream is past the expected position, and the event there has been deleted, so nobody can tell whether it was this append's";
+
+        public boolean isUnknownForGood() {
+            return code == ErrorCode.UNKNOWN && message.equals(PLACE_IS_GONE);
+        }
+    }
 
     /**
      * One node's copy of a stream.
@@ -60,6 +68,7 @@ public sealed interface Response {
      * @param rank orders copies: the best has the highest, compared as unsigned bytes
      * @param waitsFor the members that must vouch for this copy before its vote counts; empty once it is proven
      * @param setback why the last move that this node drove was given up, if that was lately; otherwise empty
+     * @param boot the number of the node's present boot
      */
     record Inspected(
             long id,
@@ -69,7 +78,19 @@ public sealed interface Response {
             long end,
             byte[] rank,
             NodeList waitsFor,
-            String setback)
+            String setback,
+            int boot)
+            implements Response {}
+
+    /**
+     * Some events of one node's copy, and what that copy is. The three points are ranks, as in {@link Inspected}.
+     *
+     * @param epoch that of the record which the copy is stored with
+     * @param floor it has let go of the events below this
+     * @param reached where the events end. If there are none, since they are damaged or gone, where to ask next
+     */
+    record CopyPart(
+            long id, int boot, int epoch, long floor, byte[] last, byte[] committed, byte[] reached, EventBlock events)
             implements Response {}
 
     /**

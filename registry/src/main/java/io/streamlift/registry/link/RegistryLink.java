@@ -2,9 +2,11 @@ package io.streamlift.registry.link;
 
 import io.netty.channel.EventLoop;
 import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.tls.Tls;
+import io.streamlift.registry.state.Registry;
 import io.streamlift.registry.wire.Addresses;
 import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
@@ -26,6 +28,15 @@ import org.jspecify.annotations.Nullable;
 public final class RegistryLink implements AutoCloseable {
     private static final long DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long TIMER_MILLIS = 50;
+
+    /** A disk that is slower than this must not stop its streams from being moved away. */
+    private static final long SAVE_MILLIS = 250;
+
+    /** With no leader in reach for this long, which is more than an election takes, questions go by way of the followers. */
+    private static final long RELAY_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+
+    private static final long RELAY_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
     private static final int MAX_OPEN = 4096;
 
     private static final class Question {
@@ -33,6 +44,7 @@ public final class RegistryLink implements AutoCloseable {
         final CompletableFuture<RegistryReply> reply = new CompletableFuture<>();
         final long askedNanos = System.nanoTime();
         boolean triedFollower;
+        long relayedNanos = askedNanos - RELAY_GAP_NANOS;
 
         Question(RegistryRequest request) {
             this.request = request;
@@ -43,11 +55,13 @@ public final class RegistryLink implements AutoCloseable {
     private final boolean ownsThreads;
     private final EventLoop loop;
     private final Members members;
+    private final @Nullable MarkFile marks;
 
     /** Oldest first. */
     private final Set<Question> open = new LinkedHashSet<>();
 
     private final Set<Question> unsent = new LinkedHashSet<>();
+    private long ledNanos = System.nanoTime();
     private boolean timerSet;
     private boolean closed;
 
@@ -75,6 +89,7 @@ public final class RegistryLink implements AutoCloseable {
         ownsThreads = shared == null;
         threads = shared == null ? new LinkThreads(1) : shared;
         loop = threads.next();
+        marks = file == null ? null : new MarkFile(file.markPath());
         members = new Members(loop, RegistryTls.calling(tls), List.copyOf(addresses), file, this::dispatch);
     }
 
@@ -105,6 +120,11 @@ public final class RegistryLink implements AutoCloseable {
             if (ownsThreads) {
                 threads.close();
             }
+            if (marks != null) {
+                marks.save()
+                        .completeOnTimeout(null, SAVE_MILLIS, TimeUnit.MILLISECONDS)
+                        .join();
+            }
         }
     }
 
@@ -128,19 +148,22 @@ public final class RegistryLink implements AutoCloseable {
     }
 
     private void send(Question question) {
-        Connection connection = route(question);
+        Connection direct = route(question);
+        Connection connection = direct != null ? direct : relayFor(question);
         if (connection == null) {
             unsent.add(question);
             return;
         }
-        connection.call(new Call.Ask(members.cluster(), question.request), answer -> {
-            if (answer instanceof Answer.Reply(RegistryReply reply, int membersHash)) {
+        RegistryMark seen = marks == null ? RegistryMark.NONE : marks.latest();
+        Call.Ask ask = new Call.Ask(members.cluster(), seen, question.request);
+        connection.call(direct != null ? ask : new Call.Relay(ask), answer -> {
+            if (answer instanceof Answer.Reply(RegistryReply reply, int membersHash, RegistryMark mark)) {
                 members.compare(connection, membersHash);
                 if (reply instanceof RegistryReply.Booted booted) {
                     members.belongTo(booted.view().cluster());
                 }
                 open.remove(question);
-                question.reply.complete(reply);
+                deliver(question, reply, mark);
             } else {
                 members.doesNotLead(connection);
                 if (open.contains(question)) {
@@ -150,9 +173,40 @@ public final class RegistryLink implements AutoCloseable {
         });
     }
 
+    /**
+     * A node acts on a boot or a changed record only once its disk can show that the registry had them. Other marks are saved in
+     * the background, with each heartbeat and each command of an operator.
+     */
+    private void deliver(Question question, RegistryReply reply, RegistryMark mark) {
+        if (marks != null && mark.cluster().equals(members.cluster())) {
+            marks.advanceTo(mark);
+            RegistryRequest request = question.request;
+            if (request instanceof NodeRequest.Boot
+                    || (request instanceof NodeRequest.Change change
+                            && !change.changes().isEmpty())
+                    || (request instanceof NodeRequest.Lookup lookup && lookup.fresh())) {
+                var _ = marks.save()
+                        .completeOnTimeout(null, SAVE_MILLIS, TimeUnit.MILLISECONDS)
+                        .thenRunAsync(() -> question.reply.complete(reply), loop)
+                        .exceptionally(_ -> {
+                            unavailable(question, "the link to the registry is closed");
+                            return null;
+                        });
+                return;
+            }
+            if (!Registry.isQuery(request)) {
+                var _ = marks.save();
+            }
+        }
+        question.reply.complete(reply);
+    }
+
     /** Followers take the scans off the leader, and answer lookups that may be stale while there is no leader. */
     private @Nullable Connection route(Question question) {
         Connection leader = members.leader();
+        if (leader != null) {
+            ledNanos = System.nanoTime();
+        }
         boolean forFollower = switch (question.request) {
             case NodeRequest.FindWork _ -> leader != null;
             case NodeRequest.Lookup lookup -> leader == null && !lookup.fresh();
@@ -161,6 +215,15 @@ public final class RegistryLink implements AutoCloseable {
         Connection follower = forFollower && !question.triedFollower ? members.follower() : null;
         question.triedFollower |= follower != null;
         return follower != null ? follower : leader;
+    }
+
+    private @Nullable Connection relayFor(Question question) {
+        long now = System.nanoTime();
+        if (now - ledNanos < RELAY_AFTER_NANOS || now - question.relayedNanos < RELAY_GAP_NANOS) {
+            return null;
+        }
+        question.relayedNanos = now;
+        return members.nextFollower();
     }
 
     private void setTimer() {

@@ -15,12 +15,17 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -34,14 +39,18 @@ import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageImpl;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
 
 /** One Ratis server under one id, in our terms. Its futures fail if it cannot serve, most often as it does not lead. */
 public final class RaftDivision implements AutoCloseable {
     private static final long READ_TIMEOUT_MILLIS = 1_000;
+    private static final long FLUSH_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long FLUSH_POLL_MILLIS = 10;
     private static final long CLOSE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** A follower that has not answered the leader for this long counts as down. */
@@ -74,6 +83,7 @@ public final class RaftDivision implements AutoCloseable {
         group = RaftGroupId.valueOf(setup.group());
         transport = new Transport(carrier, setup.floor());
         boolean founder = founders.stream().anyMatch(peer -> peer.id().equals(setup.id()));
+        OpenSegments.makeDurable(RaftSetup.logDirectory(setup.directory()), setup.group());
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(setup.id()))
                 .setGroup(RaftGroup.valueOf(group, founder ? toRatis(founders) : List.of()))
@@ -103,6 +113,14 @@ public final class RaftDivision implements AutoCloseable {
         return inbox.receive(message);
     }
 
+    /** Checks the latest snapshot in the background, so that damage is found while the other members still have sound copies. */
+    void scrub() {
+        SnapshotInfo snapshot = machine.getLatestSnapshot();
+        if (snapshot != null) {
+            var _ = machine.verify(snapshot);
+        }
+    }
+
     Vigil newVigil() {
         return new Vigil(division, transport);
     }
@@ -110,6 +128,34 @@ public final class RaftDivision implements AutoCloseable {
     /** Only for a member that stands by. */
     public Copier copierFrom(Peer donor) {
         return new Copier(division, machine, carrier, donor);
+    }
+
+    /**
+     * Appends new voters to the log in a new term, with no election, and returns once that is on disk. As for a {@link Copier},
+     * the member must be standing by, and be started again afterwards.
+     */
+    public void imposeVoters(List<Peer> voters, long term) throws IOException {
+        LogEnd end = Logs.end(division);
+        AppendEntriesRequestProto.Builder request = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(Transport.header(division, RaftPeerId.valueOf("nobody"), division.getId()))
+                .setLeaderTerm(term)
+                .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+                .setInitializing(true)
+                .addEntries(LogEntryProto.newBuilder()
+                        .setTerm(term)
+                        .setIndex(end.length())
+                        .setConfigurationEntry(RaftConfigurationProto.newBuilder()
+                                .addAllPeers(toRatis(voters).stream()
+                                        .map(RaftPeer::getRaftPeerProto)
+                                        .toList())));
+        if (end.length() > 0) {
+            request.setPreviousLog(
+                    TermIndex.valueOf(end.term(), end.length() - 1).toProto());
+        }
+        AppendEntriesReplyProto reply = Transport.await(server.appendEntriesAsync(request.build()));
+        if (reply.getResult() != AppendEntriesReplyProto.AppendResult.SUCCESS) {
+            throw new IOException("Ratis refused the new voters: " + reply.getResult());
+        }
     }
 
     public Floor floor() {
@@ -140,13 +186,23 @@ public final class RaftDivision implements AutoCloseable {
     }
 
     public boolean isLeader() {
-        return isAlive() && division.getInfo().isLeaderReady();
+        return isAlive() && division.getInfo().isLeaderReady() && !rounds.isOwnDiskStalled(division);
     }
 
     /** Until it runs, Ratis has no timer by which to forget a leader. */
     public boolean knowsLeader() {
         return division.getInfo().getLifeCycleState() == LifeCycle.State.RUNNING
                 && division.getInfo().getLeaderId() != null;
+    }
+
+    /** The voter that this member follows. */
+    public Optional<Peer> leader() {
+        RaftPeerId leader = division.getInfo().getLeaderId();
+        return leader == null || leader.equals(server.getId())
+                ? Optional.empty()
+                : voters().stream()
+                        .filter(voter -> voter.id().equals(leader.toString()))
+                        .findAny();
     }
 
     /** Rises several times a second while there is a leader with a majority, since it commits ticks. */
@@ -159,11 +215,12 @@ public final class RaftDivision implements AutoCloseable {
     }
 
     /** The log of this member, as that peer's. */
-    public Standing standing(Peer peer, Standing.Phase phase) {
+    public Standing standing(Peer peer, long process, Standing.Phase phase) {
         RaftConfiguration configuration = division.getRaftConf();
         RaftConfiguration settled = ((RaftStorageImpl) division.getRaftStorage()).readRaftConfiguration();
         return new Standing(
                 peer,
+                process,
                 phase,
                 group(),
                 division.getInfo().getCurrentTerm(),
@@ -183,6 +240,26 @@ public final class RaftDivision implements AutoCloseable {
     /** Whether the peer is this leader, or has answered it lately. */
     public boolean hears(Peer peer) {
         return silentMillis(peer) < SILENT_MILLIS;
+    }
+
+    /** The index that the next entry of the log will get. */
+    public long nextIndex() {
+        return division.getRaftLog().getNextIndex();
+    }
+
+    /** Completes, within a second, with whether this leader knows that the voter has flushed the entry. */
+    public CompletableFuture<Boolean> flushes(Peer voter, long index) {
+        return flushes(RaftPeerId.valueOf(voter.id()), index, System.nanoTime() + FLUSH_WAIT_NANOS);
+    }
+
+    private CompletableFuture<Boolean> flushes(RaftPeerId voter, long index, long deadlineNanos) {
+        boolean flushed = index
+                <= (voter.equals(server.getId()) ? division.getRaftLog().getFlushIndex() : rounds.flushedIndex(voter));
+        return flushed || System.nanoTime() - deadlineNanos >= 0
+                ? CompletableFuture.completedFuture(flushed)
+                : new CompletableFuture<Boolean>()
+                        .completeOnTimeout(true, FLUSH_POLL_MILLIS, TimeUnit.MILLISECONDS)
+                        .thenCompose(_ -> flushes(voter, index, deadlineNanos));
     }
 
     /** How long this leader has not heard from a voter. */

@@ -12,7 +12,9 @@ import io.streamlift.registry.wire.Peer;
 import io.streamlift.registry.wire.Standing;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,8 @@ final class Member implements AutoCloseable {
     /** Never stored before it is used, so it has certainly never voted. */
     private final Peer founder;
 
+    private final long process = UUID.randomUUID().getLeastSignificantBits();
+    private final Set<String> namesToInvite = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Run run;
     private int slowness = 1;
 
@@ -52,6 +56,11 @@ final class Member implements AutoCloseable {
     @Nullable
     Run run() {
         return run;
+    }
+
+    /** The voters that it has dropped on the operator's word, until the registry has stored that they may join again. */
+    Set<String> namesToInvite() {
+        return namesToInvite;
     }
 
     /** Null unless it takes part in Raft. */
@@ -72,7 +81,11 @@ final class Member implements AutoCloseable {
     Run holding(String id) {
         Run current = run;
         Membership membership = directory.membership();
-        return membership != null && membership.id().equals(id) ? current : null;
+        return membership != null
+                        && directory.unfit() == null
+                        && membership.id().equals(id)
+                ? current
+                : null;
     }
 
     /** Null unless it takes part in Raft and has caught up (P5). */
@@ -87,6 +100,9 @@ final class Member implements AutoCloseable {
     Standing standing() {
         Run current = run;
         Membership membership = directory.membership();
+        if (directory.unfit() != null) {
+            return Standing.withoutData(founder, Standing.Phase.BLANK);
+        }
         if (membership == null) {
             return Standing.withoutData(founder, settings.create() ? Standing.Phase.FOUNDING : Standing.Phase.BLANK);
         }
@@ -96,7 +112,7 @@ final class Member implements AutoCloseable {
         Standing.Phase phase = !current.admitted()
                 ? Standing.Phase.WAITING
                 : current.raft().isLeader() ? Standing.Phase.LEADING : Standing.Phase.RUNNING;
-        return current.raft().standing(new Peer(membership.id(), settings.advertised()), phase);
+        return current.raft().standing(new Peer(membership.id(), settings.advertised()), process, phase);
     }
 
     /** Starts a blank directory as one of the first members. */
@@ -148,6 +164,7 @@ final class Member implements AutoCloseable {
         Run current = run;
         run = null;
         if (current != null) {
+            directory.committed().advanceTo(current.registry().history().latest());
             current.registry().close();
         }
     }
@@ -167,7 +184,7 @@ final class Member implements AutoCloseable {
                             slowness),
                     wires,
                     onFailure);
-            run = new Run(registry, new MembershipChanges(registry, peer, wires), peer, admitted);
+            run = new Run(registry, new MembershipChanges(registry, peer, wires, namesToInvite), peer, admitted);
         } catch (IOException | RuntimeException e) {
             throw new IOException(
                     "cannot load " + directory.path() + ": " + e

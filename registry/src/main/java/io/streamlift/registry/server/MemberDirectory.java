@@ -1,11 +1,13 @@
 package io.streamlift.registry.server;
 
+import io.streamlift.registry.link.MarkFile;
 import io.streamlift.registry.wire.Peer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -23,6 +25,15 @@ final class MemberDirectory implements AutoCloseable {
     private static final String NOTE = "member.properties";
 
     /**
+     * Rises whenever the state machine's rules change, as well as its bytes: a log that is replayed under other rules gives other
+     * results than were answered. A note without it has format 1.
+     */
+    private static final String FORMAT = "2";
+
+    private static final String MARK = "committed.mark";
+    private static final String UNFIT = "unfit.txt";
+
+    /**
      * The membership under which the log was last written.
      *
      * @param founders the members to assume while the log names none; Ratis stores them only once it has a leader
@@ -31,11 +42,14 @@ final class MemberDirectory implements AutoCloseable {
 
     private final Path path;
     private final FileChannel lock;
+    private final MarkFile committed;
     private volatile @Nullable Membership membership;
+    private volatile @Nullable String unfit;
 
     private MemberDirectory(Path path, FileChannel lock) {
         this.path = path;
         this.lock = lock;
+        committed = new MarkFile(path.resolve(MARK));
     }
 
     static MemberDirectory open(Path given, String name) throws IOException {
@@ -48,6 +62,9 @@ final class MemberDirectory implements AutoCloseable {
         try {
             directory.takeLock();
             directory.membership = Files.exists(path.resolve(NOTE)) ? read(path, name) : null;
+            if (Files.exists(path.resolve(UNFIT))) {
+                directory.unfit = new String(Files.readAllBytes(path.resolve(UNFIT)), StandardCharsets.UTF_8).strip();
+            }
             return directory;
         } catch (IOException e) {
             directory.close();
@@ -65,22 +82,48 @@ final class MemberDirectory implements AutoCloseable {
         return membership;
     }
 
+    /** The last command that this directory's member knew to be committed. Ratis keeps no such thing. */
+    MarkFile committed() {
+        return committed;
+    }
+
+    /** Why the data must not be used or given to another member, or null if it may. */
+    @Nullable
+    String unfit() {
+        return unfit;
+    }
+
+    /** From now on, and after a restart too, the member counts as one that has lost its disk. Nothing is deleted. */
+    synchronized void markUnfit(String reason) throws IOException {
+        unfit = reason;
+        try (OutputStream out = new AtomicFileOutputStream(path.resolve(UNFIT).toFile())) {
+            out.write((reason + "\n").getBytes(StandardCharsets.UTF_8));
+        }
+        forceEntries();
+    }
+
     void save(Membership next) throws IOException {
         Properties note = new Properties();
+        note.setProperty("format", FORMAT);
         note.setProperty("group", next.group().toString());
         note.setProperty("id", next.id());
         next.founders().forEach(peer -> note.setProperty("founder." + peer.id(), peer.address()));
         try (OutputStream out = new AtomicFileOutputStream(path.resolve(NOTE).toFile())) {
             note.store(out, "A member of a Streamlift registry. Do not edit.");
         }
+        forceEntries();
+        membership = next;
+    }
+
+    private void forceEntries() throws IOException {
         try (FileChannel entries = FileChannel.open(path, StandardOpenOption.READ)) {
             entries.force(true);
         }
-        membership = next;
     }
 
     @Override
     public void close() throws IOException {
+        committed.save().join();
         lock.close();
     }
 
@@ -112,6 +155,12 @@ final class MemberDirectory implements AutoCloseable {
             if (!id.startsWith(name + "@")) {
                 throw new IOException("the data directory " + path + " belongs to registry member '"
                         + new Peer(id, "").name() + "', not '" + name + "'");
+            }
+            String format = note.getProperty("format", "1");
+            if (!format.equals(FORMAT)) {
+                throw new IOException(
+                        "the data directory " + path + " has format " + format + ", and this version reads only "
+                                + FORMAT + ". It has not been changed; run the version that wrote it");
             }
             List<Peer> founders = note.stringPropertyNames().stream()
                     .filter(key -> key.startsWith("founder."))

@@ -15,6 +15,7 @@ import io.streamlift.registry.wire.Peer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -31,9 +32,11 @@ final class MembershipChanges {
     private final RaftDivision raft;
     private final Peer self;
     private final Wires wires;
+    private final Set<String> namesToInvite;
     private final AtomicBoolean busy = new AtomicBoolean();
 
-    MembershipChanges(ReplicatedRegistry registry, Peer self, Wires wires) {
+    MembershipChanges(ReplicatedRegistry registry, Peer self, Wires wires, Set<String> namesToInvite) {
+        this.namesToInvite = namesToInvite;
         this.wires = wires;
         this.registry = registry;
         this.self = self;
@@ -42,9 +45,10 @@ final class MembershipChanges {
 
     /**
      * The voters, then those that may join but have not. An operator stops the next member once all are up, so a voter is
-     * up only if it answers now that it has caught up. That the leader has heard from it lately shows neither.
+     * up only if it answers now that it has caught up, and flushes the entry at that index, which was written after the
+     * question. That the leader has heard from it lately shows none of this.
      */
-    CompletableFuture<List<MemberStatus>> statuses() {
+    CompletableFuture<List<MemberStatus>> statuses(long index) {
         Map<String, CompletableFuture<MemberStatus>> byName = new TreeMap<>();
         for (String name : registry.invitedMembers()) {
             byName.put(name, CompletableFuture.completedFuture(new MemberStatus(name, "", false, false)));
@@ -54,7 +58,11 @@ final class MembershipChanges {
             CompletableFuture<Boolean> up = leads || !raft.hears(peer)
                     ? CompletableFuture.completedFuture(leads)
                     : wires.serves(peer.address(), requireNonNull(registry.cluster()));
-            byName.put(peer.name(), up.thenApply(isUp -> new MemberStatus(peer.name(), peer.address(), leads, isUp)));
+            byName.put(
+                    peer.name(),
+                    up.thenCompose(serves ->
+                                    serves ? raft.flushes(peer, index) : CompletableFuture.completedFuture(false))
+                            .thenApply(isUp -> new MemberStatus(peer.name(), peer.address(), leads, isUp)));
         }
         return CompletableFuture.allOf(byName.values().toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ ->
@@ -152,6 +160,18 @@ final class MembershipChanges {
         }));
     }
 
+    /** Voters that were dropped on the operator's word count as suspended: they show as down, and may join again. */
+    void inviteFormerVoters() {
+        namesToInvite.stream().findAny().ifPresent(name -> {
+            var _ = alone(() -> registry.serve(new AdminRequest.AddMember(name)).thenApply(invited -> {
+                if (!(invited instanceof Unavailable)) {
+                    namesToInvite.remove(name);
+                }
+                return invited;
+            }));
+        });
+    }
+
     private boolean isMajorityUp(List<Peer> voters) {
         return 2 * voters.stream().filter(raft::hears).count() > voters.size();
     }
@@ -167,6 +187,7 @@ final class MembershipChanges {
 
     private boolean isKnown(String name, List<Peer> voters) {
         return voters.stream().anyMatch(peer -> peer.name().equals(name))
+                || namesToInvite.contains(name)
                 || registry.invitedMembers().contains(name);
     }
 

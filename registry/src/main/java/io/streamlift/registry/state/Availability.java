@@ -60,6 +60,14 @@ final class Availability {
     }
 
     private boolean canServe(Shape shape, boolean withUnprovenReplicas) {
+        int first = shape.quorum().get(0);
+        // A lone owner that has crashed in mid-move asks its sync nodes before it serves.
+        if (shape.quorum().size() == 1
+                && !needs(first, shape, withUnprovenReplicas)
+                        .all(peer -> nodes.isUp(peer)
+                                && !nodes.get(first).health.unreachable().contains(peer))) {
+            return false;
+        }
         return Quorums.canServe(
                 shape.quorum(),
                 nodes::isUp,

@@ -26,7 +26,8 @@ public final class Meta {
         TICKETS,
         ADMIN_CHANGE,
         WAVE_OVERRULED,
-        WAVE_REACHED
+        WAVE_REACHED,
+        AUTHOR
     }
 
     private final KeyValueStore store;

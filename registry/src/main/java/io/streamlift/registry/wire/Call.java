@@ -1,6 +1,7 @@
 package io.streamlift.registry.wire;
 
 import io.streamlift.protocol.registry.RegistryCodec;
+import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
@@ -9,14 +10,20 @@ import java.util.UUID;
 
 /** What a member can be asked. A cluster of {@link Hello#ANY_CLUSTER} means that the caller does not know its own. */
 public sealed interface Call {
-    /** Answered {@code Reply}, or {@code Directions} if this member cannot serve it. */
-    record Ask(UUID cluster, RegistryRequest request) implements Call {}
+    /** Answered {@code Reply}, or {@code Directions} if this member cannot serve it. {@code seen} is the last command that the caller knows of. */
+    record Ask(UUID cluster, RegistryMark seen, RegistryRequest request) implements Call {}
+
+    /** From a node that cannot reach the leader. A follower passes the question on, once, and the answer back. */
+    record Relay(Ask ask) implements Call {}
 
     /** Answered {@code Directions} at once, which also shows that the process is running. */
     record Locate(UUID cluster) implements Call {}
 
     /** From another member. Answered {@code Standing}. */
     record Probe() implements Call {}
+
+    /** From a member that is not where the voters expect it, so that they probe it too. Answered {@code Directions}. */
+    record Introduce(Peer peer) implements Call {}
 
     /**
      * From a member to the leader: ends any other membership of the same name and, if the caller is {@code listening}
@@ -36,7 +43,9 @@ public sealed interface Call {
             /** Empty, and answered with an index. */
             READ,
             /** Asks any member for a piece of its log. */
-            COPY
+            COPY,
+            /** Asks any member whether it has the command of a {@link RegistryMark}. Answered with one byte, 1 if so. */
+            HOLDS
         }
 
         private final String to;
@@ -65,21 +74,36 @@ public sealed interface Call {
     static Call read(WireReader in) {
         int code = in.u8();
         return switch (code) {
-            case 1 -> new Ask(in.uuid(), RegistryCodec.readRequest(in));
+            case 1 -> readAsk(in);
             case 2 -> new Locate(in.uuid());
             case 3 -> new Probe();
             case 4 -> new Join(in.uuid(), Peer.read(in), in.bool());
             case 5 -> new Raft(in.string(), in.oneOf(Raft.Kind.values()), in.bytes());
+            case 6 -> new Introduce(Peer.read(in));
+            case 7 -> new Relay(readAsk(in));
             default -> throw new MalformedException("unknown call " + code);
         };
     }
 
+    private static Ask readAsk(WireReader in) {
+        return new Ask(in.uuid(), RegistryMark.read(in), RegistryCodec.readRequest(in));
+    }
+
+    private static void writeAsk(Ask ask, WireWriter out) {
+        out.uuid(ask.cluster());
+        ask.seen().write(out);
+        RegistryCodec.writeRequest(ask.request(), out);
+    }
+
     default void write(WireWriter out) {
         switch (this) {
-            case Ask(UUID cluster, RegistryRequest request) -> {
+            case Ask ask -> {
                 out.u8(1);
-                out.uuid(cluster);
-                RegistryCodec.writeRequest(request, out);
+                writeAsk(ask, out);
+            }
+            case Relay(Ask ask) -> {
+                out.u8(7);
+                writeAsk(ask, out);
             }
             case Locate(UUID cluster) -> {
                 out.u8(2);
@@ -91,6 +115,10 @@ public sealed interface Call {
                 out.uuid(group);
                 peer.write(out);
                 out.bool(listening);
+            }
+            case Introduce(Peer peer) -> {
+                out.u8(6);
+                peer.write(out);
             }
             case Raft raft -> {
                 out.u8(5);

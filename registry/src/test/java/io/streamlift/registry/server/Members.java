@@ -92,6 +92,11 @@ final class Members implements AutoCloseable {
         });
     }
 
+    /** Gives the name another address. Only that member is told of it. */
+    void move(String name) {
+        addresses.remove(name);
+    }
+
     RegistrySettings settings(String name, boolean create) {
         return tuning.apply(RegistrySettings.of(name, root.resolve(name), address(name), founders, create));
     }
@@ -151,6 +156,24 @@ final class Members implements AutoCloseable {
                     .isInstanceOf(RegistryReply.Done.class);
             assertThat(neighbours.join(address, new Call.Join(leader.group(), peer, true)))
                     .isInstanceOf(Unavailable.class);
+        } finally {
+            var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        }
+    }
+
+    Standing standing(String name) {
+        EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+        try {
+            Neighbours caller = new Neighbours(loops, null, List.of());
+            while (true) {
+                if (caller.call(address(name), new Call.Probe(), PATIENCE.toMillis())
+                                .join()
+                                .orElseThrow()
+                        instanceof Standing standing) {
+                    return standing;
+                }
+                pause();
+            }
         } finally {
             var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         }

@@ -1,6 +1,7 @@
 package io.streamlift.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.streamlift.client.Events;
 import io.streamlift.protocol.stream.Event;
@@ -10,6 +11,7 @@ import java.util.Arrays;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +42,34 @@ class EventJsonTest {
     @ValueSource(strings = {"", "1,\"position\":9", "1}\n\nid: 9\ndata: {", "{\"a\":", "1 2"})
     void bytesThatFalselyClaimToBeJsonCannotForgeAnything(String data) {
         assertThat(show(Events.json("t", data))).contains("\"data_base64\"").doesNotContain("\n", "\"data\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"AAAAMQ==", "MQAAAA==", "MQA=", "MSA=", "77u/MQ=="})
+    void metadataThatOnlyLooksLikeJsonKeepsItsBytes(String base64) {
+        Event event = parse("{\"events\": [{\"data\": 0, \"metadata_base64\": \"" + base64 + "\"}]}");
+
+        assertThat(show(event)).contains("\"metadata_base64\":\"" + base64 + "\"");
+    }
+
+    @Test
+    void parsingStopsAtTheLimitOfAnAppend() {
+        String body = "{\"events\": [" + "{\"data\":0},".repeat(140_000) + "and what is never looked at";
+
+        assertThatThrownBy(() -> parse(body)).hasMessageContaining("bytes at most");
+    }
+
+    @Test
+    void keysAreNotKeptBeyondTheirRequest() {
+        byte[] text = "{\"a key\":0}".getBytes(StandardCharsets.UTF_8);
+        Function<JsonInput, String> key = in -> {
+            String name = in.parser().nextName();
+            in.parser().nextToken();
+            in.parser().nextToken();
+            return name;
+        };
+
+        assertThat(Json.parse(text, key)).isNotSameAs(Json.parse(text, key));
     }
 
     @Test

@@ -87,7 +87,7 @@ public final class SimNode implements CopyHolder {
         powered = true;
         if (life == null) {
             world.note(this, "starts");
-            cluster.excuses().started(this);
+            cluster.excuses().clocks().started(this);
             life = new Life(this);
         }
     }
@@ -153,7 +153,7 @@ public final class SimNode implements CopyHolder {
         if (stepMillis != 0) {
             world.note(this, "has a clock that is off by " + skew);
             clock.skewBy(skew);
-            cluster.excuses().clockStepped(this, stepMillis > 0);
+            cluster.excuses().clocks().stepped(this);
         }
     }
 
@@ -208,6 +208,13 @@ public final class SimNode implements CopyHolder {
                 disk.flipBit(SimDisk.Part.FILE);
             }
         });
+    }
+
+    /** As {@link #flipBit}, for several at once: after one that is fatal, the disk could not be examined for the next. */
+    public void flipBits(List<SimDisk.Part> parts) {
+        crash();
+        world.note(this, "has bits flipped in its " + parts);
+        cluster.excuses().harm(this, true, () -> parts.forEach(disk::flipBit));
     }
 
     /** Flips a bit in the sealed history while the node runs on, none the wiser. */

@@ -2,6 +2,7 @@ package io.streamlift.sim.swarm;
 
 import io.streamlift.node.log.RecoveryPlan;
 import io.streamlift.node.log.Salvage;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;
@@ -79,17 +80,18 @@ final class Operator {
                 .filter(Objects::nonNull)
                 .toList();
         RecoveryPlan<CopyHolder> plan = stream.planRecovery(copies);
-        List<SimNode> heirs = plan.best() != null && plan.best().holder() instanceof SimNode survivor
+        NodeList holders = stream.record().nodes().union(stream.formerHolders());
+        List<SimNode> heirs = plan.survivor() != null && plan.survivor().holder() instanceof SimNode survivor
                 ? List.of(survivor)
                 : cluster.nodes().stream()
-                        .filter(node -> !stream.record().lists(node.id()))
+                        .filter(node -> !holders.contains(node.id()))
                         .toList();
         List<SimNode> sound = heirs.stream().filter(node -> !node.isHarmed()).toList();
         if (sound.isEmpty()) {
             return;
         }
         SimNode heir = dice.pick(sound);
-        if (!copies.isEmpty() && !stream.record().lists(heir.id()) && dice.chance(0.5)) {
+        if (!copies.isEmpty() && !holders.contains(heir.id()) && dice.chance(0.5)) {
             OldDisk.Copy first = dice.pick(copies);
             first.parts().stream()
                     .limit(dice.between(1, Math.max(1, first.parts().size())))

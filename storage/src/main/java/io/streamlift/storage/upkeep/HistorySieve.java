@@ -10,6 +10,7 @@ import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.MergedCursor;
 import io.streamlift.storage.table.RunWriter;
 import io.streamlift.storage.table.SortedRun;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -18,8 +19,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Leaves out what was cut, second copies, ids that nobody will ask for, and damaged chunks that have been mended. One
  * that has not is carried along as it is, and reported.
+ *
+ * <p>A chunk that the disk refuses to read is reported too, but waited for. The disk may only be away, and carrying the
+ * chunk along as damaged would lose it for good.
  */
 final class HistorySieve implements Sieve {
+    /** Ten minutes of {@link Merger#PAUSE_MILLIS}. A merge that waited for ever would in the end stop the spills. */
+    private static final int MAX_WAITS = 600;
+
     private final SealedStore store;
     private final Supplier<NewerCuts> newerCuts;
     private final boolean reachesOldest;
@@ -28,7 +35,13 @@ final class HistorySieve implements Sieve {
     /** For each input, what is deleted of the present stream. */
     private final Cut[] cuts;
 
+    /** The present stream's damaged chunks that others were found to cover. */
+    private final List<Entry> leftOut = new ArrayList<>();
+
     private @Nullable Entry lastIntact;
+
+    /** How often it has waited since the disk last gave it a value. */
+    private int waits;
 
     HistorySieve(
             SealedStore store,
@@ -47,29 +60,42 @@ final class HistorySieve implements Sieve {
     @Override
     public void beginStream(byte[] name) {
         Arrays.fill(cuts, newerCuts.get().of(name));
+        leftOut.clear();
         lastIntact = null;
     }
 
     @Override
-    public void sift(byte[] name, Entry entry, MergedCursor cursor, RunWriter out) {
+    public boolean sift(byte[] name, Entry entry, MergedCursor cursor, RunWriter out) {
         if (entry.isCutOf(name)) {
             siftCuts(name, cursor, out);
-            return;
+            return true;
         }
         if (!cuts[cursor.run()].deletes(entry.end()) && !repeatsLast(entry)) {
             int at = cursor.fetch();
             byte[] buffer = cursor.buffer();
-            if (entry.kind() == Kind.IDS
-                    ? ChunkIds.isWorthKeeping(entry, buffer, at, nowMillis)
-                    : entry.isIntact(buffer, at)) {
+            waits = cursor.readFailure() == null ? 0 : waits;
+            if (cursor.isIntact()
+                    && (entry.kind() != Kind.IDS || ChunkIds.isWorthKeeping(entry, buffer, at, nowMillis))) {
                 out.copy(name, entry, buffer, at);
                 lastIntact = entry;
-            } else if (entry.kind() == Kind.CHUNK && !new History(store).isDurablyMended(entry)) {
-                out.copy(name, entry, buffer, at);
+            } else if (entry.kind() == Kind.CHUNK && !leavesOutAsMended(entry)) {
                 findings.add(entry);
+                if (cursor.readFailure() != null && waits++ < MAX_WAITS) {
+                    return false;
+                }
+                out.copy(name, entry, buffer, at);
             }
         }
         cursor.next();
+        return true;
+    }
+
+    private boolean leavesOutAsMended(Entry damaged) {
+        boolean mended = new History(store).isDurablyMended(damaged, leftOut);
+        if (mended) {
+            leftOut.add(damaged);
+        }
+        return mended;
     }
 
     /** A stream's cuts come first. They are passed on as one, unless nothing older is left to cut. */
