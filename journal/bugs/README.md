@@ -92,6 +92,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Streams that served were listed as waiting](serving-stream-listed-as-waiting.md)
 - [An accepted drain left a wave, or itself, unable to end](drain-that-blocks-a-wave.md)
 - [A wave never ended while streams were being created](wave-never-ends-while-streams-are-created.md)
+- [Two of three copies stayed in one zone for good, in a healthy cluster](two-copies-in-one-zone.md)
 - [One wrong clock deleted unexpired events, or had a retry stored twice](one-wrong-clock.md)
 - [A retry that began within two minutes outlasted the memory of ids](retry-outlasts-the-ids.md)
 - [A paused leader made a tail skip events that were kept](paused-leader-skips-a-tail.md)
