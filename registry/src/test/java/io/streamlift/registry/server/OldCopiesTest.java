@@ -138,7 +138,8 @@ class OldCopiesTest {
             // Without c they hold no election, so this is the last term that their directories will see.
             members.stop("a", "b", "c");
             members.start("a", "b");
-            long newestTerm = Math.max(members.standing("a").term(), members.standing("b").term());
+            long newestTerm =
+                    Math.max(members.standing("a").term(), members.standing("b").term());
             members.stop("a", "b");
             startOnOldCopies(members, "a", "b", "c");
             while (members.standing("c").log().term() <= newestTerm) {
