@@ -1,0 +1,95 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.streamlift.sim.cluster.SimClient;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import io.streamlift.sim.known.ExpectedToFail;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** Streams that do not serve, though a majority of their members is up. */
+@ExtendWith(ExpectedToFail.class)
+class FrozenStreamIssues {
+    private static final long SMALL_DISK_BYTES = 8 << 20;
+
+    private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c", "d");
+    private final SimStream stream = cluster.createStreamOn("a");
+
+    @Test
+    void aProcessThatRestartsBesideADeadPeerServesAgain() {
+        replicate();
+
+        cluster.node("c").kill();
+        cluster.runFor(ofSeconds(1));
+        cluster.node("b").kill();
+        cluster.node("b").start();
+        cluster.runUntil(cluster.node("b")::isServing);
+        cluster.runFor(ofMinutes(5));
+
+        assertThat(cluster.await(stream.append("second")))
+                .as("an append, four minutes after the grace period")
+                .isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    @Test
+    void aStreamInMidPromotionFailsOverWithoutTheRegistry() {
+        replicate();
+        stream.appendAndAwaitAck(Move.TOO_LONG_TO_SKIP_SYNC);
+        new Move(cluster, stream, "a", "b", "d").runTo(Move.Step.JOINT);
+        cluster.registry().stop();
+        cluster.runFor(ofSeconds(15));
+        assumeTrue(stream.isMoving());
+        stream.appendAndAwaitAck("before the leader dies");
+
+        cluster.node("a").kill();
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(cluster.await(stream.append("after")))
+                .as("an append, while both quorums have a majority")
+                .isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    @Test
+    void aLeaderIsElectedBesideAMemberWithAFullDisk() {
+        replicate();
+        cluster.node("b").disk().setCapacity(SMALL_DISK_BYTES);
+        cluster.node("c").disk().setCapacity(SMALL_DISK_BYTES);
+        String large = "x".repeat(50_000);
+        for (int bytes = 0; cluster.await(stream.append(large)) == SimClient.Outcome.STORED; bytes += large.length()) {
+            assumeTrue(bytes < 2 * SMALL_DISK_BYTES, "the disks never filled");
+            cluster.runFor(ofMillis(20));
+        }
+
+        cluster.node("b").stop();
+        cluster.runFor(ofSeconds(10));
+        cluster.node("a").stop();
+        cluster.runUntil(() -> !cluster.node("a").isRunning());
+        cluster.node("a").start();
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(stream.tryReadAll().isPresent()).as("a read is served").isTrue();
+    }
+
+    /** A simulated disk that fails its writes also says that it has no room. */
+    @Test
+    void aNodeWhoseDiskSomethingElseFillsGoesOnServingReads() {
+        stream.appendAndAwaitAck("first");
+
+        cluster.node("a").disk().failAfter(0);
+        cluster.runFor(ofMinutes(2));
+
+        assertThat(cluster.node("a").isServing()).as("the node serves").isTrue();
+    }
+
+    private void replicate() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        stream.appendAndAwaitAck("first");
+        cluster.runFor(ofSeconds(3));
+    }
+}
