@@ -127,3 +127,5 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [The survivors of a registry could not be brought back](vouched-survivors-elect-nobody.md)
 - [One client's appends overtook each other, with no retry](append-overtakes-an-inquiry.md)
 - [The simulator took "deferred" for an answer](deferred-taken-for-an-answer.md)
+- [A leader that could not commit ran out of memory](uncommitted-grows-with-each-election.md)
+- [A lagging member ran out of memory in its own election](candidate-fetches-without-bound.md)

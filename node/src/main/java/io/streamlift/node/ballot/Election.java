@@ -5,6 +5,7 @@ import static io.streamlift.protocol.Invariants.check;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.Piece;
 import io.streamlift.node.log.Point;
+import io.streamlift.node.log.Run;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
@@ -26,6 +27,9 @@ public final class Election {
 
     /** A candidate that lacks more committed events than this lets the better voter lead rather than freeze the stream. */
     private static final long YIELD_EVENTS = 1_000;
+
+    /** So does one that lacks about this many bytes of them. */
+    private static final long YIELD_BYTES = 8 << 20;
 
     /** How an election ends, unless its owner gives up first. */
     public interface Listener {
@@ -132,7 +136,7 @@ public final class Election {
         progressMillis = shard.nowMillis();
         shard.replicas.accept(replica, piece);
         fetched = piece.end();
-        if (piece.committed().position() - fetched.position() > YIELD_EVENTS) {
+        if (isFarBehind(piece)) {
             phase = Phase.OVER;
             listener.yieldTo(bestVoter);
         } else if (best.isAfter(fetched)) {
@@ -141,6 +145,18 @@ public final class Election {
             shard.stats.count(Stat.LOGS_ADOPTED);
             win(true);
         }
+    }
+
+    /** Takes the events that are still to come to be as large as those of the piece. */
+    private static boolean isFarBehind(Piece piece) {
+        long lacking = piece.committed().position() - piece.end().position();
+        long events = 0;
+        long bytes = 0;
+        for (Run run : piece.runs()) {
+            events += run.events().count();
+            bytes += run.events().sizeBytes();
+        }
+        return lacking > YIELD_EVENTS || (events > 0 && lacking * (bytes / events) > YIELD_BYTES);
     }
 
     public void tick() {
@@ -166,7 +182,10 @@ public final class Election {
     private void ask() {
         askedMillis = shard.nowMillis();
         if (phase == Phase.ADOPTING) {
-            shard.send(bestVoter, replica, new StreamMessage.Fetch(ballot, best, fetched));
+            // What is fetched stays in memory until the disk has taken it. The next tick asks again.
+            if (!shard.isBehind()) {
+                shard.send(bestVoter, replica, new StreamMessage.Fetch(ballot, best, fetched));
+            }
         } else if (phase == Phase.COLLECTING) {
             for (int i = 0; i < voters.nodes().size(); i++) {
                 int node = voters.nodes().get(i);

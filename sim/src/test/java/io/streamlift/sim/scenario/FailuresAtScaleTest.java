@@ -97,6 +97,30 @@ class FailuresAtScaleTest {
     }
 
     @Test
+    void aMemberThatIsBehindByFewButLargeEventsLeavesTheLeadToo() {
+        var cluster = SimulatedCluster.of(SEED, "a", "b", "c");
+        var stream = cluster.createStreamOn("a");
+        stream.moveAndAwaitSettled("a", "b", "c");
+        var behind = cluster.machineOf(stream.record().quorum().get(1));
+        cluster.runFor(ofSeconds(1));
+        cluster.isolate(behind.name());
+        for (int i = 0; i < 40; i++) {
+            stream.appendAndAwaitAck("x".repeat(500_000));
+        }
+        cluster.runFor(ofSeconds(1));
+
+        cluster.node("a").kill();
+        cluster.network().heal();
+        cluster.runFor(ofSeconds(1));
+        behind.door().readLast(stream, true);
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(behind.stats().get("elections_yielded_total")).isPositive();
+        stream.appendAndAwaitAck("after the failover");
+        cluster.healAndVerify();
+    }
+
+    @Test
     void aStaleOwnerAnswersNothingAgainstTheNewQuorum() {
         var cluster = SimulatedCluster.of(SEED, "a", "b", "c", "d");
         var stream = cluster.createStreamOn("a");
