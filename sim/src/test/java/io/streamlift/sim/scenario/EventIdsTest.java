@@ -107,7 +107,7 @@ class EventIdsTest {
         a.kill();
         a.start();
         assertThat(cluster.await(stream.send(first))).isEqualTo(SimClient.Outcome.STORED);
-        cluster.runFor(ofSeconds(240));
+        cluster.runFor(ofMinutes(4));
         assertThat(ask(a, emptyEvents(1))).isInstanceOf(Response.Appended.class);
     }
 
