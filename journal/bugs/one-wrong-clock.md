@@ -14,6 +14,7 @@ The simulator and the fault runs no longer excuse a duplicate under any clock, o
 **Tests.** `AgreedTimeTest`, `BriefStepTest`, `ClocksTest`.
 
 **Cost.** One more registry command a second from each node, eight bytes in each frame between nodes, and a longer answer to a boot. Old directories open as before. Nothing is freed by age for 240 s after a node starts.
+A frame that arrives late cannot be told from a slow peer's, so it puts off the freeing of space by its delay; the simulator therefore waits for the last delayed message before it begins to time that.
 When a node restarts after the registry has, the first append to each of its streams within 240 s reads the ids of the last chunks, and is refused if those are damaged.
 
 **What remains.** If most of the clocks are wrong together, as when every process runs on one machine, nothing can tell. The same goes for a node that boots alone on the machine of the registry's leader, until another starts. An event can still expire late: see the [limits](../../docs/retention.md#limits).

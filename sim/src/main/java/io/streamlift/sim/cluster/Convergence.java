@@ -61,6 +61,10 @@ final class Convergence {
 
     /** Leaves the cluster alone, with no request to wake any stream, until every replica must have freed its space. */
     void requireSpace() {
+        // A frame that comes late looks like a slow clock, and keeps events for as long as ids are remembered from then
+        // on.
+        cluster.runFor(Duration.ofNanos(
+                Math.max(0, cluster.network().lateUntilNanos() - cluster.world().nowNanos())));
         cluster.runFor(Duration.ofMillis(Limits.ID_MEMORY_MILLIS).plus(StreamHistory.CLOCK_AGREEMENT));
         eventually("P8", cluster.durability()::unreclaimed);
         cluster.durability().requireAll();

@@ -83,21 +83,22 @@ public final class Simulation {
                 cluster.healAndVerify();
             }
         }
-        drillSometimes(cluster, mix, dice);
-        if (dice.chance(SHARE_WITH_A_LONG_PAUSE)) {
+        if (!drillSometimes(cluster, mix, dice) && dice.chance(SHARE_WITH_A_LONG_PAUSE)) {
             LongPause.play(cluster, dice);
         }
     }
 
     /** It comes last, because its many streams would slow the storms down. The nodes need room for all its tails. */
-    private static void drillSometimes(SimulatedCluster cluster, Mix mix, Dice dice) {
+    private static boolean drillSometimes(SimulatedCluster cluster, Mix mix, Dice dice) {
         ClusterView view = cluster.registry().view();
         List<SimNode> homes = cluster.nodes().stream()
                 .filter(node -> view.slots().stream().anyMatch(slot -> !slot.isEmpty() && slot.get(0) == node.id()))
                 .toList();
         if (dice.chance(SHARE_WITH_A_DRILL) && homes.size() >= 3 && !mix.tinyMemory()) {
             HalfUpgraded.draw(dice).play(cluster, dice.pick(homes));
+            return true;
         }
+        return false;
     }
 
     static Hardware drawHardware(Mix mix, Dice dice) {

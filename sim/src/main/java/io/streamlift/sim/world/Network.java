@@ -56,6 +56,15 @@ public final class Network {
     }
 
     /** Ends every cut and all bad weather. */
+    /** When the last message arrives that bad weather has held back so far. Healing does not hurry it. */
+    public long lateUntilNanos() {
+        return endpoints.stream()
+                .flatMap(from -> from.wires.values().stream())
+                .mapToLong(Wire::lateUntilNanos)
+                .max()
+                .orElse(0);
+    }
+
     public void heal() {
         endpoints.forEach(from -> from.wires.values().forEach(Wire::heal));
     }

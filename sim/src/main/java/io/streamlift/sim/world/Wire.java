@@ -24,6 +24,7 @@ public final class Wire {
     private @Nullable Cut cut;
     private long heldBytes;
     private long lastArrivalNanos;
+    private long lateUntilNanos;
 
     Wire(World world, Dice dice) {
         this.world = world;
@@ -84,8 +85,14 @@ public final class Wire {
     }
 
     private long longDelayNanos() {
-        return dice.spread(
+        long delay = dice.spread(
                 MIN_DELAY_NANOS, Math.max(MIN_DELAY_NANOS, weather.maxDelay().toNanos()));
+        lateUntilNanos = Math.max(lateUntilNanos, world.nowNanos() + delay);
+        return delay;
+    }
+
+    long lateUntilNanos() {
+        return lateUntilNanos;
     }
 
     /** Like TCP: what arrives is a prefix of what was sent, however late. */
