@@ -30,6 +30,8 @@ class ClockIssues {
         cluster.heal();
         cluster.runFor(ofMinutes(1));
 
-        assertThat(stream.tryReadAll().orElse(List.of())).as("events that are kept for 90 days").contains("young");
+        assertThat(stream.tryReadAll().orElse(List.of()))
+                .as("events that are kept for 90 days")
+                .contains("young");
     }
 }

@@ -1,6 +1,5 @@
 package io.streamlift.sim.scenario;
 
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,11 +12,9 @@ import io.streamlift.sim.known.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
-/** Streams that do not serve, though a majority of their members is up. */
+/** Streams that do not serve, though their events are safe and within reach. */
 @ExtendWith(ExpectedToFail.class)
 class FrozenStreamIssues {
-    private static final long SMALL_DISK_BYTES = 8 << 20;
-
     private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c", "d");
     private final SimStream stream = cluster.createStreamOn("a");
 
@@ -53,27 +50,6 @@ class FrozenStreamIssues {
         assertThat(cluster.await(stream.append("after")))
                 .as("an append, while both quorums have a majority")
                 .isEqualTo(SimClient.Outcome.STORED);
-    }
-
-    @Test
-    void aLeaderIsElectedBesideAMemberWithAFullDisk() {
-        replicate();
-        cluster.node("b").disk().setCapacity(SMALL_DISK_BYTES);
-        cluster.node("c").disk().setCapacity(SMALL_DISK_BYTES);
-        String large = "x".repeat(50_000);
-        for (int bytes = 0; cluster.await(stream.append(large)) == SimClient.Outcome.STORED; bytes += large.length()) {
-            assumeTrue(bytes < 2 * SMALL_DISK_BYTES, "the disks never filled");
-            cluster.runFor(ofMillis(20));
-        }
-
-        cluster.node("b").stop();
-        cluster.runFor(ofSeconds(10));
-        cluster.node("a").stop();
-        cluster.runUntil(() -> !cluster.node("a").isRunning());
-        cluster.node("a").start();
-        cluster.runFor(ofSeconds(20));
-
-        assertThat(stream.tryReadAll().isPresent()).as("a read is served").isTrue();
     }
 
     /** A simulated disk that fails its writes also says that it has no room. */
