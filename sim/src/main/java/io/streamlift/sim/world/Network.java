@@ -55,7 +55,6 @@ public final class Network {
         endpoints.forEach(from -> from.wires.values().forEach(wire -> wire.setWeather(weather)));
     }
 
-    /** Ends every cut and all bad weather. */
     /** When the last message arrives that bad weather has held back so far. Healing does not hurry it. */
     public long lateUntilNanos() {
         return endpoints.stream()
@@ -65,6 +64,7 @@ public final class Network {
                 .orElse(0);
     }
 
+    /** Ends every cut and all bad weather. */
     public void heal() {
         endpoints.forEach(from -> from.wires.values().forEach(Wire::heal));
     }
