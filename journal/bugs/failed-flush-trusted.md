@@ -7,7 +7,7 @@ the event was on no disk, and the hole in the journal had the whole directory se
 The simulated disk kept such pages dirty, so it hid the bug. The store's manifest had the same flaw, and so had the registry's Raft log, which Ratis does not even flush when it starts.
 
 **Fix.** Before anything is replayed, whatever may be only in the cache is written again, to a new file that then replaces the old: the segment with the journal's last frame,
-the manifest if its two copies differ, and the open segment of the Raft log. The directories are flushed too. Identity files and tables were sound, since they get their names only after a flush.
+the manifest if its two copies differ, and the open segment of the Raft log. The Raft segment is read until two reads agree, or one wrong read would become permanent. The directories are flushed too. Identity files and tables were sound, since they get their names only after a flush.
 
 | option | why not |
 |---|---|

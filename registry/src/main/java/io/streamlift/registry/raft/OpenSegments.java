@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -16,6 +17,11 @@ import java.util.stream.Stream;
 final class OpenSegments {
     private static final String PREFIX = "log_inprogress_";
     private static final String DRAFT = "segment.draft";
+    private static final int MAX_READS = 4;
+
+    interface Read {
+        byte[] run() throws IOException;
+    }
 
     private OpenSegments() {}
 
@@ -32,13 +38,26 @@ final class OpenSegments {
             for (Path file : files.toList()) {
                 if (file.getFileName().toString().startsWith(PREFIX)) {
                     // Through memory, since a file system may copy a file by sharing its blocks on the disk.
-                    Path draft = Files.write(current.resolve(DRAFT), Files.readAllBytes(file));
+                    Path draft = Files.write(current.resolve(DRAFT), readAgreeing(() -> Files.readAllBytes(file)));
                     force(draft);
                     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
                 }
             }
         }
         force(current);
+    }
+
+    /** The copy takes the place of the file, so one wrong read must not get into it. */
+    static byte[] readAgreeing(Read read) throws IOException {
+        byte[] previous = read.run();
+        for (int reads = 1; reads < MAX_READS; reads++) {
+            byte[] bytes = read.run();
+            if (Arrays.equals(bytes, previous)) {
+                return bytes;
+            }
+            previous = bytes;
+        }
+        throw new IOException("the open segment of the Raft log reads differently each time");
     }
 
     private static void force(Path path) throws IOException {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -38,6 +39,18 @@ class OpenSegmentsTest {
         assertThat(segments())
                 .noneMatch(file -> isSameFile(file, old))
                 .anySatisfy(file -> assertThat(Files.readAllBytes(file)).startsWith(entries));
+    }
+
+    @Test
+    void oneWrongReadDoesNotGetIntoTheCopy() throws IOException {
+        for (int wrong = 0; wrong < 2; wrong++) {
+            AtomicInteger untilWrong = new AtomicInteger(wrong);
+
+            byte[] copy =
+                    OpenSegments.readAgreeing(() -> new byte[] {(byte) (untilWrong.getAndDecrement() == 0 ? 1 : 0)});
+
+            assertThat(copy).containsExactly(0);
+        }
     }
 
     private void leadAndStop() throws Exception {
