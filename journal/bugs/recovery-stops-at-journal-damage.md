@@ -8,6 +8,9 @@ If the frame was the last, it did not even warn.
 **Fix.** `Remains` reads every intact frame, and reports each break in order. A stream whose next change follows on by version is whole. After a missing change, `Salvage` goes on with the log
 if the next write continues it, and otherwise keeps the two pieces as two copies. A stream with no write after the break has a hidden end, and stays lost until the operator gives `--on-damage`.
 
+A first version dropped that doubt as soon as another copy was longer by one event, though the broken frames may have held thousands more, and also if the damaged copy looked abandoned
+because they held its last changes. Now the doubt is dropped only for a disk that shows no part of the present history, and only if another copy does (`RecoveryPlanTest`).
+
 **Tests.** `JournalTest.aSalvageReadsPastAnyFlippedBitAndSaysWhereItLostSomething`, the node's `SalvageTest`, and `SalvageTest.damageInAJournalIsReportedAndWhatFollowsItIsKept` on real processes.
 
 **Cost.** Nothing says which streams a broken frame held, so every idle stream of that directory needs `--on-damage keep_events`, also after a power cut that only tore an unacknowledged frame.

@@ -140,12 +140,7 @@ public final class RecoveryPlan<T> {
         top = highest;
         Point last = last();
         firstKept = Math.max(floor, record.retention().firstKept(last.position()));
-        endHidden = !record.retention().deleted()
-                && offered.stream()
-                        .anyMatch(copy -> copy.hidden == Hidden.STATE
-                                || (copy.hidden == Hidden.LAST_CHANGES
-                                        && !abandoned.contains(copy)
-                                        && !last.isAfter(copy.last)));
+        endHidden = !record.retention().deleted() && offered.stream().anyMatch(this::mayHideTheEnd);
         shares = last.position() > firstKept ? earliestRun() : List.of();
         firstPosition = shares.isEmpty() ? firstKept : Math.max(firstKept, start());
     }
@@ -280,6 +275,16 @@ public final class RecoveryPlan<T> {
     public AdminRequest.Recover request(StreamName stream, String node, int nodeId, int boot) {
         return new AdminRequest.Recover(
                 stream, record.epoch(), node, ForcedRecovery.fingerprint(rank()), firstPosition, nodeId, boot);
+    }
+
+    /**
+     * Nothing says how much a broken journal held, so a longer copy settles nothing. But a disk that shows no part of
+     * the present history casts no doubt on one that does.
+     */
+    private boolean mayHideTheEnd(Copy<T> copy) {
+        boolean isStranger = abandoned.contains(copy) || copy.last.equals(Point.START);
+        return copy.hidden == Hidden.STATE
+                || (copy.hidden == Hidden.LAST_CHANGES && (!isStranger || last().equals(Point.START)));
     }
 
     private Point last() {

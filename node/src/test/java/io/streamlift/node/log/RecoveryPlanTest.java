@@ -97,6 +97,49 @@ class RecoveryPlanTest {
         assertThat(shares(RecoveryPlan.of(record, List.of(old, present)))).containsExactly("present 0-10");
     }
 
+    @Test
+    void aCopyThatIsALittleLongerDoesNotShowWhereADamagedJournalEnded() {
+        Point seen = new Point(LATEST, 99);
+        Copy<String> broken = withBrokenJournal(copy("broken", 3, 0, seen, seen, new Stretch(0, seen)));
+        Copy<String> lagging = copy("lagging", 3, 0, END, END, new Stretch(0, END));
+
+        assertThat(RecoveryPlan.of(RECORD, List.of(lagging, broken)).isEndHidden())
+                .isTrue();
+    }
+
+    @Test
+    void aBrokenJournalWithNoTraceOfTheStreamCastsNoDoubtOnAnotherCopy() {
+        Copy<String> stranger = withBrokenJournal(copy("stranger", 0, 0, Point.START, Point.START));
+        Copy<String> sound = copy("sound", 3, 0, END, END, new Stretch(0, END));
+
+        assertThat(RecoveryPlan.of(RECORD, List.of(sound, stranger)).isDamaged())
+                .isFalse();
+        assertThat(RecoveryPlan.of(RECORD, List.of(stranger)).isEndHidden()).isTrue();
+    }
+
+    /** The broken frames held its last event, and the record of the recovery that chose it. */
+    @Test
+    void theOnlyCopyIsNotGivenUpUnaskedIfDamageMayBeWhyItLooksAbandoned() {
+        ForcedRecovery chosen = new ForcedRecovery(4, ForcedRecovery.fingerprint(END.rank()));
+        StreamRecord record = new StreamRecord(4, NodeList.of(1), NodeList.EMPTY, Retention.EVERYTHING, chosen);
+        Point seen = new Point(LATEST, 99);
+        Copy<String> broken = withBrokenJournal(copy("broken", 3, 0, seen, seen, new Stretch(0, seen)));
+
+        assertThat(RecoveryPlan.of(record, List.of(broken)).isEndHidden()).isTrue();
+    }
+
+    private static Copy<String> withBrokenJournal(Copy<String> copy) {
+        return new Copy<>(
+                copy.holder(),
+                copy.epoch(),
+                copy.floor(),
+                copy.last(),
+                copy.committed(),
+                copy.readable(),
+                RecoveryPlan.Hidden.LAST_CHANGES,
+                copy.source());
+    }
+
     private static List<String> shares(RecoveryPlan<String> plan) {
         return plan.shares().stream()
                 .map(share -> share.copy().holder() + " " + share.stretch().from() + "-"
