@@ -135,7 +135,7 @@ public final class MemoryDisk implements Volume {
 
     @Override
     public long freeBytes() {
-        return folder.isFailing() ? 0 : Math.max(0, capacityBytes - usedBytes());
+        return Math.max(0, capacityBytes - usedBytes());
     }
 
     /** Changes what it reports as free. Writes beyond that still succeed. */
