@@ -12,7 +12,7 @@ drafts, unlisted tables and the segments that it does not need.
 **Not fixed.**
 - A merge still needs room for its longest stream, so without that room the stream stays in more runs. Committing inside a stream would change the manifest's format and how deletions apply, and was not tried.
 - A disk that something else fills still stops the node.
-- If a majority of a stream's members are full while its leader is not, its last appends cannot commit, and an election then waits until one of them has room.
+- A member that is full and has fallen behind cannot stand in for one that dies, so that stream waits until one of the two is back with room.
 
 **Tests.** `FullDiskTest` in the simulator; `aLongStreamIsMergedOnlyAsFarAsThereIsRoom` and `aMergeWhoseRoomIsTakenGivesBackWhatItHasWritten` in `UpkeepTest`; `StorageEngineTest.aStartOnAFullDiskFirstDeletesWhatNothingNeeds`.
 

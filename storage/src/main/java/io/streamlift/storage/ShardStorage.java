@@ -17,11 +17,15 @@ public interface ShardStorage {
      */
     void journal(byte[] batch, LongConsumer durable);
 
-    /** False once the disk is so full that the rest is needed to spill, to free deleted history, and to restart. */
-    boolean hasRoomForAppends();
+    /**
+     * False once the disk is so full that the rest is needed to spill, to free deleted history, and to restart.
+     *
+     * @param backlogBytes what the shard has taken, and the journal has yet to flush
+     */
+    boolean hasRoomForAppends(long backlogBytes);
 
     /** The same for events that a leader has already taken, which are let in for a little longer. */
-    boolean hasRoomForReplication();
+    boolean hasRoomForReplication(long backlogBytes);
 
     /**
      * Applies the seals, each atomically and in order, but not before every batch journalled so far is durable.

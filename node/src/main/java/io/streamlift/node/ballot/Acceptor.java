@@ -31,7 +31,7 @@ public final class Acceptor {
         Piece piece = message.piece();
         // A full disk still takes a ballot's mark, so that its streams can elect leaders and be read and deleted.
         if ((!piece.runs().isEmpty() && shard.hasNoRoomFor(replica, message.ballot()))
-                || (piece.sizeBytes() > 0 && !shard.storage.hasRoomForReplication())) {
+                || (piece.sizeBytes() > 0 && !shard.hasRoomForReplication())) {
             // As good as lost: the leader finds out when it next probes, and sends it again.
             shard.stats.count(Stat.PIECES_SHED);
             return;

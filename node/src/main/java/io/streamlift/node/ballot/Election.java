@@ -133,6 +133,11 @@ public final class Election {
                 || !piece.after().equals(fetched)) {
             return;
         }
+        if (hasNoRoomFor(piece)) {
+            phase = Phase.OVER;
+            listener.yieldTo(bestVoter);
+            return;
+        }
         progressMillis = shard.nowMillis();
         shard.replicas.accept(replica, piece);
         fetched = piece.end();
@@ -145,6 +150,13 @@ public final class Election {
             shard.stats.count(Stat.LOGS_ADOPTED);
             win(true);
         }
+    }
+
+    /** A full disk takes an uncommitted tail, which is short and would block every election, but does not catch up. */
+    private boolean hasNoRoomFor(Piece piece) {
+        return piece.sizeBytes() > 0
+                && piece.committed().position() > replica.log().last().position()
+                && !shard.hasRoomForReplication();
     }
 
     /** Takes the events that are still to come to be as large as those of the piece. */

@@ -42,6 +42,7 @@ public final class Peers {
         boolean down;
         boolean everAnswered;
         boolean shunned;
+        boolean full;
         Fitness fitness = Fitness.FIT;
         long watchedUntil;
         long pingedAt = -PING_MILLIS;
@@ -71,6 +72,7 @@ public final class Peers {
     private long awakeMillis;
 
     private long returns;
+    private int fullPeers;
     private Probe probe = Probe.NONE;
     private long probedMillis;
     private boolean closed;
@@ -107,6 +109,10 @@ public final class Peers {
         Peer peer = peer(sender.node());
         peer.boot = Math.max(peer.boot, sender.boot());
         peer.fitness = sender.fitness();
+        if (peer.full != sender.full()) {
+            peer.full = sender.full();
+            fullPeers += peer.full ? 1 : -1;
+        }
         return sender.boot() == peer.boot && !peer.shunned && !membership.view().isRetired(peer.id);
     }
 
@@ -132,6 +138,17 @@ public final class Peers {
     /** Whether the node, which may be this one, has been slow for a while. */
     public boolean isSlow(int node) {
         return fitnessOf(node) == Fitness.SLOW;
+    }
+
+    /** Whether peers whose disks are full keep the quorum from having a majority that could take a new event. */
+    public boolean lackRoom(NodeList quorum) {
+        return fullPeers > 0
+                && quorum.first(this::isFull) != NodeList.NOBODY
+                && !quorum.majority(node -> isAlive(node) && !isFull(node));
+    }
+
+    private boolean isFull(int node) {
+        return node != membership.self() && isAlive(node) && peer(node).full;
     }
 
     private Fitness fitnessOf(int node) {

@@ -63,6 +63,10 @@ final class Restorer {
             refuse.accept("the node is overloaded");
             return;
         }
+        if (request.events().count() > 0 && !shard.hasRoomForReplication()) {
+            refuse.accept("the node's disk is full");
+            return;
+        }
         heldBytes += bytes;
         shard.registrar.lookUpFresh(
                 request.stream(),

@@ -18,8 +18,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class NodeFuzzTest {
     static List<byte[]> frames() {
         return DecodersTest.messages().stream()
-                .map(message ->
-                        DecodersTest.encode(new PeerFrame(List.of(message), new Sender(1, 2, 3, 4, Fitness.BUSY, 5))))
+                .map(message -> DecodersTest.encode(
+                        new PeerFrame(List.of(message), new Sender(1, 2, 3, 4, Fitness.BUSY, 5, true))))
                 .toList();
     }
 

@@ -2,10 +2,13 @@ package io.streamlift.sim.scenario;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.sim.cluster.OldDisk;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
@@ -56,19 +59,72 @@ class FullDiskTest {
         assertThat(large.inspectOn("c").end()).isEqualTo(large.inspectOn("a").end());
     }
 
+    @Test
+    void appendsAreRefusedOnceAMajorityIsFullThoughTheLeaderIsNot() {
+        List<SimNode> followers = List.of(cluster.node("b"), cluster.node("c"));
+        assertThat(fill(followers)).isBetween(CAPACITY_BYTES / 2, CAPACITY_BYTES);
+        for (int i = 0; i < 100; i++) {
+            assertThat(offer(followers)).isNotEqualTo(SimClient.Outcome.UNKNOWN);
+        }
+
+        assertThat(other.readAll()).contains("kept");
+        large.retainAndAwait(new RetentionChange(Request.END, null, true));
+        cluster.runFor(ofSeconds(60));
+        other.appendAndAwaitAck(LARGE);
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aFullFollowerDoesNotCatchUpByStandingForElection() {
+        SimNode follower = cluster.node("c");
+        assertThat(fill(List.of(follower))).isGreaterThan(CAPACITY_BYTES);
+
+        cluster.node("a").crash();
+        for (int i = 0; i < 20; i++) {
+            assertThat(offer(List.of(follower))).isNotEqualTo(SimClient.Outcome.STORED);
+        }
+
+        follower.disk().setCapacity(Long.MAX_VALUE);
+        cluster.runFor(ofSeconds(10));
+        large.appendAndAwaitAck("again");
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aFullNodeTakesNoSalvagedCopy() {
+        SimNode heir = cluster.node("c");
+        SimStream lost = cluster.createStreamOn("b");
+        lost.appendAndAwaitAck(LARGE);
+        cluster.node("b").crash();
+        cluster.node("b").retire();
+        cluster.healAndVerify();
+        OldDisk.Copy copy = requireNonNull(lost.oldDisks().getFirst().copyOf(lost, 1));
+
+        heir.disk().setCapacity(heir.disk().usedBytes());
+        assertThatThrownBy(() -> lost.salvageOnto("c", copy)).hasMessageContaining("disk is full");
+
+        heir.disk().setCapacity(Long.MAX_VALUE);
+        lost.salvageOnto("c", copy);
+        assertThat(lost.readAll()).containsExactly(LARGE);
+    }
+
     /** Offers half as much again as those nodes' disks hold, or until an append fails. Returns how much was stored. */
     private long fill(List<SimNode> small) {
         small.forEach(node -> node.disk().setCapacity(CAPACITY_BYTES));
         long storedBytes = 0;
         for (boolean stored = true; stored && storedBytes < CAPACITY_BYTES * 3 / 2; ) {
-            var outcome = large.append(LARGE);
-            do {
-                cluster.runFor(ofMillis(20));
-                assertThat(small).allMatch(node -> node.disk().usedBytes() <= CAPACITY_BYTES);
-            } while (!outcome.isDone());
-            stored = outcome.join() == SimClient.Outcome.STORED;
+            stored = offer(small) == SimClient.Outcome.STORED;
             storedBytes += stored ? LARGE.length() : 0;
         }
         return storedBytes;
+    }
+
+    private SimClient.Outcome offer(List<SimNode> small) {
+        var outcome = large.append(LARGE);
+        do {
+            cluster.runFor(ofMillis(20));
+            assertThat(small).allMatch(node -> node.disk().usedBytes() <= CAPACITY_BYTES);
+        } while (!outcome.isDone());
+        return outcome.join();
     }
 }

@@ -24,12 +24,13 @@ final class Room {
     }
 
     /** Appends stop first, so that followers with disks like their leader's can still take all that it has taken. */
-    boolean isEnoughForAppends() {
-        return spareBytes() >= rewriteBytes() + settings.store().tableBytes();
+    boolean isEnoughForAppends(long backlogBytes) {
+        return spareBytesAfter(backlogBytes)
+                >= rewriteBytes() + settings.store().tableBytes();
     }
 
-    boolean isEnoughForReplication() {
-        return spareBytes() >= rewriteBytes();
+    boolean isEnoughForReplication(long backlogBytes) {
+        return spareBytesAfter(backlogBytes) >= rewriteBytes();
     }
 
     /** What merges may use. All that is only in the journal or in memory has yet to be written to tables. */
@@ -39,6 +40,11 @@ final class Room {
         return volume.freeBytes()
                 - unspilled
                 - (long) RESERVED_SEGMENTS * settings.geometry().segmentBytes();
+    }
+
+    /** A backlog is written twice, to the journal and to a table. */
+    private long spareBytesAfter(long backlogBytes) {
+        return spareBytes() - 2 * backlogBytes;
     }
 
     /** Deleted history gives its space back only when its table is rewritten. */

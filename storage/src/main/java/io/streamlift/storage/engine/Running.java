@@ -43,7 +43,7 @@ final class Running implements Flusher.Listener {
     @Override
     public void spilled(boolean awaited) {
         upkeep.spilled(awaited);
-        if (!room.isEnoughForAppends()) {
+        if (!room.isEnoughForAppends(0)) {
             journal.shrink();
         }
     }

@@ -69,13 +69,13 @@ final class Shard implements ShardStorage {
     }
 
     @Override
-    public boolean hasRoomForAppends() {
-        return room.isEnoughForAppends();
+    public boolean hasRoomForAppends(long backlogBytes) {
+        return room.isEnoughForAppends(backlogBytes);
     }
 
     @Override
-    public boolean hasRoomForReplication() {
-        return room.isEnoughForReplication();
+    public boolean hasRoomForReplication(long backlogBytes) {
+        return room.isEnoughForReplication(backlogBytes);
     }
 
     @Override

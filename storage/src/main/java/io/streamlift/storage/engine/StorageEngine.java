@@ -199,7 +199,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
 
     /** That takes room, and so will the first spill. On a full disk it is made by deleting what nothing needs. */
     private void makeDurable(Recovery recovery, Progress progress) {
-        boolean full = !new Room(volume, store(), recovery::end, settings).isEnoughForAppends();
+        boolean full = !new Room(volume, store(), recovery::end, settings).isEnoughForAppends(0);
         if (full) {
             recovery.deleteSpareSegments();
             store().deleteDrafts();
