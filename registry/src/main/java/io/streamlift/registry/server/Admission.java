@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
  * otherwise                                          wait for every voter, which gives it a floor; see Survey
  * below its floor, and there is no leader            copy the best log first; see Copier
  * the other of two voters has moved                  give it a new id at its new address; see Survey
+ * vouched for, and a majority answers                take the floor from those
  * vouched for, and those left can elect nobody        the one with the best log makes itself the only voter
  * it leads, and a voter has long been silent         suspend that voter, so that no restart has to wait for it
  * a majority runs, and commits nothing               start Ratis again with longer timeouts; see Patience
@@ -102,7 +103,9 @@ final class Admission implements Runnable {
     public void run() {
         try {
             if (directory.membership() != null && directory.unfit() == null && settings.vouched()) {
-                resumeOnTrust();
+                LOG.warn("taking the operator's word that {} is not an old copy", directory.path());
+                standBy();
+                trustedSinceNanos = System.nanoTime();
             }
             do {
                 step();
@@ -112,16 +115,9 @@ final class Admission implements Runnable {
         }
     }
 
-    /** The operator's word is about the directory. It gives no vote at another address than the id's own. */
-    private void resumeOnTrust() throws IOException {
-        standBy();
-        trustedSinceNanos = System.nanoTime();
-        Standing own = requireNonNull(member.standing());
-        if (own.allVoters().anyMatch(own.peer()::equals) && !Standings.isDisplaced(own, neighbours.probe(own))) {
-            LOG.warn("voting on the operator's word that {} is not an old copy", directory.path());
-            obstacle = "it waits for a leader to be elected";
-            member.resume(Floor.NONE);
-        }
+    /** The operator's word stands in for the members that do not answer. It does not outweigh one that does. */
+    private Optional<Floor> floorFrom(Survey survey) {
+        return trustedSinceNanos == null ? survey.floor() : survey.floor().or(survey::floorOfAMajority);
     }
 
     private boolean mustGoOnAlone(Standing own, Survey survey) {
@@ -278,7 +274,7 @@ final class Admission implements Runnable {
                     + " belongs to another registry than the one at " + settings.members());
         }
         Survey survey = new Survey(answers);
-        Optional<Floor> floor = survey.floor();
+        Optional<Floor> floor = floorFrom(survey);
         Optional<Peer> seat = survey.seatFor(own);
         Optional<List<Peer>> moved = leader.isPresent() ? Optional.empty() : survey.votersAfterMove(own);
         if (moved.isPresent()) {
@@ -289,7 +285,10 @@ final class Admission implements Runnable {
             goOnAlone(own, run, survey);
         } else if (floor.isEmpty() || seat.isEmpty()) {
             neighbours.introduce(own, answers);
-            waitFor(survey.obstacle());
+            waitFor(
+                    trustedSinceNanos == null
+                            ? survey.obstacle()
+                            : survey.lackOfMajority().orElse("it waits for a leader to be elected"));
         } else if (mayFollow(own, leader.orElse(survey.best()))
                 && ((leader.isPresent() && survey.isVoter(own))
                         || copy(run, survey.best().peer(), floor.get().log()))) {
@@ -325,7 +324,7 @@ final class Admission implements Runnable {
         List<Standing> answers = Standings.ofSameRegistry(own, neighbours.probe(own));
         Survey survey = new Survey(answers);
         // The log that set the floor may have lost its unflushed end since, or its disk.
-        survey.floor().map(run.raft().floor()::lowest).ifPresent(run.raft()::setFloor);
+        floorFrom(survey).map(run.raft().floor()::lowest).ifPresent(run.raft()::setFloor);
         Optional<Standing> leader = Standings.leaderAmong(answers);
         if (Standings.isDisplaced(own, answers)) {
             standBy();
@@ -347,8 +346,8 @@ final class Admission implements Runnable {
     }
 
     /** Whether the leader that was to catch it up, or to give it a vote, has gone before it had done so. */
-    private static boolean mustCopy(Standing own, Member.Run run, Survey survey) {
-        return survey.floor().isPresent()
+    private boolean mustCopy(Standing own, Member.Run run, Survey survey) {
+        return floorFrom(survey).isPresent()
                 && survey.seatFor(own).isPresent()
                 && !(survey.isVoter(own) && own.log().reaches(run.raft().floor().log()));
     }

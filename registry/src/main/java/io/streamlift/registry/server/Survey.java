@@ -67,16 +67,25 @@ final class Survey {
                         >= voters.size())) {
             return Optional.empty();
         }
+        return Optional.of(floorOfAnswers());
+    }
+
+    /** The floor if no directory is an old copy, as the operator may vouch. Empty while those that answer can elect nobody. */
+    Optional<Floor> floorOfAMajority() {
+        return canElect() ? Optional.of(floorOfAnswers()) : Optional.empty();
+    }
+
+    private Floor floorOfAnswers() {
         List<Standing> holders = holders(Stream.concat(best.allVoters(), best.settledVoters().stream())
                         .toList())
                 .toList();
-        return Optional.of(new Floor(
+        return new Floor(
                 holders.stream().mapToLong(Standing::term).max().orElseThrow(),
                 holders.stream()
                         .filter(Survey::isEstablished)
                         .map(Standing::log)
                         .max(Comparator.naturalOrder())
-                        .orElse(LogEnd.EMPTY)));
+                        .orElse(LogEnd.EMPTY));
     }
 
     /** For the operator: why a member that has had these answers does not vote yet. */

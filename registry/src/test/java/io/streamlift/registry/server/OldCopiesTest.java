@@ -130,8 +130,10 @@ class OldCopiesTest {
         }
     }
 
-    @Test
-    void theNewestDirectoriesAreNotOverwrittenByAnOldOneWithAHigherTermThatNobodyHasExposed() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theNewestDirectoriesAreNotOverwrittenByAnOldOneWithAHigherTermThatNobodyHasExposed(boolean vouched)
+            throws IOException {
         try (Members members = new Members(root, UnaryOperator.identity(), "a", "b", "c")) {
             restartAndKeepCopies(members, "a", "b", "c");
             members.create("s", 20);
@@ -152,11 +154,34 @@ class OldCopiesTest {
             members.stop("a", "b", "c");
 
             putBackNewest(members, "a", "b");
-            members.start("a", "b", "c");
+            members.start("c");
+            members.start(members.settings("a", false).withVouched(vouched));
+            members.start(members.settings("b", false).withVouched(vouched));
             members.await("a to refuse", () -> members.server("a").obstacle().contains("'c' lacks position"));
             members.stop("c");
             members.wipe("c");
             members.start("c");
+            members.assertExist("s", 20);
+        }
+    }
+
+    @Test
+    void twoOldCopiesThatAreVouchedForElectNobodyOverAMemberThatAnswers() throws IOException {
+        try (Members members = new Members(root, UnaryOperator.identity(), "a", "b", "c")) {
+            restartAndKeepCopies(members, "a", "b", "c");
+            members.create("s", 20);
+            String newest = members.leader();
+            String[] old = members.followers().toArray(String[]::new);
+            members.stop("a", "b", "c");
+            // It answers but holds no election, so that no race decides the outcome.
+            members.start(newest);
+            members.standing(newest);
+
+            for (String name : old) {
+                members.rollBack(name);
+                members.start(members.settings(name, false).withVouched(true));
+            }
+
             members.assertExist("s", 20);
         }
     }

@@ -1,0 +1,15 @@
+# Vouching for a registry member could overwrite the newest copy
+
+**What.** Two members were started on their newest directories with `--trust-this-directory`, beside a third on an old copy that had reached a higher term. They followed it, and lost their records.
+The other way round, two old copies that were vouched for elected one of themselves, although the third member answered with a longer log. Streams that had been created were gone.
+
+**Cause.** A member that was vouched for began to vote at once. That skipped the comparison with the members that did answer, and the check that the log to follow holds what this member knew to be committed.
+
+**Fix.** The operator's word now stands in only for the members that do not answer. Once a majority answers, the member takes its floor from those, checks its mark against the best log, and copies what it lacks before it votes.
+The model does not cover the operator's word.
+
+**Tests.** In `OldCopiesTest`, `twoOldCopiesThatAreVouchedForElectNobodyOverAMemberThatAnswers` and the vouched case of `theNewestDirectoriesAreNotOverwrittenByAnOldOneWithAHigherTermThatNobodyHasExposed`.
+
+**Cost.** A member that is vouched for waits for one round of probes, and for the copy.
+
+**Left.** Old copies that are vouched for while a newer member runs out of their reach still elect a leader. That member checks its mark only when it starts or rejoins, so it may follow them once it is in reach again.
