@@ -113,6 +113,13 @@ final class ClusterCommands {
             require(
                     record.epoch() == request.epoch(),
                     "stream '" + request.stream() + "' is at epoch " + record.epoch() + ", not " + request.epoch());
+            // A stream can be lost though a majority remains, and those nodes stop only once they hear of that.
+            require(
+                    !record.quorum()
+                            .majority(id -> !nodes.get(id).isRetired()
+                                    && !nodes.get(id).mayBeRunning(tables.globals.nowMillis)),
+                    "a majority of the nodes of stream '" + request.stream() + "' is out of touch with the registry,"
+                            + " and may still serve it; start them or retire them first");
             // In another boot it may have lost the copy, or been given another.
             require(
                     request.boot() == 0

@@ -3,10 +3,13 @@ package io.streamlift.registry.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.AdminRequest.Recover;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
 import io.streamlift.protocol.registry.RegistryReply.Done;
+import io.streamlift.protocol.registry.RegistryReply.Records;
 import io.streamlift.protocol.registry.RegistryReply.Unavailable;
 import io.streamlift.protocol.stream.StreamName;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +38,9 @@ class RetirementTest {
         scene.node(3).running = false;
         scene.ask(scene.heartbeatOf(scene.node(3), NodeList.EMPTY, true, true));
         assertThat(scene.ask(new Retire("n3", false))).isInstanceOf(Unavailable.class);
+        Scene.Node replacement = new Scene.Node(scene.token(), "n3", "");
+        replacement.replacesLostDisk = true;
+        assertThat(scene.ask(scene.bootOf(replacement))).isInstanceOf(Unavailable.class);
 
         scene.pass(5_500);
 
@@ -53,6 +59,18 @@ class RetirementTest {
         assertThat(scene.status().lost()).isEqualTo(1);
         assertThat(scene.view().isLost(scene.record(STREAM))).isTrue();
         assertThat(scene.jobKinds(1)).isEmpty();
+    }
+
+    @Test
+    void suchAStreamIsNotRecoveredWhileAMajorityThatHasNotHeardOfTheLossMayServeIt() {
+        List.of(1, 2, 3).forEach(scene::kill);
+        scene.ask(new Retire("n3", true));
+        Recover recover = new Recover(STREAM, scene.record(STREAM).epoch(), "n4", 0, 0);
+        assertThat(scene.rejection(recover)).contains("may still serve");
+
+        scene.start(scene.node(1));
+
+        assertThat(scene.ask(recover)).isInstanceOf(Records.class);
     }
 
     @Test
