@@ -10,3 +10,6 @@ It ends as `overruled`, with a number and a non-zero exit from `--watch`, if any
 **Tests.** `WavesTest.aWaveIsNotDoneBecauseADuplicateTookItsStreamsAndWasCancelled` and `aWaveIsNotDoneWhileAStreamCountsARetiredNode`. The model does not cover waves.
 
 **Cost.** A wave has one more final state, and two more counters in the registry. One whose streams cannot be repaired for want of nodes keeps running, and says so.
+
+**Later.** A drain still said "done" if a node was retired after a stream had been moved to it. A drain now notes the nodes that are retired while it is active, and waits until no stream lists one
+(`WavesTest.aDrainIsNotDoneWhileAStreamThatHasLeftCountsARetiredNode`). It cannot tell its own streams from others on those nodes, so it waits for their repair too.

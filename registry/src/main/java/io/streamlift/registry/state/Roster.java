@@ -123,6 +123,7 @@ final class Roster {
     private void markRetired(int id) {
         nodes.setState(id, NodeInfo.State.RETIRED);
         tables.drops.removeAll(id);
+        waves.retired(id);
     }
 
     /** The slot table outlasts an outage, so being down costs a node no place in it. */

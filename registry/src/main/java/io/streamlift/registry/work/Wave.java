@@ -52,6 +52,9 @@ public final class Wave {
     /** Whether the last two are kept. They are not for a wave that an earlier version has counted. */
     boolean talliesAll = true;
 
+    /** The nodes that were retired while a drain was active. A stream may have been moved to one just before. */
+    NodeList retiredMeanwhile = NodeList.EMPTY;
+
     WaveSpec spec;
     State state = State.RUNNING;
     long selected;
@@ -208,6 +211,7 @@ public final class Wave {
         wave.lostAtEnd = in.varlong();
         wave.windingDown = in.bool();
         wave.talliesAll = in.hasMore() && in.bool();
+        wave.retiredMeanwhile = in.hasMore() ? NodeList.read(in) : NodeList.EMPTY;
         return wave;
     }
 
@@ -232,5 +236,6 @@ public final class Wave {
         out.varint(lostAtEnd);
         out.bool(windingDown);
         out.bool(talliesAll);
+        retiredMeanwhile.write(out);
     }
 }

@@ -149,6 +149,15 @@ public final class Waves {
         recount(wave -> wave.kind == Kind.REBALANCE);
     }
 
+    public void retired(int node) {
+        for (Wave wave : active) {
+            if (wave.kind == Kind.DRAIN) {
+                wave.retiredMeanwhile = wave.retiredMeanwhile.union(NodeList.of(node));
+                dirty.add(wave);
+            }
+        }
+    }
+
     /** The id of the upgrade that the stream obeys, or 0. */
     public long ruler(StreamName stream, Row row) {
         for (Wave wave : contenders) {
@@ -268,8 +277,13 @@ public final class Waves {
                 + wave.reached.sum(awaitsRepair(wave).and(test));
     }
 
+    /** A drain cannot tell the streams that it has moved from others on the same nodes, so it waits for those too. */
     long awaitingRepair(Wave wave) {
-        return wave.reached.sum(awaitsRepair(wave));
+        return wave.retiredMeanwhile.isEmpty()
+                ? wave.reached.sum(awaitsRepair(wave))
+                : tables.census.sum(shape -> isAlive(shape)
+                        && !shape.lists(wave.drained)
+                        && shape.quorum().count(wave.retiredMeanwhile::contains) > 0);
     }
 
     /** Repair spreads no stream over the zones during a rebalance, so that cannot wait for it. */

@@ -20,6 +20,7 @@ import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.Job;
 import io.streamlift.protocol.registry.RecordChange.Create;
 import io.streamlift.protocol.registry.RecordChange.Plan;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Done;
 import io.streamlift.protocol.registry.RegistryReply.Estimate;
 import io.streamlift.protocol.registry.RegistryReply.NotFound;
@@ -189,6 +190,26 @@ class WavesTest {
         scene.settle();
 
         assertDone(wave, 1);
+    }
+
+    @Test
+    void aDrainIsNotDoneWhileAStreamThatHasLeftCountsARetiredNode() {
+        StreamName stream = StreamName.of("s");
+        scene.create(1, "s");
+        scene.move(stream, 1, 2, 3);
+        long drain = ((RegistryReply.Wave) scene.ask(new Drain(scene.token(), "n1", 0)))
+                .status()
+                .id();
+        scene.move(stream, 4, 2, 3);
+        scene.retire(3);
+        scene.registry = new Registry(scene.store);
+        scene.pass(1_000);
+        assertThat(scene.wave(drain).state()).isEqualTo(WaveStatus.State.RUNNING);
+        assertThat(scene.wave(drain).obstacle()).contains("1 streams have a retired node");
+
+        scene.settle();
+
+        assertDone(drain, 1);
     }
 
     @Test
