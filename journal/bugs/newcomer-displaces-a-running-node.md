@@ -12,5 +12,9 @@ notes the log position at which a newcomer first asked, and refuses it once a he
 
 **Cost.** A node that was killed starts no sooner than 2 s after its last heartbeat, or about 6 s at a new address. A node's row in the registry has one more field; older rows still open.
 
-**Left.** A node that is frozen, or cut off from the registry and all its peers, from before the clone asks until it is admitted cannot be told from a dead one. If it then serves a stream at factor 1 before it hears from the registry, that forks.
+**Later.** A clone that advertised the node's own address, as after a host name has moved, was still admitted while the node was cut off from the registry alone. The node's later events were lost. Such a start now waits
+while a peer that has had 2 s to miss the node still reaches it (`ClaimsTest.aCloneUnderTheSameAddressWaitsWhileAPeerStillReachesTheNode`). An ordinary restart waits no longer than before, unless a peer is slow to report.
+
+**Left.** Under the node's own address, a clone is still admitted between 2 s and about 7 s after the node's last heartbeat. Asking the peers then would treble the time of every restart after a crash.
+A node that is frozen, or cut off from the registry and all its peers, from before the clone asks until it is admitted cannot be told from a dead one. If it then serves a stream at factor 1 before it hears from the registry, that forks.
 Only a lease would prevent it, and a lease would stop every stream whenever the registry is down.

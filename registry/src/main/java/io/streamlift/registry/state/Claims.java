@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class Claims {
     private static final int MAX_CLAIMS = 8;
 
+    /** How many heartbeats a node that has just started sends before it is sure to have missed one that is down. */
+    private static final int MISSING_BEATS = 4;
+
     private final Tables tables;
     private final NodeTable nodes;
 
@@ -47,7 +50,9 @@ final class Claims {
                         + " since this one first asked to start. Give this"
                         + " one another name and an empty directory. If it is to replace that node, stop that one cleanly,"
                         + " or wait until it has been down for the grace period");
-        if (elsewhere ? !mayBeAnywhere(holder) : !holder.mayBeRunning(tables.globals.nowMillis)) {
+        if (elsewhere
+                ? !mayBeAnywhere(holder)
+                : !holder.mayBeRunning(tables.globals.nowMillis) && !isStillReached(holder)) {
             return null;
         }
         if (claim == null) {
@@ -80,5 +85,20 @@ final class Claims {
                 || nodes.all().stream()
                         .anyMatch(peer ->
                                 peer.isUp() && !peer.health.unreachable().contains(holder.id()));
+    }
+
+    /**
+     * A host name can move while the old machine runs on. This heeds only a peer that has had time to miss the holder, so that an
+     * ordinary restart does not wait. One that has yet to compare with the holder does not look for it.
+     */
+    private boolean isStillReached(NodeEntry holder) {
+        return !holder.isUp()
+                && nodes.all().stream()
+                        .anyMatch(peer -> peer.isUp()
+                                && peer.sequence > MISSING_BEATS
+                                && peer.heardMillis - holder.downMillis >= NodeEntry.SILENCE_MILLIS
+                                && peer.health.audited()
+                                && !peer.health.uncompared().contains(holder.id())
+                                && !peer.health.unreachable().contains(holder.id()));
     }
 }

@@ -44,12 +44,26 @@ class ClaimsTest {
 
     @Test
     void aCloneWaitsWhileAPeerStillReachesTheNode() {
+        node.answersPeers = true;
         scene.kill(1);
         assertThat(scene.ask(elsewhere(node))).isInstanceOf(Unavailable.class);
 
         peerLosesTouch();
 
         assertThat(scene.ask(elsewhere(node))).isInstanceOf(Booted.class);
+    }
+
+    @Test
+    void aCloneUnderTheSameAddressWaitsWhileAPeerStillReachesTheNode() {
+        node.answersPeers = true;
+        scene.kill(1);
+        scene.pass(3_000);
+        Boot clone = scene.bootOf(node);
+        assertThat(scene.ask(clone)).isInstanceOf(Unavailable.class);
+
+        peerLosesTouch();
+
+        assertThat(scene.ask(clone)).isInstanceOf(Booted.class);
     }
 
     @Test

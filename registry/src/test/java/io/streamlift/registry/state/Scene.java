@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.Activity;
@@ -68,6 +69,7 @@ final class Scene {
         Traffic traffic = Traffic.NONE;
         NodeHealth health = NodeHealth.FINE;
         boolean running;
+        boolean answersPeers;
         boolean replacesLostDisk = true;
 
         Node(UUID token, String name, String zone) {
@@ -167,13 +169,33 @@ final class Scene {
                 shunned,
                 farewell,
                 compared,
-                node.health,
+                healthOf(node),
                 0,
                 node.registryPosition,
                 1000,
                 node.freeBytes,
                 node.traffic,
                 Activity.NONE);
+    }
+
+    /** A real node looks for each that is down, and reports those that do not answer. */
+    private NodeHealth healthOf(Node node) {
+        NodeList dead = NodeList.of(nodes.stream()
+                .filter(other -> other.id > 0 && other.id != node.id && !other.running && !other.answersPeers)
+                .mapToInt(other -> other.id)
+                .filter(id -> registry.view().nodes().get(id - 1).state() == NodeInfo.State.DOWN)
+                .toArray());
+        NodeHealth own = node.health;
+        return new NodeHealth(
+                own.audited(),
+                own.uncompared(),
+                own.unprovenReplicas(),
+                own.witnesses(),
+                own.lagging(),
+                own.unreachable().union(dead),
+                own.fitness(),
+                own.probe(),
+                own.reached());
     }
 
     Pulse beat(Node node) {
