@@ -40,6 +40,11 @@ public final class History {
     /** Twice what those take, since a page ends only with a chunk. */
     private static final int ID_PAGE_BYTES = 512 << 10;
 
+    /** So many readings begin at known damage before one begins at the start, and more for a long history. */
+    private static final int MIN_SHORTCUTS = 16;
+
+    private static final long BYTES_PER_SHORTCUT = 16 << 20;
+
     private record Copied(StreamLog log, long from, long toExclusive, EventBlock events) {}
 
     private final ShardStorage storage;
@@ -225,8 +230,11 @@ public final class History {
         replica.verifiers = new LinkedHashMap<>(Map.of(asker, done));
         replica.pins++;
         // What is known to be damaged comes first, so that asking again and again does not read a long history each
-        // time.
-        verifyFrom(replica, replica.log(), Math.max(0, replica.damagedAt));
+        // time. It may never be mended, so now and then what lies before it has its turn.
+        boolean fromStart = replica.shortcuts >= MIN_SHORTCUTS + replica.state().copyBytes() / BYTES_PER_SHORTCUT;
+        long from = fromStart ? 0 : Math.max(0, replica.damagedAt);
+        replica.shortcuts = from == 0 ? 0 : replica.shortcuts + 1;
+        verifyFrom(replica, replica.log(), from);
     }
 
     private void verifyFrom(Replica replica, StreamLog log, long from) {
@@ -234,6 +242,8 @@ public final class History {
         storage.verifyHistory(replica.stream(), Math.min(Math.max(from, log.floor()), end), end, intactEnd -> {
             replica.damagedAt = intactEnd < end ? intactEnd : -1;
             if (intactEnd < end || log != replica.log()) {
+                // Some of it may never be mended, and what has been must not wait for that.
+                afterMendsDurable(() -> {});
                 verified(replica, log);
             } else if (from > 0) {
                 verifyFrom(replica, log, 0);
@@ -318,14 +328,13 @@ public final class History {
         }
     }
 
-    /**
-     * Stores what a peer sent in place of damaged history. Committed events are the same on every replica, unless a forced
-     * recovery has come between.
-     */
-    public void mend(Replica replica, StreamRecord sentUnder, Piece piece) {
-        if (!sentUnder.recovery().equals(replica.record().recovery()) || !isInUse(replica)) {
-            return;
-        }
+    /** Committed events are the same on every replica, unless a forced recovery has come between. */
+    public boolean takesMendsFrom(Replica replica, StreamRecord sentUnder) {
+        return sentUnder.recovery().equals(replica.record().recovery()) && isInUse(replica);
+    }
+
+    /** Stores what a peer sent in place of damaged history. See {@link #takesMendsFrom}. */
+    public void mend(Replica replica, Piece piece) {
         StreamLog log = replica.log();
         Point certain = piece.committed().min(log.committed());
         List<Chunk> chunks = piece.runs().stream()

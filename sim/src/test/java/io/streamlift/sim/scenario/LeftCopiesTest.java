@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.sim.cluster.Backup;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
@@ -15,6 +16,8 @@ import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Wire;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A copy that a record leaves out is freed only once others are known to hold its events. Every test outwaits the slack. */
@@ -114,6 +117,51 @@ class LeftCopiesTest {
         requireMendedAndWhole();
     }
 
+    /** The others seal the events under the marks of the move, and nobody tells the follower that those are committed. */
+    @Test
+    void aFollowerThatDoesNotKnowOfTheLastCommitIsMendedAllTheSame() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        stream.appendAndAwaitAck("x".repeat(10_000));
+        stream.moveAndAwaitSettled("b", "c");
+        cluster.runFor(ofSeconds(25));
+        SimNode follower = stream.inspectOn("b").leading() ? c : b;
+        for (int flips = 0; flips < 10; flips++) {
+            follower.rotHistory();
+        }
+        assertThat(follower.canReadAllOf(stream)).isFalse();
+
+        cluster.runFor(BEYOND_THE_SLACK);
+
+        assertThat(follower.canReadAllOf(stream)).isTrue();
+        assertThat(stream.inspectOn("a").end()).isZero();
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aMendReachesTheDiskThoughOtherDamageRemains() {
+        mendTheFirstOfTwoDamagedEvents();
+        a.crash();
+        b.crash();
+        b.start();
+        cluster.runUntil(b::isServing);
+
+        assertThat(firstEvent()).isPresent();
+    }
+
+    @Test
+    void damageThatCannotBeMendedHidesNoneThatCan() {
+        mendTheFirstOfTwoDamagedEvents();
+        for (int tries = 0; tries < 10 && firstEvent().isPresent(); tries++) {
+            rotHistoryOfB();
+        }
+        assertThat(firstEvent()).isEmpty();
+
+        cluster.runFor(BEYOND_THE_SLACK);
+
+        assertThat(firstEvent()).isPresent();
+        cluster.healAndVerify();
+    }
+
     @Test
     void anOwnerOnAnOldDiskWaitsForItsSyncNodesAndTakesBackWhatItForgot() {
         stream.appendAndAwaitAck("before");
@@ -142,6 +190,22 @@ class LeftCopiesTest {
         cluster.runFor(ofSeconds(10));
         assertThat(stream.readAll()).startsWith("before", "joint");
         cluster.healAndVerify();
+    }
+
+    private void mendTheFirstOfTwoDamagedEvents() {
+        stream.appendAndAwaitAck("on both".repeat(5_000));
+        stream.moveAndAwaitSettled("b");
+        stream.appendAndAwaitAck("on b alone".repeat(5_000));
+        cluster.runFor(ofSeconds(25));
+        rotHistoryOfB();
+        cluster.runUntil(() -> b.stats().getOrDefault("history_mended_total", 0L) > 0);
+        cluster.runFor(ofSeconds(5));
+    }
+
+    private Optional<List<StoredEvent>> firstEvent() {
+        CompletableFuture<Optional<List<StoredEvent>>> page = new CompletableFuture<>();
+        cluster.client().read(stream, 0, 1, false, page::complete);
+        return cluster.await(page);
     }
 
     private void rotHistoryOfB() {
