@@ -10,6 +10,6 @@ That change was journalled under a version that had been used, and the stale obj
 **Fix.** The callback finds the replica by name. For the whole class, an evicted replica is marked, and every path that changes, seals or accounts for a replica
 checks the mark and stops the node before anything is written. Eviction also ends the replica's `Leader`, which a hand-back that waited for the pacer could otherwise wake.
 
-**Test.** `EvictedReplicaTest`. The simulator has a mix whose caches are always full, and the planted bug `evicted-replica-changes` puts the fault back.
+**Test.** `EvictedReplicaTest`. The simulator has mixes whose caches are always full and whose registry answers late, and its random seeds find the planted bug `evicted-replica-changes`, which puts the fault back.
 
 **Cost.** None.

@@ -19,6 +19,7 @@ A member that finds damage asks the copy that has left to mend it, and answers o
 The causes of the single cases are closed too. A sole target is verified before the joint ballot. A promotion is called off, and refused by the registry, if no majority of its nodes is up. A mend asks the sync nodes as well.
 
 **Tests.** `LeftCopiesTest`, `DeadTargetTest`, `SoleTargetTest`, `SyncNodeMendsTest` and `LastCopyTest`. Whenever a simulated node frees a copy, `OtherCopies` checks that other disks can read all of it.
+Random seeds with damage beside moves find the planted bugs `freed-when-left-out` and `held-without-reading`.
 
 **Cost.**
 - A moved stream takes room on its old nodes for 30 s more, and for as long as its new quorum has no majority or is damaged. That includes a copy that was given up because its target was nearly full.

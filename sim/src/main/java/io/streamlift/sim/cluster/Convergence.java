@@ -11,6 +11,7 @@ import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.sim.check.StreamHistory;
 import io.streamlift.sim.world.Violation;
+import io.streamlift.storage.DamagedException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -111,12 +112,7 @@ final class Convergence {
             }
         }
         for (ClusterStatus.NodeStatus node : cluster.registry().status().nodes()) {
-            // Copies of a stream that is lost or damaged are kept. Each of the others is looked at in differingCopies.
-            long mayKeep = cluster.streams().stream()
-                    .filter(stream -> !isOwed(stream)
-                            && !stream.record().lists(node.info().id()))
-                    .count();
-            if (!node.isHealthy() || (node.info().state() != NodeInfo.State.RETIRED && node.toDrop() > mayKeep)) {
+            if (!node.isHealthy() || (node.info().state() != NodeInfo.State.RETIRED && hasMoreToDrop(node))) {
                 return Optional.of("the registry still has " + node);
             }
         }
@@ -126,6 +122,26 @@ final class Convergence {
                         .filter(wave -> !wave.hasEnded())
                         .findFirst()
                         .map(wave -> "a wave has not ended: " + wave);
+    }
+
+    /** Copies of a stream that is lost or damaged are kept. They excuse only as many entries as the node really has copies. */
+    private boolean hasMoreToDrop(ClusterStatus.NodeStatus node) {
+        int id = node.info().id();
+        List<SimStream> kept = cluster.streams().stream()
+                .filter(stream -> !isOwed(stream) && !stream.record().lists(id))
+                .toList();
+        if (node.toDrop() == 0 || node.toDrop() > kept.size()) {
+            return node.toDrop() > 0;
+        }
+        try {
+            Autopsy disk = cluster.machineOf(id).disk().autopsy();
+            return node.toDrop()
+                    > kept.stream()
+                            .filter(stream -> disk.end(stream.name()) > 0)
+                            .count();
+        } catch (DamagedException earned) {
+            return false;
+        }
     }
 
     private Optional<String> differingCopies() {

@@ -51,7 +51,11 @@ final class Life implements Node.Listener {
                 machine.hardware.memoryBytes(),
                 machine.replacesLostDisk);
         this.node = new Node(
-                settings, machine.disk().open(process, machine.clock, this::escaped), hosts, machine.dice::uuid, this);
+                machine.cluster.cachesAreFull() ? settings.withCacheBytes(0) : settings,
+                machine.disk().open(process, machine.clock, this::escaped),
+                hosts,
+                machine.dice::uuid,
+                this);
         node.start();
     }
 

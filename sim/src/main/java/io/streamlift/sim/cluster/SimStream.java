@@ -267,6 +267,14 @@ public final class SimStream {
         return cluster.client().subscribe(this, from);
     }
 
+    public void closeTails() {
+        cluster.clients().stream()
+                .flatMap(client -> client.tails().stream())
+                .filter(tail -> tail.stream().equals(this))
+                .toList()
+                .forEach(SimTail::close);
+    }
+
     /** What that machine says it holds. Asked at its very door, so it works across any cut. */
     public Response.Inspected inspectOn(String node) {
         return cluster.await(cluster.node(node).door().inspect(name));

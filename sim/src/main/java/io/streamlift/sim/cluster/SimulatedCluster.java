@@ -54,6 +54,7 @@ public final class SimulatedCluster {
     private final List<BiConsumer<SimNode, StreamMessage>> eavesdroppers = new ArrayList<>();
     private @Nullable SimClient patientClient;
     private int heals;
+    private boolean cachesAreFull;
 
     public SimulatedCluster(World world) {
         this.world = world;
@@ -101,6 +102,15 @@ public final class SimulatedCluster {
         SimNode node = new SimNode(this, name, hardware);
         nodes.put(name, node);
         return node;
+    }
+
+    /** Nodes that start from now on evict every replica as soon as they may. */
+    public void keepCachesFull() {
+        cachesAreFull = true;
+    }
+
+    boolean cachesAreFull() {
+        return cachesAreFull;
     }
 
     /** Starts the machines one by one, so that their ids follow their order. */
@@ -248,6 +258,7 @@ public final class SimulatedCluster {
         registry.start();
         registry.lagBy(Duration.ZERO);
         registry.slowBy(Duration.ZERO);
+        registry.answerLate(0);
         for (SimNode node : nodes()) {
             node.disk().recover();
             node.endpoint().to(registry.endpoint()).mend();

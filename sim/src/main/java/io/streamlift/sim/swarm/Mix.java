@@ -38,9 +38,10 @@ record Mix(
         double moveAmbush,
         double electionAmbush,
         List<Fault> faults,
-        List<DiskLoss> diskLosses) {
+        List<DiskLoss> diskLosses,
+        Hardships hardships) {
 
-    static Mix draw(Dice dice) {
+    static Mix draw(Dice dice, Hardships hardships) {
         boolean marathon = dice.chance(0.01);
         int nodes = dice.pick(List.of(2, 3, 3, 4, 4, 4, 5, 5, 6, 6, 7));
         int maxFactor = Math.min(nodes, dice.pick(List.of(2, 3, 3, 3, 3, 4, 5, 5)));
@@ -67,13 +68,14 @@ record Mix(
                 dice.pick(List.of(0.0, 0.2, 0.9)),
                 dice.pick(List.of(0.1, 0.3, 0.6)),
                 dice.pick(List.of(0.0, 0.1, 0.5)),
-                dice.between(0, 6) * (marathon ? 4 : 1),
+                Math.max(hardships.rot() ? 3 : 0, dice.between(0, 6)) * (marathon ? 4 : 1),
                 (int) dice.spread(2, 24) * (marathon ? 4 : 1),
                 dice.pick(List.of(Duration.ofMillis(300), Duration.ofSeconds(3), storm, storm)),
                 dice.pick(List.of(0.0, 0.05, 0.3)),
                 dice.pick(List.of(0.0, 0.0, 0.05, 0.3)),
                 dice.some((int) dice.spread(1, Fault.values().length), List.of(Fault.values())),
-                dice.some(dice.between(0, 2), List.of(DiskLoss.values())));
+                dice.some(dice.between(0, 2), List.of(DiskLoss.values())),
+                hardships);
     }
 
     /** Half are spread down to a blink, and half are long enough for timeouts to fire. */

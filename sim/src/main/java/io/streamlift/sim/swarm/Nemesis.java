@@ -22,6 +22,8 @@ final class Nemesis {
     private static final List<Fault> WAYS_TO_SILENCE =
             List.of(Fault.DESERTION, Fault.ISOLATION, Fault.KILL, Fault.PAUSE);
 
+    private static final int MAX_ROTS_PER_STORM = 3;
+
     private final SimulatedCluster cluster;
     private final Mix mix;
     private final Load load;
@@ -31,6 +33,8 @@ final class Nemesis {
     private int ambushesLeft;
     private @Nullable DiskLoss pendingLoss;
     private boolean damageMayLinger;
+    private @Nullable SimNode rotting;
+    private int rotsLeft;
 
     Nemesis(SimulatedCluster cluster, Mix mix, Load load) {
         this.cluster = cluster;
@@ -40,6 +44,9 @@ final class Nemesis {
         this.saboteur = new Saboteur(cluster, mix, this::inStorm);
         cluster.registry()
                 .onChange((name, record) -> ambush(mix.moveAmbush(), name, record.nodes(), Duration.ofMillis(100)));
+        if (mix.hardships().rot()) {
+            cluster.registry().onChange((_, record) -> rotBeside(record));
+        }
         if (mix.electionAmbush() > 0) {
             cluster.onSentTo(this::watchForElections);
         }
@@ -51,7 +58,9 @@ final class Nemesis {
         for (int i = 0; i < mix.faultsPerStorm(); i++) {
             inStorm(mix.moment(dice), this::strike);
         }
-        if (!mix.diskLosses().isEmpty() && !damageMayLinger) {
+        if (mix.hardships().rot()) {
+            beginRot();
+        } else if (!mix.diskLosses().isEmpty() && !damageMayLinger) {
             pendingLoss = dice.pick(mix.diskLosses());
             inStorm(mix.moment(dice), () -> {
                 SimStream stream = load.pickStream();
@@ -62,6 +71,43 @@ final class Nemesis {
 
     void endStorm() {
         storming = false;
+    }
+
+    /** The one node whose history rots, in a seed that has one. */
+    @Nullable
+    SimNode rotting() {
+        return rotting;
+    }
+
+    private void beginRot() {
+        if (rotting == null) {
+            rotting = aimAt(load.pickStream());
+        }
+        rotsLeft = MAX_ROTS_PER_STORM;
+        inStorm(dice.chance(0.5) ? Duration.ZERO : mix.moment(dice), this::rot);
+    }
+
+    /** Damage matters most on a copy that a plan or a promotion is about to rely on. So does a power cut after its mend. */
+    private void rotBeside(StreamRecord record) {
+        SimNode victim = rotting;
+        if (victim != null && record.lists(victim.id()) && dice.chance(0.3)) {
+            inStorm(dice.spread(Duration.ofMillis(1), mix.storm()), this::rot);
+        }
+    }
+
+    private void rot() {
+        SimNode victim = rotting;
+        if (victim == null || rotsLeft == 0) {
+            return;
+        }
+        rotsLeft--;
+        cluster.count("rots");
+        for (int flips = dice.between(1, 3); flips > 0; flips--) {
+            victim.rotHistory();
+        }
+        if (dice.chance(0.3)) {
+            inStorm(mix.moment(dice), () -> inflictForAWhile(Fault.POWER_CUT, victim, load.pickStream()));
+        }
     }
 
     private void watchForElections(SimNode voter, StreamMessage message) {

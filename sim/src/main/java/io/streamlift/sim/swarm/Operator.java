@@ -128,6 +128,26 @@ final class Operator {
         }
     }
 
+    /** Starts a wave that takes this stream to some nodes, however many. */
+    void moveSomewhere(SimStream stream) {
+        int factor = dice.between(1, mix.maxFactor());
+        WaveSpec spec = WaveSpec.of(Selection.ofPrefix(stream.name().toString()), factor);
+        start(new AdminRequest.StartWave(dice.uuid(), spec.withOnto(dice.some(factor, targets))));
+    }
+
+    /** Starts a wave that takes every stream to this node, alone or with others. */
+    void moveAllOnto(SimNode node) {
+        List<String> others =
+                targets.stream().filter(name -> !name.equals(node.name())).toList();
+        int factor = dice.chance(0.6) ? 1 : dice.between(1, mix.maxFactor());
+        List<String> onto = new ArrayList<>(dice.some(factor - 1, others));
+        onto.add(node.name());
+        if (targets.contains(node.name())) {
+            start(new AdminRequest.StartWave(
+                    dice.uuid(), WaveSpec.of(Selection.EVERYTHING, factor).withOnto(onto)));
+        }
+    }
+
     private Selection selection() {
         if (dice.chance(0.6)) {
             return Selection.EVERYTHING;

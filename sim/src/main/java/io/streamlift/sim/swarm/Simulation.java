@@ -32,6 +32,9 @@ public final class Simulation {
 
     private static final double SHARE_WITH_A_LONG_PAUSE = 0.05;
 
+    /** Until a quiet stream is sealed, and the store has written it to a file. */
+    static final Duration TIME_TO_SEAL = Duration.ofSeconds(15);
+
     private Simulation() {}
 
     public static Result run(long seed, Trace trace) {
@@ -49,8 +52,13 @@ public final class Simulation {
     }
 
     private static void play(SimulatedCluster cluster, Dice dice, long seed) {
-        Mix mix = Mix.draw(dice);
+        Dice ownDice = new Dice(Long.reverse(seed));
+        Hardships hardships = Hardships.draw(ownDice);
+        Mix mix = Mix.draw(dice, hardships);
         cluster.world().note("seed", mix.toString());
+        if (hardships.fullCaches()) {
+            cluster.keepCachesFull();
+        }
         for (int i = 1; i <= mix.nodes(); i++) {
             cluster.addNode("n" + i, drawHardware(mix, dice));
         }
@@ -65,7 +73,11 @@ public final class Simulation {
         Maintenance maintenance = new Maintenance(cluster, mix, load, operator.spare());
         load.preload();
         for (int storm = 1; storm <= mix.storms(); storm++) {
+            if (hardships.needsSealedStreams()) {
+                cluster.runFor(TIME_TO_SEAL);
+            }
             cluster.world().note("seed", "storm " + storm);
+            cluster.registry().answerLate(hardships.lateShare());
             operator.beginStorm();
             load.beginStorm();
             deleter.beginStorm();
@@ -82,6 +94,13 @@ public final class Simulation {
             if (operator.recoverSome() && storm == mix.storms()) {
                 cluster.healAndVerify();
             }
+        }
+        SimNode rotting = nemesis.rotting();
+        if (rotting != null) {
+            new RotAfterMoves(cluster, operator, ownDice).play(rotting);
+        }
+        if (hardships.fullCaches() && hardships.lateShare() > 0) {
+            new LateAnswers(cluster, operator, ownDice).play();
         }
         if (!drillSometimes(cluster, mix, dice) && dice.chance(SHARE_WITH_A_LONG_PAUSE)) {
             LongPause.play(cluster, dice);
