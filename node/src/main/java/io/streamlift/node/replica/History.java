@@ -320,7 +320,7 @@ public final class History {
 
     /**
      * Stores what a peer sent in place of damaged history. Committed events are the same on every replica, unless a forced
-     * recovery has come between.
+     * recovery has come between, or a sole member's disk was old.
      */
     public void mend(Replica replica, StreamRecord sentUnder, Piece piece) {
         if (!sentUnder.recovery().equals(replica.record().recovery()) || !isInUse(replica)) {
@@ -331,6 +331,7 @@ public final class History {
         List<Chunk> chunks = piece.runs().stream()
                 .filter(run -> run.events().count() > 0 && run.firstPosition() < log.memoryStart())
                 .filter(run -> !run.end().isAfter(certain) && run.endPosition() > log.floor())
+                .filter(run -> run.endPosition() <= replica.state().endSharedWith(piece.committed()))
                 .map(Run::toChunk)
                 .toList();
         if (!chunks.isEmpty()) {

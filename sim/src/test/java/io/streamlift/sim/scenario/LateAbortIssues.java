@@ -2,84 +2,22 @@ package io.streamlift.sim.scenario;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.streamlift.protocol.registry.AdminRequest;
-import io.streamlift.protocol.registry.RecordChange;
-import io.streamlift.sim.cluster.Backup;
-import io.streamlift.sim.cluster.SimNode;
-import io.streamlift.sim.cluster.SimStream;
-import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.known.ExpectedToFail;
-import io.streamlift.sim.world.Wire;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
-/**
- * A stream is growing from a to a, b and c. Its owner asks for an abort, which the registry commits just before it stops.
- * Nobody hears of that, so appends go on under the joint ballot, each on three disks. Then a comes back on a disk that lacks them.
- */
+/** See {@link LateAbortTest} for what happens to the stream. */
 @ExtendWith(ExpectedToFail.class)
 class LateAbortIssues {
-    private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c");
-    private final SimNode a = cluster.node("a");
-    private final SimStream stream = cluster.createStreamOn("a");
-
     @Test
     void anEventOnThreeDisksSurvivesTheRollbackOfOne() {
-        rollBackPastAJointAppend("on three disks");
-        cluster.runFor(ofSeconds(90));
+        var scene = new LateAbortTest();
+        scene.rollBackPastAJointAppend("on three disks");
+        scene.cluster.runFor(ofSeconds(90));
 
-        stream.tryReadAll().ifPresent(events -> assertThat(events).as("a read").contains("on three disks"));
-    }
-
-    @Test
-    void aCopyThatHasLeftMendsNothingWithEventsThatTheOwnerForgot() {
-        rollBackPastAJointAppend("old".repeat(10_000));
-        cluster.runFor(ofSeconds(5));
-        var outcome = cluster.await(stream.append("new".repeat(10_000)));
-        cluster.runFor(ofSeconds(15));
-        for (int flips = 0; flips < 10; flips++) {
-            a.rotHistory();
-        }
-        cluster.runFor(ofSeconds(90));
-
-        stream.tryReadAll()
-                .ifPresent(events -> assertThat(events.stream().map(text -> text.substring(0, 3)))
-                        .as("a read after an append that ended %s", outcome)
-                        .contains("new"));
-    }
-
-    private void rollBackPastAJointAppend(String text) {
-        stream.appendAndAwaitAck("before");
-        cluster.runFor(ofSeconds(3));
-        AtomicBoolean asked = new AtomicBoolean();
-        cluster.registry().onAsked(change -> asked.compareAndSet(false, change instanceof RecordChange.Abort));
-        Move move = new Move(cluster, stream, "a", "b", "c");
-        move.runTo(Move.Step.JOINT);
-        cluster.node("c").disk().stall();
-        cluster.runUntil(asked::get);
-        cluster.nodes()
-                .forEach(node ->
-                        cluster.registry().endpoint().to(node.endpoint()).cut(Wire.Cut.DROPS));
-        cluster.runUntil(() -> !stream.isMoving());
-        cluster.registry().stop();
-        cluster.node("c").disk().recover();
-        cluster.runFor(ofSeconds(2));
-
-        Backup old = a.backUp();
-        stream.appendAndAwaitAck(text);
-        stream.appendAndAwaitAck("and one more");
-        cluster.runFor(ofSeconds(2));
-        assumeTrue(
-                Stream.of("a", "b", "c").allMatch(node -> stream.inspectOn(node).end() == 3));
-        a.restore(old);
-        cluster.network().heal();
-        cluster.registry().start();
-        cluster.registry().administer(new AdminRequest.CancelWave(move.wave()));
-        cluster.runFor(ofSeconds(3));
-        a.start();
+        scene.stream
+                .tryReadAll()
+                .ifPresent(events -> assertThat(events).as("a read").contains("on three disks"));
     }
 }
