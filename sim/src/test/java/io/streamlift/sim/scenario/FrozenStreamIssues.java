@@ -52,11 +52,12 @@ class FrozenStreamIssues {
                 .isEqualTo(SimClient.Outcome.STORED);
     }
 
-    /** A simulated disk that fails its writes also says that it has no room. */
+    /** A simulated disk takes writes beyond its capacity, so this one is also made to fail them. */
     @Test
     void aNodeWhoseDiskSomethingElseFillsGoesOnServingReads() {
         stream.appendAndAwaitAck("first");
 
+        cluster.node("a").disk().setCapacity(0);
         cluster.node("a").disk().failAfter(0);
         cluster.runFor(ofMinutes(2));
 
