@@ -16,6 +16,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [What had failed to flush was trusted after a restart](failed-flush-trusted.md)
 - [What the first 10,000 seeds found in the core](first-simulator-runs.md)
 - [A full disk stopped a node for good](full-disk-stops-a-node.md)
+- [Full followers went on filling through elections](full-followers-fill-through-elections.md)
 - [A stamp from the future kept deleted events on disk](future-stamp-keeps-deleted-events.md)
 - [The gRPC server wrote frames inside a frame](frames-inside-a-frame.md)
 - [One gRPC read could have a gap inside it](grpc-read-with-a-gap.md)
@@ -125,6 +126,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Two old disks of five proved each other, and lost an event](two-old-disks-prove-each-other.md)
 - [The registry hung on a leader that could not flush, or that the nodes could not reach](registry-hangs-on-its-leader.md)
 - [The survivors of a registry could not be brought back](vouched-survivors-elect-nobody.md)
+- [Vouching for a registry member could overwrite the newest copy](vouching-overwrote-the-newest-copy.md)
 - [One client's appends overtook each other, with no retry](append-overtakes-an-inquiry.md)
 - [The simulator took "deferred" for an answer](deferred-taken-for-an-answer.md)
 - [A leader that could not commit ran out of memory](uncommitted-grows-with-each-election.md)
