@@ -68,6 +68,10 @@ final class Autopsy {
         return state(stream).copyEpoch();
     }
 
+    boolean isAbandoned(StreamName stream) {
+        return state(stream).isAbandoned();
+    }
+
     /** Whether the replica knows the event to be committed and the stream's, and can read it. */
     boolean canMend(StreamName stream, long position) {
         return !state(stream).isAbandoned()

@@ -66,7 +66,9 @@ public final class OldDisk {
     public static Response.Inspected send(SimStream stream, byte[] rank, Part part, SimNode heir) {
         Response answer = null;
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-            answer = heir.cluster.await(heir.door().restore(stream, rank, part));
+            answer = heir.cluster
+                    .otherCopies()
+                    .restoringOn(heir, () -> heir.cluster.await(heir.door().restore(stream, rank, part)));
             if (answer instanceof Response.Inspected stored) {
                 return stored;
             }

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * P1 for the system's own deletions. Whenever a node frees a copy, other disks must be able to read all of it that a
@@ -24,6 +26,7 @@ final class OtherCopies {
     private final SimulatedCluster cluster;
     private final Map<Copy, Long> firstAskedNanos = new HashMap<>();
     private long examinedBytes;
+    private @Nullable SimNode heir;
 
     OtherCopies(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -36,6 +39,16 @@ final class OtherCopies {
         }
     }
 
+    /** Runs the operator's request that gives that machine part of a lost stream. */
+    <T> T restoringOn(SimNode machine, Supplier<T> request) {
+        heir = machine;
+        try {
+            return request.get();
+        } finally {
+            heir = null;
+        }
+    }
+
     /** The machine's disk still has the copy. */
     void freeing(SimNode machine, SimStream stream) {
         boolean anyHarmed = stream.record().quorum().count(cluster.excuses()::isHarmed) > 0;
@@ -44,6 +57,10 @@ final class OtherCopies {
         }
         try {
             Autopsy freed = examine(machine);
+            if (machine.equals(heir) && stream.isLost() && freed.isAbandoned(stream.name())) {
+                // No recovery can use this copy any more, and the operator has ordered another put in its place.
+                return;
+            }
             Long askedNanos = firstAskedNanos.get(new Copy(stream.name(), freed.copyEpoch(stream.name())));
             // No answer can speak for what happens to a disk afterwards.
             if (askedNanos == null || !cluster.excuses().wasAnyHarmedSince(askedNanos)) {

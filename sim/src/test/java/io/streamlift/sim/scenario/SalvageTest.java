@@ -123,6 +123,17 @@ class SalvageTest {
     }
 
     @Test
+    void aNodeWhoseCopyAnEarlierRecoveryPassedOverCanBeTheHeir() {
+        PassedOverCopy twiceLost = PassedOverCopy.create();
+        assertThat(twiceLost.stream().inspectOn("c").end()).isOne();
+
+        twiceLost.stream().salvageOnto("c");
+
+        twiceLost.cluster().healAndVerify();
+        assertThat(twiceLost.stream().readAll()).containsExactly("healed");
+    }
+
+    @Test
     void theCopyThatARecoveryChoseCanBeSalvagedAgain() {
         stream.appendAndAwaitAck("first");
         OldDisk.Copy copy = setAside(a);
