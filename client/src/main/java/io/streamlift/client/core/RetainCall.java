@@ -139,9 +139,10 @@ final class RetainCall extends StreamCall {
         return false;
     }
 
-    /** What the old limits have taken stays gone under the new. */
+    /** What the old count has taken stays gone. The leader adds what the old age has, if it can trust its clock. */
     private Retention wanted(Response.Retained standing) {
-        return change.applyTo(standing.record().retention().from(standing.firstPosition()));
+        Retention old = standing.record().retention();
+        return change.applyTo(old.from(old.firstKept(standing.nextPosition())));
     }
 
     /** A proposal creates a stream that does not exist, at epoch 1. */

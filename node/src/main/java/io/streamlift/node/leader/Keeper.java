@@ -176,6 +176,12 @@ final class Keeper {
                     () -> call.fail(
                             ErrorCode.REFUSED,
                             "damaged history hides which events have expired; truncate past it, or retry"));
+        } else if (!deletesAll && wouldDeleteByAnUncertainTime(request.wanted(), end)) {
+            decline(
+                    call,
+                    () -> call.fail(
+                            ErrorCode.REFUSED,
+                            "too few clocks agree to tell which events have expired; start the other nodes, and retry"));
         } else if (shard.registrar.isOverloaded()) {
             call.fail(ErrorCode.REFUSED, "the node is overloaded");
         } else if ((conditional || loosensCount(request)) && shard.registrar.isOutOfTouch()) {
@@ -270,6 +276,16 @@ final class Keeper {
                 && !wanted.deleted()
                 && wanted.firstPosition() < end
                 && ageOf(wanted) > ageOf(replica.record().retention());
+    }
+
+    /** A change makes final what the age hides. One wrong clock may hide events for a while, but must not delete them. */
+    private boolean wouldDeleteByAnUncertainTime(Retention wanted, long end) {
+        long goneAnyway = Math.max(
+                wanted.firstPosition(),
+                Math.max(
+                        replica.record().retention().firstKept(end),
+                        replica.log().floor()));
+        return !shard.steadyClock.hasAgreed() && !wanted.deleted() && firstKept() > goneAnyway;
     }
 
     private static long ageOf(Retention retention) {

@@ -38,8 +38,8 @@ public final class SteadyClock {
     private final long bootedMillis;
     private final long inheritedSinceMillis;
 
-    private long earliestOffset;
-    private long latestOffset;
+    private long earliestOffset = Long.MAX_VALUE;
+    private long latestOffset = Long.MIN_VALUE;
 
     /** The lowest by which this shard, or a peer that it hears from, has lately stamped. */
     private long slowestOffset;
@@ -84,8 +84,9 @@ public final class SteadyClock {
             latestOffset = -negatedLatest.add(-high, agreedForMillis);
             comparedOffset = own;
         } else if (!agreed) {
-            earliestOffset = Math.min(own, low);
-            latestOffset = Math.max(own, high);
+            // It only widens, since the clocks that have fallen silent may be the right ones.
+            earliestOffset = Math.min(earliestOffset, Math.min(own, low));
+            latestOffset = Math.max(latestOffset, Math.max(own, high));
             comparedOffset = own;
         }
         setbacks += earliestOffset < before - CLOSE_MILLIS ? 1 : 0;
@@ -145,6 +146,11 @@ public final class SteadyClock {
     /** Whether something that was stamped within {@link Limits#ID_MEMORY_MILLIS} may lie in the future. */
     public boolean mayHaveFutureStamps() {
         return monotonicMillis(host) - sawFutureMillis <= Limits.ID_MEMORY_MILLIS;
+    }
+
+    /** Until the clocks have agreed once, the only one that has been heard from may be this machine's. */
+    public boolean hasAgreed() {
+        return agreed;
     }
 
     /** Whether the clocks have agreed for long enough that events may be freed by their age, which cannot be undone. */

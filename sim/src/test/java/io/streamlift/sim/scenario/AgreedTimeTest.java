@@ -72,6 +72,46 @@ class AgreedTimeTest {
         requireNothingGoes(cluster::heal);
     }
 
+    /** Two clocks of four never agree with the other two, so the node has only what it has heard since it booted. */
+    @ParameterizedTest
+    @ValueSource(ints = {365, -365})
+    void norDoesItOnceTheRightClocksHaveFallenSilent(int days) {
+        keepFor(ofDays(90));
+        stream.appendAndAwaitAck("before");
+        a.kill();
+        a.skewClock(ofDays(days));
+        cluster.registry().skewClock(ofDays(days));
+        cluster.runFor(ofSeconds(10));
+        a.start();
+        cluster.runFor(ofSeconds(10));
+        cluster.node("b").pause();
+        cluster.node("c").pause();
+        cluster.runFor(ofSeconds(10));
+
+        requireNothingGoes(cluster::heal);
+    }
+
+    @Test
+    void aNodeThatBootsAloneBesideTheRegistryDeletesNothingByTheirClock() {
+        keepFor(ofDays(90));
+        stream.appendAndAwaitAck("before");
+        cluster.nodes().forEach(SimNode::kill);
+        a.skewClock(ofDays(365));
+        cluster.registry().skewClock(ofDays(365));
+        cluster.runFor(ofSeconds(10));
+        a.start();
+        cluster.runFor(ofSeconds(10));
+        var _ = stream.retain(
+                Request.ANY_POSITION,
+                new RetentionChange(0, new RetentionChange.Limits(Retention.UNLIMITED, Retention.UNLIMITED), false));
+        cluster.runFor(ofMinutes(10));
+
+        cluster.heal();
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(stream.readAll()).containsExactly("before");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {365, -365})
     void aStepWhileTheRegistryIsDownLosesNoEvent(int days) {
