@@ -14,6 +14,7 @@ import io.streamlift.protocol.tls.Tls;
 import io.streamlift.registry.wire.Addresses;
 import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
+import io.streamlift.registry.wire.Descriptors;
 import io.streamlift.registry.wire.RegistryTls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -23,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The member's one listening socket, for nodes and other members alike. */
 final class Port implements AutoCloseable {
-    /** Leaves room for RocksDB and the log under a usual limit of 20,000 open files. */
-    private static final int MAX_CONNECTIONS = 16_000;
-
     private static final int HEAP_BYTES_A_CONNECTION = 64 << 10;
 
     private final Channel listener;
@@ -37,7 +35,7 @@ final class Port implements AutoCloseable {
                 tls,
                 loops,
                 service,
-                Budget.ofHeap(HEAP_BYTES_A_CONNECTION, 1, MAX_CONNECTIONS),
+                Budget.ofHeap(HEAP_BYTES_A_CONNECTION, 1, Descriptors.forRegistryPort()),
                 Budget.ofHeap(4, 64 << 20, Long.MAX_VALUE));
     }
 
@@ -56,6 +54,7 @@ final class Port implements AutoCloseable {
                 .group(loops)
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .handler(new Descriptors(connections.capacity()))
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(new ChannelInitializer<>() {

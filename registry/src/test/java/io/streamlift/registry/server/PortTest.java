@@ -19,6 +19,7 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,30 @@ class PortTest {
 
         call(greet(), LOCATE);
         call(node, LOCATE);
+    }
+
+    /** The second loop takes every other connection and never runs, so none of those is counted by the budget, or closed. */
+    @Test
+    void acceptsNoMoreWhileTooManyConnectionsAreYetToBeClosed() throws IOException {
+        EventLoopGroup two = new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
+        CompletableFuture<Boolean> goOn = new CompletableFuture<>();
+        try (Port small = new Port(
+                "127.0.0.1:0", null, two, _ -> new CompletableFuture<>(), new Budget(4), new Budget(1 << 20))) {
+            two.next().execute(goOn::join);
+            for (int i = 0; i < 40; i++) {
+                sockets.add(
+                        new Socket(small.address().getAddress(), small.address().getPort()));
+            }
+            for (Socket socket : sockets.subList(38, 40)) {
+                socket.getOutputStream()
+                        .write(Frames.wrap(Hello.registryUser(Hello.ANY_CLUSTER).encode()));
+                socket.setSoTimeout(500);
+                assertThatThrownBy(socket.getInputStream()::read).isInstanceOf(SocketTimeoutException.class);
+            }
+        } finally {
+            goOn.complete(true);
+            two.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+        }
     }
 
     @Test

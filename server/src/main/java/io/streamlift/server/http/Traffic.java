@@ -1,7 +1,7 @@
 package io.streamlift.server.http;
 
 import io.streamlift.protocol.budget.Budget;
-import io.streamlift.server.loop.Descriptors;
+import io.streamlift.registry.wire.Descriptors;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;

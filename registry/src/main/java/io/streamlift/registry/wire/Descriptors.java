@@ -1,4 +1,4 @@
-package io.streamlift.server.loop;
+package io.streamlift.registry.wire;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
@@ -39,6 +39,11 @@ public final class Descriptors extends ChannelInboundHandlerAdapter {
     /** The same for the HTTP port. */
     public static long forHttpPort() {
         return forPorts(limit()) * 3 / 19;
+    }
+
+    /** The same for a registry member's port. */
+    public static long forRegistryPort() {
+        return forNativePort();
     }
 
     private static long forPorts(long limit) {
