@@ -94,9 +94,9 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
             switch (field) {
                 case "prefix" -> prefix = in.string();
                 case "factor" -> factor = in.number(1, Limits.MAX_FACTOR);
-                case "onto" -> onto = in.isNull() ? onto : in.list(MAX_ONTO, JsonInput::string);
-                case "finish_in_seconds" -> finishInSeconds = in.isNull() ? 0 : in.number(0, Integer.MAX_VALUE);
-                case "cap_bytes_per_second" -> cap = in.isNull() ? 0 : in.number(0, Long.MAX_VALUE);
+                case "onto" -> onto = in.list(MAX_ONTO, JsonInput::string);
+                case "finish_in_seconds" -> finishInSeconds = in.number(0, Integer.MAX_VALUE);
+                case "cap_bytes_per_second" -> cap = in.number(0, Long.MAX_VALUE);
                 default -> throw in.unknownField();
             }
         }

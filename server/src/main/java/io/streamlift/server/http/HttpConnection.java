@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -35,8 +36,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gathers one connection's requests and answers them one at a time, as HTTP/1.1 requires. Reading stops while a
- * request waits behind another, so a caller that takes no answers can send no more.
+ * Gathers one connection's requests and answers them one at a time, as HTTP/1.1 requires. Reading never stops,
+ * or a caller's hang-up would go unseen, and a change that it had given up would still be made.
  *
  * <p>A body that is still arriving can be evicted from the port's memory, and its request is then answered 503. Once a
  * request is being served its body is pinned, since it may take effect. Evicting an unsent answer closes the connection.
@@ -183,13 +184,27 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (abandoned || part instanceof LastHttpContent) {
             complete.add(arrival);
             arrival.last |= abandoned || complete.size() == MAX_PIPELINED;
-            ending = arrival.last;
             arriving = null;
+            if (arrival.last) {
+                ignoreFurtherInput();
+            }
             if (complete.size() == 1) {
                 answer(arrival);
-            } else {
-                channel.config().setAutoRead(false);
             }
+        }
+    }
+
+    /** It is dropped ahead of the codec, which would keep something of each request, and answer some by itself. */
+    private void ignoreFurtherInput() {
+        ending = true;
+        ChannelHandlerContext codec = channel.pipeline().context(HttpServerCodec.class);
+        if (codec != null) {
+            channel.pipeline().addBefore(codec.name(), "ignored", new ChannelInboundHandlerAdapter() {
+                @Override
+                public void channelRead(ChannelHandlerContext context, Object input) {
+                    ReferenceCountUtil.release(input);
+                }
+            });
         }
     }
 
@@ -274,7 +289,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void answerNext() {
         complete.remove();
-        channel.config().setAutoRead(complete.size() <= 1);
         if (!complete.isEmpty()) {
             answer(complete.element());
         }

@@ -76,6 +76,34 @@ class HttpApiTest {
         assertThat(get("/")).startsWith("200 <!doctype html>");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20})
+    void aHangUpIsSeenThoughRequestsArePipelinedBehindAChange(int behind) throws Exception {
+        clientIsReady = new CompletableFuture<>();
+        try (Socket socket =
+                new Socket(api.address().getAddress(), api.address().getPort())) {
+            String requests = "DELETE /v1/streams/a HTTP/1.1\r\nHost: localhost\r\n\r\n"
+                    + "GET /v1/cluster HTTP/1.1\r\nHost: localhost\r\n\r\n".repeat(behind);
+            socket.getOutputStream().write(requests.getBytes(StandardCharsets.US_ASCII));
+            clientIsWanted.join();
+
+            socket.shutdownOutput();
+
+            // Less than the time after which an idle connection is closed.
+            socket.setSoTimeout(40_000);
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        } finally {
+            clientIsReady.complete(client);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"onto", "cap_bytes_per_second", "finish_in_seconds"})
+    void nullDoesNotLiftALimitOfAWave(String field) throws Exception {
+        assertThat(post("/v1/waves", "{\"prefix\": \"\", \"factor\": 1, \"" + field + "\": null}"))
+                .startsWith("400");
+    }
+
     @Test
     void theHealthCheckDoesNotWaitBehindOtherRequests() throws Exception {
         List<CompletableFuture<HttpResponse<String>>> stuck = new ArrayList<>();
