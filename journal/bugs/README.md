@@ -129,3 +129,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [The simulator took "deferred" for an answer](deferred-taken-for-an-answer.md)
 - [A leader that could not commit ran out of memory](uncommitted-grows-with-each-election.md)
 - [A lagging member ran out of memory in its own election](candidate-fetches-without-bound.md)
+- [On a slow link the client stored an append twice](slow-link-stores-twice.md)

@@ -32,6 +32,11 @@ final class AppendCall extends StreamCall {
     }
 
     @Override
+    int payloadBytes() {
+        return events.sizeBytes();
+    }
+
+    @Override
     boolean hasEffect() {
         return true;
     }

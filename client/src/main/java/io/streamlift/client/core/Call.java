@@ -26,7 +26,7 @@ abstract class Call {
     @Nullable
     SendQueue sentFrom;
 
-    /** The id of the attempt that it last left behind on a suspect link. */
+    /** The id of the attempt that it last left behind on a suspect or slow link. */
     long abandonedId;
 
     /** Whether it has waited out an outage or a refusal, and so draws on the retry budget. */
@@ -80,6 +80,11 @@ abstract class Call {
     /** The room that an attempt takes in a node's window. */
     int weight() {
         return 1;
+    }
+
+    /** The bytes of events that an attempt carries. */
+    int payloadBytes() {
+        return 0;
     }
 
     long patienceMillis() {

@@ -18,6 +18,11 @@ public interface Transport {
         /** Sends the requests, and keeps the list. Called only after an accepting {@link Inbound#greeted}. */
         void send(List<Request> requests);
 
+        /** How much of what was sent the operating system has yet to take. */
+        default long unwrittenBytes() {
+            return 0;
+        }
+
         /** Closes the connection. The core ignores whatever it is told about it afterwards. */
         void close();
     }

@@ -79,6 +79,11 @@ final class Socket implements Transport.Channel {
     }
 
     @Override
+    public long unwrittenBytes() {
+        return backlogBytes;
+    }
+
+    @Override
     public void close() {
         closed = true;
         backlog.clear();

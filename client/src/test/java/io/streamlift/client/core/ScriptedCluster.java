@@ -60,6 +60,10 @@ final class ScriptedCluster implements Transport {
         UUID cluster = ID;
         boolean dead;
         boolean paused;
+
+        /** If positive, the link to it takes this long for each append, and keeps what is sent after it waiting. */
+        long millisPerAppend;
+
         Response.Window window = new Response.Window(Response.Window.MOST, 1_024, false);
         Function<Request, List<Response>> script = request -> List.of();
 
@@ -114,6 +118,8 @@ final class ScriptedCluster implements Transport {
     private final class Wire implements Channel {
         final Node node;
         final Inbound inbound;
+        long unwrittenBytes;
+        long busyUntilMillis;
 
         Wire(Node node, Inbound inbound) {
             this.node = node;
@@ -122,11 +128,31 @@ final class ScriptedCluster implements Transport {
 
         @Override
         public void send(List<Request> requests) {
+            if (node.millisPerAppend > 0) {
+                requests.forEach(this::sendSlowly);
+                return;
+            }
             later(() -> {
                 if (!node.dead && !node.paused) {
                     requests.forEach(request -> deliver(node.serve(request)));
                 }
             });
+        }
+
+        private void sendSlowly(Request request) {
+            int bytes =
+                    request instanceof Request.Append append ? append.events().sizeBytes() : 0;
+            unwrittenBytes += bytes;
+            busyUntilMillis = Math.max(busyUntilMillis, now) + (bytes > 0 ? node.millisPerAppend : 1);
+            tasks.add(new Task(busyUntilMillis, sequence++, () -> {
+                unwrittenBytes -= bytes;
+                deliver(node.serve(request));
+            }));
+        }
+
+        @Override
+        public long unwrittenBytes() {
+            return unwrittenBytes;
         }
 
         /** Deliveries go on, as they may from a real socket, for the core to ignore. */

@@ -1,0 +1,72 @@
+package io.streamlift.client.core;
+
+import static io.streamlift.client.core.ScriptedCluster.STREAM;
+import static io.streamlift.client.core.ScriptedCluster.TIMEOUT_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Node 1 is sound, and the link to it is slow. */
+class SlowLinkTest {
+    private final ScriptedCluster cluster = new ScriptedCluster(3);
+    private final ScriptedCluster.Node far = cluster.node(1);
+    private final List<Response> answers = new ArrayList<>();
+
+    @BeforeEach
+    void connect() {
+        far.appends();
+        cluster.node(2).redirects(1, 1, 1);
+        cluster.node(3).redirects(1, 1, 1);
+        cluster.append();
+        cluster.seen.clear();
+        cluster.client.setPatient(true);
+        far.millisPerAppend = 200;
+    }
+
+    @Test
+    void anAppendThatIsOnItsWayIsNotSentAgain() {
+        startAppends(50, 1);
+        cluster.run(TIMEOUT_MILLIS);
+
+        assertThat(answers).hasSize(50).allMatch(Response.Appended.class::isInstance);
+        assertThat(cluster.requests(Request.Append.class)).hasSize(50);
+    }
+
+    @Test
+    void norIsOneThatTakesLongerThanItsPatienceAlone() {
+        far.millisPerAppend = 8_000;
+        startAppends(1, 1);
+        for (int i = 0; i < 300; i++) {
+            // As the deliveries of a tail would, this keeps the node from becoming suspect.
+            far.grants(Response.Window.MOST, false);
+            cluster.run(100);
+        }
+
+        assertThat(answers).singleElement().isInstanceOf(Response.Appended.class);
+        assertThat(cluster.seen).filteredOn(seen -> seen.node() == 1).hasSize(1);
+    }
+
+    @Test
+    void whatCannotBeSentInTimeIsNotSentLater() {
+        startAppends(2_000, 2_000);
+        cluster.run(TIMEOUT_MILLIS + 5_000);
+        assertThat(answers).hasSize(2_000);
+        cluster.seen.clear();
+
+        cluster.run(10_000);
+
+        assertThat(cluster.seen).isEmpty();
+    }
+
+    private void startAppends(int appends, int eventsInEach) {
+        var events = ScriptedCluster.events(eventsInEach);
+        for (int i = 0; i < appends; i++) {
+            cluster.client.append(STREAM, Request.ANY_POSITION, events, TIMEOUT_MILLIS, answers::add);
+        }
+    }
+}
