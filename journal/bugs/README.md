@@ -16,6 +16,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [What had failed to flush was trusted after a restart](failed-flush-trusted.md)
 - [What the first 10,000 seeds found in the core](first-simulator-runs.md)
 - [A full disk stopped a node for good](full-disk-stops-a-node.md)
+- [Full followers went on filling through elections](full-followers-fill-through-elections.md)
 - [A stamp from the future kept deleted events on disk](future-stamp-keeps-deleted-events.md)
 - [The gRPC server wrote frames inside a frame](frames-inside-a-frame.md)
 - [One gRPC read could have a gap inside it](grpc-read-with-a-gap.md)
@@ -85,6 +86,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [`read` printed a gap, and exited 0](read-prints-a-gap.md)
 - [A node was retired without force though its disk had the only copy of an event](retiring-a-disk-that-is-needed.md)
 - [A node was called safe to wipe while new streams were given one copy on it](safe-while-new-streams-get-one-copy.md)
+- [A second recovery passes over a copy that was only shorter (open)](second-recovery-passes-over-a-prefix.md)
 - [A clone or a namesake displaced a node that was running](newcomer-displaces-a-running-node.md)
 - [A paused node woke and replayed an old admin request](stale-admin-request.md)
 - [A wave was done while its streams had one copy or two](wave-done-too-soon.md)
@@ -126,8 +128,10 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Two old disks of five proved each other, and lost an event](two-old-disks-prove-each-other.md)
 - [The registry hung on a leader that could not flush, or that the nodes could not reach](registry-hangs-on-its-leader.md)
 - [The survivors of a registry could not be brought back](vouched-survivors-elect-nobody.md)
+- [Vouching for a registry member could overwrite the newest copy](vouching-overwrote-the-newest-copy.md)
 - [One client's appends overtook each other, with no retry](append-overtakes-an-inquiry.md)
 - [The simulator took "deferred" for an answer](deferred-taken-for-an-answer.md)
 - [A leader that could not commit ran out of memory](uncommitted-grows-with-each-election.md)
 - [A lagging member ran out of memory in its own election](candidate-fetches-without-bound.md)
+- [On a slow link the client stored an append twice](slow-link-stores-twice.md)
 - [Suspicions of lost data, and what became of each](suspicions-of-lost-data.md)

@@ -328,7 +328,7 @@ public final class History {
         }
     }
 
-    /** Committed events are the same on every replica, unless a forced recovery has come between. */
+    /** Committed events are the same on every replica, unless a forced recovery has come between, or a sole member's disk was old. */
     public boolean takesMendsFrom(Replica replica, StreamRecord sentUnder) {
         return sentUnder.recovery().equals(replica.record().recovery()) && isInUse(replica);
     }
@@ -340,6 +340,7 @@ public final class History {
         List<Chunk> chunks = piece.runs().stream()
                 .filter(run -> run.events().count() > 0 && run.firstPosition() < log.memoryStart())
                 .filter(run -> !run.end().isAfter(certain) && run.endPosition() > log.floor())
+                .filter(run -> run.endPosition() <= replica.state().endSharedWith(piece.committed()))
                 .map(Run::toChunk)
                 .toList();
         if (!chunks.isEmpty()) {
