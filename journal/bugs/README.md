@@ -124,6 +124,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [The system deleted sound copies, since it took "left out" for "held elsewhere"](left-out-was-taken-for-copied.md)
 - [An owner on an old disk aborted its move, and with it events that three disks had acknowledged](owner-aborts-without-asking.md)
 - [Damaged history stayed damaged beside a sound copy](mends-that-never-came.md)
+- [A copy that had just left called a sound stream lost](left-copy-says-lost.md)
 - [A late mend replaced new events with abandoned ones](late-mend-after-a-recovery.md)
 - [Two old disks of five proved each other, and lost an event](two-old-disks-prove-each-other.md)
 - [The registry hung on a leader that could not flush, or that the nodes could not reach](registry-hangs-on-its-leader.md)

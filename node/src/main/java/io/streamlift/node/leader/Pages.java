@@ -68,7 +68,7 @@ final class Pages {
                     if (!log.equals(replica.log()) || (events.count() == 0 && from < log.floor())) {
                         call.redirect(replica.record(), NodeList.NOBODY);
                     } else if (events.count() == 0) {
-                        call.failToRead(replica.record());
+                        call.failToRead(replica.record(), shard.self());
                     } else {
                         found.accept(events);
                     }

@@ -156,7 +156,7 @@ final class Tails implements Subscription.Source {
                     }
                     if (subscription.next() >= replica.log().floor()) {
                         if (events.count() == 0) {
-                            subscription.failToRead(replica.record());
+                            subscription.failToRead(replica.record(), shard.self());
                             return;
                         }
                         if (keeper.mayShow(subscription, subscription.next(), events)) {

@@ -5,6 +5,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.StoredEvent;
@@ -15,9 +17,11 @@ import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Wire;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A copy that a record leaves out is freed only once others are known to hold its events. Every test outwaits the slack. */
@@ -160,6 +164,32 @@ class LeftCopiesTest {
 
         assertThat(firstEvent()).isPresent();
         cluster.healAndVerify();
+    }
+
+    @Test
+    void aDamagedCopyThatLeavesDuringAReadDoesNotCallTheStreamLost() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        fillAndSeal();
+        for (int flips = 0; flips < 5; flips++) {
+            a.rotHistory();
+        }
+        cluster.registry().slowBy(ofMillis(300));
+        new Move(cluster, stream, "b").runTo(Move.Step.PROMOTE);
+        cluster.runFor(ofMillis(250));
+        a.disk().stall();
+        List<Response> answers = new ArrayList<>();
+        a.door()
+                .connect(answers::add)
+                .accept(IntStream.range(0, EVENTS)
+                        .<Request>mapToObj(at -> new Request.Read(at + 1, stream.name(), 0, false, at, 1, false))
+                        .toList());
+        cluster.runFor(ofMillis(100));
+        assertThat(stream.isSettledOn("b")).isTrue();
+        a.disk().recover();
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(a.stats().get("history_damaged_total")).isPositive();
+        assertThat(answers).hasSize(EVENTS).noneMatch(Response.Failure.class::isInstance);
     }
 
     @Test
