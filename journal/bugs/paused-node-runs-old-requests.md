@@ -13,7 +13,7 @@ A node can also be frozen between its last look at the clock and the write that 
 A gRPC call is now held back by its window alone, because frames in Netty's queue had no age.
 
 The first version missed an HTTP caller's hang-up if it had pipelined another request, since the connection was then not read. After a pause of under 2 s its `DELETE` still took later events.
-An HTTP connection is now always read, and what follows its last request is dropped (`HttpApiTest`). Pipelined bodies therefore take HTTP's memory while they wait.
+An HTTP connection is now always read, and what follows its last request is dropped (`HttpApiTest`). Pipelined requests are therefore charged to HTTP's memory while they wait. Uncharged, their headers alone exhausted a small heap (`SmallHeapTest`).
 
 **Tests.** `StaleRequestsTest`, `ArrivalsTest`, `PausedNodeTest`, and the planted bug `stale-request-served`. The simulator has long pauses (`LongPause`), and no longer excuses a second copy
 whose attempt reached a node in time.

@@ -145,6 +145,17 @@ class SmallHeapTest {
         }
 
         @Test
+        void largeHeadersThatWaitBehindATail() throws Exception {
+            String waiting =
+                    "GET /" + "a".repeat(4_000) + " HTTP/1.1\r\n" + ("a: " + "b".repeat(70) + "\r\n").repeat(95);
+            String rest = "Accept: text/event-stream\r\n\r\n" + (waiting + "\r\n").repeat(7);
+            withstands(() -> {
+                repeat(300, () -> insider.http("GET /v1/streams/quiet/events", rest));
+                awaitGauge("http_held_bytes", 16 << 20);
+            });
+        }
+
+        @Test
         void idleConnectionsOfAKnownCaller() throws Exception {
             withstands(() -> {
                 repeat(

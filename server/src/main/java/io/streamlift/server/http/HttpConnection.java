@@ -27,7 +27,7 @@ import io.streamlift.protocol.budget.Budget;
 import io.streamlift.server.access.Denial;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -54,6 +54,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** One read can hold thousands of pipelined requests. The connection ends after this many, as HTTP/1.1 allows. */
     private static final int MAX_PIPELINED = 8;
 
+    /** The largest request line and headers, as objects. A connection's own allowance covers only a few. */
+    private static final int HEAD_BYTES = 32 << 10;
+
     /** The console may load only its own files, turn no string into markup, and sit in no other page's frame. */
     private static final String CONTENT_POLICY =
             "default-src 'none'; connect-src 'self'; script-src 'self'; style-src 'self'; img-src 'self';"
@@ -68,7 +71,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final Traffic traffic;
 
     /** The first is being answered. */
-    private final Queue<Arrival> complete = new ArrayDeque<>();
+    private final Deque<Arrival> complete = new ArrayDeque<>();
+
+    /** For the heads of the requests that wait behind the first. */
+    private final Budget.Share pipelined;
 
     private @Nullable Arrival arriving;
 
@@ -131,6 +137,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         this.siteCheck = siteCheck;
         this.routes = routes;
         this.traffic = traffic;
+        pipelined = traffic.memory.open(() -> HttpPort.disconnect(channel));
     }
 
     @Override
@@ -153,8 +160,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (arriving != null) {
             arriving.dropBody();
         }
-        // The first is still being served, and is released when that ends.
-        complete.stream().skip(1).forEach(Arrival::dropBody);
+        dropWaiting();
+    }
+
+    /** The first is still being served, and is released when that ends. */
+    private void dropWaiting() {
+        pipelined.close();
+        while (complete.size() > 1) {
+            complete.removeLast().dropBody();
+        }
     }
 
     @Override
@@ -190,6 +204,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             }
             if (complete.size() == 1) {
                 answer(arrival);
+            } else if (!pipelined.identifyAs(slot).hold(HEAD_BYTES)) {
+                // At once, since this thread may read hundreds of connections before it closes one.
+                ignoreFurtherInput();
+                dropWaiting();
             }
         }
     }
@@ -198,7 +216,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void ignoreFurtherInput() {
         ending = true;
         ChannelHandlerContext codec = channel.pipeline().context(HttpServerCodec.class);
-        if (codec != null) {
+        if (codec != null && channel.pipeline().get("ignored") == null) {
             channel.pipeline().addBefore(codec.name(), "ignored", new ChannelInboundHandlerAdapter() {
                 @Override
                 public void channelRead(ChannelHandlerContext context, Object input) {
@@ -290,6 +308,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void answerNext() {
         complete.remove();
         if (!complete.isEmpty()) {
+            pipelined.release(HEAD_BYTES);
             answer(complete.element());
         }
     }

@@ -1,0 +1,27 @@
+package io.streamlift.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.client.AppendResult;
+import io.streamlift.client.Events;
+import io.streamlift.client.StreamliftClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class RequesterTest {
+    @Test
+    void aChangeEndsWellBeforeItsDeadlineOnceItsCallerHasHungUp() throws Exception {
+        try (StreamliftClient unreachable = StreamliftClient.connect("127.0.0.1:1")) {
+            // In the future, so that no stall of this test makes the request too old to be begun.
+            Requester gone = new Requester(System.nanoTime() + TimeUnit.HOURS.toNanos(1), () -> true, () -> true);
+
+            AppendResult result = gone.forChange(unreachable, Duration.ofSeconds(90))
+                    .append("a", List.of(Events.json("a", "1")))
+                    .get(45, TimeUnit.SECONDS);
+
+            assertThat(result).isInstanceOf(AppendResult.Refused.class);
+        }
+    }
+}
