@@ -86,6 +86,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [`read` printed a gap, and exited 0](read-prints-a-gap.md)
 - [A node was retired without force though its disk had the only copy of an event](retiring-a-disk-that-is-needed.md)
 - [A node was called safe to wipe while new streams were given one copy on it](safe-while-new-streams-get-one-copy.md)
+- [A second recovery passes over a copy that was only shorter (open)](second-recovery-passes-over-a-prefix.md)
 - [A clone or a namesake displaced a node that was running](newcomer-displaces-a-running-node.md)
 - [A paused node woke and replayed an old admin request](stale-admin-request.md)
 - [A wave was done while its streams had one copy or two](wave-done-too-soon.md)
@@ -122,6 +123,8 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A revoked token kept working while it flooded the registry](revoked-token-floods-dry-runs.md)
 - [The system deleted sound copies, since it took "left out" for "held elsewhere"](left-out-was-taken-for-copied.md)
 - [An owner on an old disk aborted its move, and with it events that three disks had acknowledged](owner-aborts-without-asking.md)
+- [Damaged history stayed damaged beside a sound copy](mends-that-never-came.md)
+- [A copy that had just left called a sound stream lost](left-copy-says-lost.md)
 - [A late mend replaced new events with abandoned ones](late-mend-after-a-recovery.md)
 - [Two old disks of five proved each other, and lost an event](two-old-disks-prove-each-other.md)
 - [The registry hung on a leader that could not flush, or that the nodes could not reach](registry-hangs-on-its-leader.md)
@@ -131,4 +134,5 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [The simulator took "deferred" for an answer](deferred-taken-for-an-answer.md)
 - [A leader that could not commit ran out of memory](uncommitted-grows-with-each-election.md)
 - [A lagging member ran out of memory in its own election](candidate-fetches-without-bound.md)
+- [On a slow link the client stored an append twice](slow-link-stores-twice.md)
 - [Suspicions of lost data, and what became of each](suspicions-of-lost-data.md)
