@@ -17,3 +17,6 @@ drafts, unlisted tables and the segments that it does not need.
 **Tests.** `FullDiskTest` in the simulator; `aLongStreamIsMergedOnlyAsFarAsThereIsRoom` and `aMergeWhoseRoomIsTakenGivesBackWhatItHasWritten` in `UpkeepTest`; `StorageEngineTest.aStartOnAFullDiskFirstDeletesWhatNothingNeeds`.
 
 **Cost.** Appends are refused with at least 88 MiB of the disk still free: more by what is not yet spilled, and up to about 570 MiB beside the largest tables. No format changed.
+
+**A bug that the fix caused.** A full node used to stop, so its replicated streams failed over. Once it stayed up, it kept the lead and refused their appends, although a majority had room.
+It now hands a stream over at its next append, and is given none back while it is full. `FullDiskTest.aFullLeaderPassesItsStreamsOnAndTakesThemBackOnceItHasRoom` shows it. A full leader of a stream that is moving still refuses appends until the move ends.

@@ -147,7 +147,8 @@ public final class Peers {
                 && !quorum.majority(node -> isAlive(node) && !isFull(node));
     }
 
-    private boolean isFull(int node) {
+    /** Whether the node is a peer that is alive, and has said that its disk has no room for appends. */
+    public boolean isFull(int node) {
         return node != membership.self() && isAlive(node) && peer(node).full;
     }
 

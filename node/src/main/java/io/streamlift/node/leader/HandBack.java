@@ -19,7 +19,7 @@ final class HandBack {
         if (!leader.mayHandBack()) {
             return false;
         }
-        if (!shard.peers.isFit(preferred())) {
+        if (!leader.isPreferredReady()) {
             return true;
         }
         if (!awaitingPacer) {
@@ -35,7 +35,7 @@ final class HandBack {
         if (leader.isOver() || !leader.mayHandBack()) {
             return;
         }
-        if (shard.peers.isFit(preferred())) {
+        if (leader.isPreferredReady()) {
             leader.handOver(preferred());
         } else {
             leader.attend();

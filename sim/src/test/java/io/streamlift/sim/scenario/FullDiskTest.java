@@ -60,6 +60,29 @@ class FullDiskTest {
     }
 
     @Test
+    void aFullLeaderPassesItsStreamsOnAndTakesThemBackOnceItHasRoom() {
+        SimNode leader = cluster.node("a");
+        assertThat(large.inspectOn("a").leading()).isTrue();
+        assertThat(fill(List.of(leader))).isGreaterThan(CAPACITY_BYTES);
+
+        cluster.runFor(ofSeconds(90));
+        var idleUntilNow = other.append("taken at once");
+        cluster.runFor(ofMillis(500));
+        assertThat(idleUntilNow).isCompletedWithValue(SimClient.Outcome.STORED);
+        long handovers = cluster.counters().get("handovers_total");
+        for (int i = 0; i < 50; i++) {
+            other.appendAndAwaitAck("and more");
+            cluster.runFor(ofMillis(200));
+        }
+        assertThat(cluster.counters()).containsEntry("handovers_total", handovers);
+
+        leader.disk().setCapacity(Long.MAX_VALUE);
+        cluster.healAndVerify();
+        cluster.runFor(ofSeconds(5));
+        assertThat(other.inspectOn("a").leading()).isTrue();
+    }
+
+    @Test
     void appendsAreRefusedOnceAMajorityIsFullThoughTheLeaderIsNot() {
         List<SimNode> followers = List.of(cluster.node("b"), cluster.node("c"));
         assertThat(fill(followers)).isBetween(CAPACITY_BYTES / 2, CAPACITY_BYTES);
