@@ -10,6 +10,6 @@ Nor did a node count what it had taken and not yet flushed, so a burst went past
 **Fix.** Every frame between nodes says whether its sender has room for appends, and a leader refuses them unless a majority has. A full candidate yields instead of fetching committed events.
 It still fetches an uncommitted tail, which is short and would otherwise block reads and deletions. A full node refuses a salvaged copy, and each shard counts its own backlog. The model has no disk space, so it is unchanged.
 
-**Tests.** In `FullDiskTest`: `appendsAreRefusedOnceAMajorityIsFullThoughTheLeaderIsNot`, `aFullFollowerDoesNotCatchUpByStandingForElection` and `aFullNodeTakesNoSalvagedCopy`.
+**Tests.** In `FullDiskTest`: `appendsAreRefusedOnceAMajorityIsFullThoughTheLeaderIsNot`, `aFullFollowerDoesNotCatchUpByStandingForElection`, `aBurstDoesNotTakeAFollowerPastItsReserve` and `aFullNodeTakesNoSalvagedCopy`.
 
 **Cost.** One more byte in each frame between nodes. A stream whose majority needs a member that is both full and behind waits until that has room.

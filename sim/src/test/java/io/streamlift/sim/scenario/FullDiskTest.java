@@ -77,6 +77,24 @@ class FullDiskTest {
     @Test
     void aFullFollowerDoesNotCatchUpByStandingForElection() {
         SimNode follower = cluster.node("c");
+        follower.disk().setCapacity(follower.disk().usedBytes());
+        for (int i = 0; i < 10; i++) {
+            large.appendAndAwaitAck(LARGE);
+        }
+
+        cluster.node("a").crash();
+        for (int i = 0; i < 3; i++) {
+            assertThat(offer(List.of(follower))).isNotEqualTo(SimClient.Outcome.STORED);
+        }
+        assertThat(large.inspectOn("c").end()).isZero();
+
+        follower.disk().setCapacity(Long.MAX_VALUE);
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aBurstDoesNotTakeAFollowerPastItsReserve() {
+        SimNode follower = cluster.node("c");
         assertThat(fill(List.of(follower))).isGreaterThan(CAPACITY_BYTES);
 
         cluster.node("a").crash();
