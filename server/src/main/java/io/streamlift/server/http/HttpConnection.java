@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -26,7 +27,7 @@ import io.streamlift.protocol.budget.Budget;
 import io.streamlift.server.access.Denial;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -35,8 +36,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gathers one connection's requests and answers them one at a time, as HTTP/1.1 requires. Reading stops while a
- * request waits behind another, so a caller that takes no answers can send no more.
+ * Gathers one connection's requests and answers them one at a time, as HTTP/1.1 requires. Reading never stops,
+ * or a caller's hang-up would go unseen, and a change that it had given up would still be made.
  *
  * <p>A body that is still arriving can be evicted from the port's memory, and its request is then answered 503. Once a
  * request is being served its body is pinned, since it may take effect. Evicting an unsent answer closes the connection.
@@ -53,6 +54,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** One read can hold thousands of pipelined requests. The connection ends after this many, as HTTP/1.1 allows. */
     private static final int MAX_PIPELINED = 8;
 
+    /** The largest request line and headers, as objects. A connection's own allowance covers only a few. */
+    private static final int HEAD_BYTES = 32 << 10;
+
     /** The console may load only its own files, turn no string into markup, and sit in no other page's frame. */
     private static final String CONTENT_POLICY =
             "default-src 'none'; connect-src 'self'; script-src 'self'; style-src 'self'; img-src 'self';"
@@ -67,7 +71,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final Traffic traffic;
 
     /** The first is being answered. */
-    private final Queue<Arrival> complete = new ArrayDeque<>();
+    private final Deque<Arrival> complete = new ArrayDeque<>();
+
+    /** For the heads of the requests that wait behind the first. */
+    private final Budget.Share pipelined;
 
     private @Nullable Arrival arriving;
 
@@ -130,6 +137,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         this.siteCheck = siteCheck;
         this.routes = routes;
         this.traffic = traffic;
+        pipelined = traffic.memory.open(() -> HttpPort.disconnect(channel));
     }
 
     @Override
@@ -152,8 +160,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (arriving != null) {
             arriving.dropBody();
         }
-        // The first is still being served, and is released when that ends.
-        complete.stream().skip(1).forEach(Arrival::dropBody);
+        dropWaiting();
+    }
+
+    /** The first is still being served, and is released when that ends. */
+    private void dropWaiting() {
+        pipelined.close();
+        while (complete.size() > 1) {
+            complete.removeLast().dropBody();
+        }
     }
 
     @Override
@@ -183,13 +198,31 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (abandoned || part instanceof LastHttpContent) {
             complete.add(arrival);
             arrival.last |= abandoned || complete.size() == MAX_PIPELINED;
-            ending = arrival.last;
             arriving = null;
+            if (arrival.last) {
+                ignoreFurtherInput();
+            }
             if (complete.size() == 1) {
                 answer(arrival);
-            } else {
-                channel.config().setAutoRead(false);
+            } else if (!pipelined.identifyAs(slot).hold(HEAD_BYTES)) {
+                // At once, since this thread may read hundreds of connections before it closes one.
+                ignoreFurtherInput();
+                dropWaiting();
             }
+        }
+    }
+
+    /** It is dropped ahead of the codec, which would keep something of each request, and answer some by itself. */
+    private void ignoreFurtherInput() {
+        ending = true;
+        ChannelHandlerContext codec = channel.pipeline().context(HttpServerCodec.class);
+        if (codec != null && channel.pipeline().get("ignored") == null) {
+            channel.pipeline().addBefore(codec.name(), "ignored", new ChannelInboundHandlerAdapter() {
+                @Override
+                public void channelRead(ChannelHandlerContext context, Object input) {
+                    ReferenceCountUtil.release(input);
+                }
+            });
         }
     }
 
@@ -274,8 +307,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void answerNext() {
         complete.remove();
-        channel.config().setAutoRead(complete.size() <= 1);
         if (!complete.isEmpty()) {
+            pipelined.release(HEAD_BYTES);
             answer(complete.element());
         }
     }
