@@ -47,14 +47,6 @@ nodes() {
 alive() { kill -0 "${pid[$1]}" 2>/dev/null; }
 crash() { kill -KILL "${pid[$1]}"; wait "${pid[$1]}"; } 2>/dev/null
 ran_out_of_memory() { grep -aq OutOfMemoryError "$DIR/$1.log"; }
-# slow_link BYTES_PER_SECOND starts n1 behind a link of that speed, whose near end is $link.
-slow_link() {
-  link=127.0.0.1:$((BASE + 5))
-  launch 1 --advertise "$link"
-  await 1
-  python3 "$lib/slow_link.py" $((BASE + 5)) $((BASE + 10)) "$1" &
-  sleep 1
-}
 
 # http N PATH [CURL OPTION...] asks that node about a stream.
 http() { curl -m 40 "$(url "$1")/v1/streams/$2" "${@:3}"; }

@@ -1,5 +1,6 @@
 package io.streamlift.sim.known;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -15,6 +16,7 @@ import io.streamlift.storage.journal.Journal;
 import io.streamlift.storage.journal.Recovery;
 import io.streamlift.storage.journal.Remains;
 import io.streamlift.storage.memory.MemoryFolder;
+import io.streamlift.storage.sealed.History;
 import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.Tree;
 import io.streamlift.storage.table.StoreSizes;
@@ -37,6 +39,7 @@ class StorageIssues {
     private static final Geometry GEOMETRY = new Geometry(64, 256, 512, 2);
     private static final int FRAME_HEADER_BYTES = 32;
     private static final long SALT = 1;
+    private static final StreamName STREAM = StreamName.of("long");
 
     private final MemoryFolder folder = new MemoryFolder();
     private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -62,36 +65,64 @@ class StorageIssues {
     }
 
     @Test
-    void aLongStreamIsMergedOnADiskThatIsTwoThirdsFull() {
-        int runsWithRoom = runsAfterMerging(new MemoryFolder(), 10);
+    void aSoundChunkSurvivesAMergeThatMisreadsItThreeTimes() {
+        SealedStore store = spillALongStream();
+        byte[] victim = chunk(600).events().bytes();
+        for (String name : folder.list()) {
+            try (OpenFile file = folder.open(name)) {
+                int offset =
+                        new String(file.read(0, (int) file.size()), ISO_8859_1).indexOf(new String(victim, ISO_8859_1));
+                if (offset >= 0) {
+                    folder.misread(name, offset + victim.length / 2, 3);
+                }
+            }
+        }
 
-        assertThat(runsAfterMerging(folder, 1.5)).as("runs of history").isEqualTo(runsWithRoom);
+        merge(store, Long.MAX_VALUE);
+
+        assumeTrue(store.runs(Tree.HISTORY).size() == 1);
+        assertThat(new History(store)
+                        .read(STREAM, 0, 1_200, false, Integer.MAX_VALUE)
+                        .size())
+                .as("chunks that can be read")
+                .isEqualTo(1_200);
     }
 
-    /** Spills one stream thirty times, onto a disk that is so many times its size, and lets every merge end. */
-    private int runsAfterMerging(MemoryFolder disk, double times) {
-        StreamName stream = StreamName.of("long");
-        SealedStore.format(disk, SALT);
-        var store = new SealedStore(disk, StoreSizes.TINY);
+    @Test
+    void aLongStreamIsMergedOnADiskThatIsTwoThirdsFull() {
+        SealedStore store = spillALongStream();
+
+        merge(store, folder.sizeBytes() * 3 / 2);
+
+        assertThat(store.runs(Tree.HISTORY).size())
+                .as("runs of history, of which room would leave one")
+                .isOne();
+    }
+
+    private SealedStore spillALongStream() {
+        SealedStore.format(folder, SALT);
+        var store = new SealedStore(folder, StoreSizes.TINY);
         for (int first = 0; first < 1_200; first += 40) {
             List<Chunk> chunks = IntStream.range(first, first + 40)
                     .mapToObj(StorageIssues::chunk)
                     .toList();
-            store.apply(List.of(new Seal(stream, stream.utf8(), Seal.KEEP_ALL, 0, chunks, false)), 0, 0);
+            store.apply(List.of(new Seal(STREAM, STREAM.utf8(), Seal.KEEP_ALL, 0, chunks, false)), 0, 0);
             store.spillNow(0);
         }
-        long capacityBytes = (long) (times * disk.sizeBytes());
+        return store;
+    }
+
+    private void merge(SealedStore store, long capacityBytes) {
         var upkeep = new Upkeep(
                 store,
                 UpkeepTimes.BRIEF,
                 tasks::add,
                 (_, task) -> tasks.add(task),
                 () -> Instant.EPOCH,
-                () -> capacityBytes - disk.sizeBytes(),
+                () -> capacityBytes - folder.sizeBytes(),
                 () -> {});
         upkeep.spilled(false);
         runTasks();
-        return store.runs(Tree.HISTORY).size();
     }
 
     private static Chunk chunk(int position) {
