@@ -38,7 +38,11 @@ final class ClockExcuses {
     /** When each clock that has been wrong was corrected. */
     private final Map<String, Long> wrongUntilMillis = new HashMap<>();
 
+    /** The nodes that most of the clocks have misled, and that have had no right time agreed since. */
+    private final Set<String> misledNodes = new TreeSet<>();
+
     private WrongClocks.Misled misled = WrongClocks.Misled.NEVER;
+    private long misledUntilNanos = Long.MAX_VALUE;
 
     ClockExcuses(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -70,12 +74,20 @@ final class ClockExcuses {
         Doubt doubt = doubtOf(machine);
         long earliest = time.earliestMillis() - trueMillis;
         long latest = time.latestMillis() - trueMillis;
-        if (Math.max(Math.abs(earliest), Math.abs(latest)) > TOLERANCE_MILLIS && mayBeMisled(time.agreed())) {
+        boolean wrong = Math.max(Math.abs(earliest), Math.abs(latest)) > TOLERANCE_MILLIS;
+        if (wrong && mayBeMisled(time.agreed())) {
             misled = misled.and(earliest, latest, time.agreed());
+            misledNodes.add(machine.name());
+            misledUntilNanos = Long.MAX_VALUE;
             cluster.streams().forEach(this::nodesChanged);
         }
         if (time.agreed() && nowMillis() - askedMillis <= PROMPT_MILLIS && askedMillis >= doubt.askedMillis) {
             doubt.agreed = true;
+            if (!wrong && misledNodes.remove(machine.name()) && misledNodes.isEmpty()) {
+                // The node's shards hear of it a moment later.
+                misledUntilNanos = cluster.world().nowNanos() + PROMPT_MILLIS * 1_000_000;
+                cluster.streams().forEach(this::nodesChanged);
+            }
             if (!doubt.errorsMillis.isEmpty()) {
                 doubt.errorsMillis.clear();
                 changed(machine);
@@ -136,7 +148,7 @@ final class ClockExcuses {
 
     private void note(SimStream stream, IntStream nodes) {
         WrongClocks clocks = stream.history().clocks();
-        clocks.misled(misled);
+        clocks.misled(misled, misledUntilNanos);
         clocks.are(nodes.boxed()
                 .flatMap(id -> doubtOf(cluster.machineOf(id)).errorsMillis.stream())
                 .mapToLong(Long::longValue)

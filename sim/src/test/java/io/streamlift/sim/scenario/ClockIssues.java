@@ -34,4 +34,25 @@ class ClockIssues {
                 .as("events that are kept for 90 days")
                 .contains("young");
     }
+
+    @Test
+    void aNodeThatBootsAloneBesideTheRegistryStoresNothingThatExpiresEarly() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = cluster.createStreamOn("a");
+        stream.retainAndAwait(
+                new RetentionChange(0, new RetentionChange.Limits(ofDays(90).toMillis(), Retention.UNLIMITED), false));
+        cluster.nodes().forEach(node -> node.kill());
+        cluster.registry().skewClock(ofDays(-365));
+        cluster.node("a").skewClock(ofDays(-365));
+        cluster.runFor(ofMinutes(1));
+        cluster.node("a").start();
+        stream.appendAndAwaitAck("young");
+
+        cluster.heal();
+        cluster.runFor(ofMinutes(1));
+
+        assertThat(stream.tryReadAll().orElse(List.of()))
+                .as("events that are kept for 90 days")
+                .contains("young");
+    }
 }
