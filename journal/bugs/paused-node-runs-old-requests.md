@@ -16,7 +16,7 @@ The first version missed an HTTP caller's hang-up if it had pipelined another re
 An HTTP connection is now always read, and what follows its last request is dropped (`HttpApiTest`). Pipelined requests are therefore charged to HTTP's memory while they wait. Uncharged, their headers alone exhausted a small heap (`SmallHeapTest`).
 
 **Tests.** `StaleRequestsTest`, `ArrivalsTest`, `PausedNodeTest`, and the planted bug `stale-request-served`. The simulator has long pauses (`LongPause`), and no longer excuses a second copy
-whose attempt reached a node in time.
+whose attempt reached a node in time. Both cut the sleeper off from its peers: their old frames make it remember ids for longer, which hid the planted bug.
 
 **Cost.** A node that is more than 2 s behind refuses changes that it used to make late. For 0.2 s after a pause it may take new input for old. A change over HTTP or gRPC whose caller
 hangs up without waiting may not be made. The native protocol gains the empty frame, and a client that was frozen for 25 s must connect again.

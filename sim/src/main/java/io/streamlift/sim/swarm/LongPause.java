@@ -30,6 +30,10 @@ final class LongPause {
         SimStream stream = dice.pick(replicated);
         SimNode sleeper = cluster.node(dice.pick(stream.quorum()));
         cluster.world().note("seed", "a long pause of " + sleeper);
+        // Its peers' old frames would look like slow clocks, for which it remembers ids for longer.
+        if (dice.chance(0.6)) {
+            cluster.isolate(sleeper.name());
+        }
         cluster.world().afterNanos(1_000L * dice.between(0, SPREAD_MICROS), sleeper::pause);
         for (int i = 0; i < APPENDS; i++) {
             Append append = stream.prepare(Request.ANY_POSITION, "paused " + i);
@@ -41,6 +45,7 @@ final class LongPause {
             });
         }
         cluster.runFor(Duration.ofMillis(Limits.ID_MEMORY_MILLIS).plusSeconds(dice.between(5, 60)));
+        cluster.network().heal();
         // With the leader gone, the sleeper can win the election that its old requests start.
         if (dice.chance(0.7)) {
             stream.quorum().stream()

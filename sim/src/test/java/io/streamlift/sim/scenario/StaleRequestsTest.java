@@ -36,12 +36,16 @@ class StaleRequestsTest {
         stream.moveAndAwaitSettled("a", "b", "c");
         stream.appendAndAwaitAck("base");
         SimNode sleeper = cluster.node("b");
+        // Its peers' old frames would look like slow clocks, for which it remembers ids for longer.
+        cluster.isolate("b");
+        cluster.runFor(ofMillis(10));
         sleeper.pause();
         Append append = stream.prepare(Request.ANY_POSITION, "pay");
         sleeper.door().append(stream, append, true);
         assertThat(cluster.await(stream.send(append))).isEqualTo(SimClient.Outcome.STORED);
         cluster.runFor(ofMillis(Limits.ID_MEMORY_MILLIS).plusSeconds(30));
 
+        cluster.network().heal();
         // So that the sleeper is elected at once.
         a.kill();
         cluster.runFor(ofSeconds(3));
