@@ -52,16 +52,6 @@ class FrozenStreamIssues {
                 .isEqualTo(SimClient.Outcome.STORED);
     }
 
-    @Test
-    void aLeaderWithAFullDiskGivesWayToMembersWithRoom() {
-        replicate();
-
-        cluster.node("a").disk().setCapacity(cluster.node("a").disk().usedBytes());
-        cluster.runFor(ofSeconds(30));
-
-        assertThat(cluster.await(stream.append("second"))).as("an append").isEqualTo(SimClient.Outcome.STORED);
-    }
-
     /** A simulated disk takes writes beyond its capacity, so this one is also made to fail them. */
     @Test
     void aNodeWhoseDiskSomethingElseFillsGoesOnServingReads() {

@@ -83,6 +83,14 @@ class FullDiskTest {
     }
 
     @Test
+    void aLeaderWhoseDiskFillsWhileItIsIdleGivesWayToMembersWithRoom() {
+        cluster.node("a").disk().setCapacity(cluster.node("a").disk().usedBytes());
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(cluster.await(other.append("second"))).isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    @Test
     void appendsAreRefusedOnceAMajorityIsFullThoughTheLeaderIsNot() {
         List<SimNode> followers = List.of(cluster.node("b"), cluster.node("c"));
         assertThat(fill(followers)).isBetween(CAPACITY_BYTES / 2, CAPACITY_BYTES);
