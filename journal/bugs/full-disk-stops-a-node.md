@@ -20,3 +20,4 @@ drafts, unlisted tables and the segments that it does not need.
 
 **A bug that the fix caused.** A full node used to stop, so its replicated streams failed over. Once it stayed up, it kept the lead and refused their appends, although a majority had room.
 It now hands a stream over at its next append, and is given none back while it is full. `FullDiskTest.aFullLeaderPassesItsStreamsOnAndTakesThemBackOnceItHasRoom` shows it. A full leader of a stream that is moving still refuses appends until the move ends.
+At first an heir that was slow gave the stream back to the full node, which passed it on again, every few seconds. A slow leader now passes over full members (`FullDiskTest.aSlowHeirDoesNotGiveTheStreamBackToAFullNode`).

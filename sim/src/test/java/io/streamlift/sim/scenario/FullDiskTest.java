@@ -91,6 +91,26 @@ class FullDiskTest {
     }
 
     @Test
+    void aSlowHeirDoesNotGiveTheStreamBackToAFullNode() {
+        SimNode full = cluster.node("a");
+        // It stops just short of room for appends, so it still keeps up as a follower.
+        for (long spare = 2 << 20; other.inspectOn("a").leading(); spare -= 16 << 10) {
+            full.disk().setCapacity(full.disk().usedBytes() + spare);
+            other.appendAndAwaitAck("filling");
+        }
+        long handovers = cluster.counters().get("handovers_total");
+        cluster.node("b").disk().slowTo(ofMillis(400));
+        cluster.node("c").disk().slowTo(ofMillis(400));
+
+        var traffic = new Traffic(cluster, other, ofMillis(50));
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(cluster.counters()).containsEntry("handovers_total", handovers);
+        full.disk().setCapacity(Long.MAX_VALUE);
+        traffic.finishWithNothingLost();
+    }
+
+    @Test
     void appendsAreRefusedOnceAMajorityIsFullThoughTheLeaderIsNot() {
         List<SimNode> followers = List.of(cluster.node("b"), cluster.node("c"));
         assertThat(fill(followers)).isBetween(CAPACITY_BYTES / 2, CAPACITY_BYTES);
