@@ -69,7 +69,7 @@ class FullDiskTest {
         var idleUntilNow = other.append("taken at once");
         cluster.runFor(ofMillis(500));
         assertThat(idleUntilNow).isCompletedWithValue(SimClient.Outcome.STORED);
-        long handovers = cluster.counters().get("handovers_total");
+        long handovers = requireNonNull(cluster.counters().get("handovers_total"));
         for (int i = 0; i < 50; i++) {
             other.appendAndAwaitAck("and more");
             cluster.runFor(ofMillis(200));
@@ -98,7 +98,7 @@ class FullDiskTest {
             full.disk().setCapacity(full.disk().usedBytes() + spare);
             other.appendAndAwaitAck("filling");
         }
-        long handovers = cluster.counters().get("handovers_total");
+        long handovers = requireNonNull(cluster.counters().get("handovers_total"));
         cluster.node("b").disk().slowTo(ofMillis(400));
         cluster.node("c").disk().slowTo(ofMillis(400));
 
