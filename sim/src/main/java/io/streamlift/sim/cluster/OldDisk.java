@@ -68,7 +68,8 @@ public final class OldDisk {
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
             answer = heir.cluster
                     .otherCopies()
-                    .restoringOn(heir, () -> heir.cluster.await(heir.door().restore(stream, rank, part)));
+                    .restoringOn(
+                            heir, stream, () -> heir.cluster.await(heir.door().restore(stream, rank, part)));
             if (answer instanceof Response.Inspected stored) {
                 return stored;
             }

@@ -27,6 +27,7 @@ final class OtherCopies {
     private final Map<Copy, Long> firstAskedNanos = new HashMap<>();
     private long examinedBytes;
     private @Nullable SimNode heir;
+    private @Nullable SimStream restored;
 
     OtherCopies(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -40,7 +41,8 @@ final class OtherCopies {
     }
 
     /** Runs the operator's request that gives that machine part of a lost stream. */
-    <T> T restoringOn(SimNode machine, Supplier<T> request) {
+    <T> T restoringOn(SimNode machine, SimStream stream, Supplier<T> request) {
+        restored = stream;
         heir = machine;
         try {
             return request.get();
@@ -57,7 +59,10 @@ final class OtherCopies {
         }
         try {
             Autopsy freed = examine(machine);
-            if (machine.equals(heir) && stream.isLost() && freed.isAbandoned(stream.name())) {
+            if (machine.equals(heir)
+                    && stream.equals(restored)
+                    && stream.isLost()
+                    && freed.isAbandoned(stream.name())) {
                 // No recovery can use this copy any more, and the operator has ordered another put in its place.
                 return;
             }

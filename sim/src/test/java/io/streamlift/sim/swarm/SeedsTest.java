@@ -15,7 +15,7 @@ class SeedsTest {
         List<String> failures = new ArrayList<>();
 
         Swarm.Summary summary =
-                Swarm.run(1, 300, Math.min(8, Runtime.getRuntime().availableProcessors()), result -> {
+                Swarm.run(1, 335, Math.min(8, Runtime.getRuntime().availableProcessors()), result -> {
                     if (result.failure() != null) {
                         failures.add("seed " + result.seed() + ": " + result.failure());
                     }
