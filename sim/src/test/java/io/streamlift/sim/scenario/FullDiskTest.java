@@ -60,6 +60,37 @@ class FullDiskTest {
     }
 
     @Test
+    void aFullLeaderPassesItsStreamsOnAndTakesThemBackOnceItHasRoom() {
+        SimNode leader = cluster.node("a");
+        assertThat(large.inspectOn("a").leading()).isTrue();
+        assertThat(fill(List.of(leader))).isGreaterThan(CAPACITY_BYTES);
+
+        cluster.runFor(ofSeconds(90));
+        var idleUntilNow = other.append("taken at once");
+        cluster.runFor(ofMillis(500));
+        assertThat(idleUntilNow).isCompletedWithValue(SimClient.Outcome.STORED);
+        long handovers = cluster.counters().get("handovers_total");
+        for (int i = 0; i < 50; i++) {
+            other.appendAndAwaitAck("and more");
+            cluster.runFor(ofMillis(200));
+        }
+        assertThat(cluster.counters()).containsEntry("handovers_total", handovers);
+
+        leader.disk().setCapacity(Long.MAX_VALUE);
+        cluster.healAndVerify();
+        cluster.runFor(ofSeconds(5));
+        assertThat(other.inspectOn("a").leading()).isTrue();
+    }
+
+    @Test
+    void aLeaderWhoseDiskFillsWhileItIsIdleGivesWayToMembersWithRoom() {
+        cluster.node("a").disk().setCapacity(cluster.node("a").disk().usedBytes());
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(cluster.await(other.append("second"))).isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    @Test
     void appendsAreRefusedOnceAMajorityIsFullThoughTheLeaderIsNot() {
         List<SimNode> followers = List.of(cluster.node("b"), cluster.node("c"));
         assertThat(fill(followers)).isBetween(CAPACITY_BYTES / 2, CAPACITY_BYTES);
@@ -76,6 +107,24 @@ class FullDiskTest {
 
     @Test
     void aFullFollowerDoesNotCatchUpByStandingForElection() {
+        SimNode follower = cluster.node("c");
+        follower.disk().setCapacity(follower.disk().usedBytes());
+        for (int i = 0; i < 10; i++) {
+            large.appendAndAwaitAck(LARGE);
+        }
+
+        cluster.node("a").crash();
+        for (int i = 0; i < 3; i++) {
+            assertThat(offer(List.of(follower))).isNotEqualTo(SimClient.Outcome.STORED);
+        }
+        assertThat(large.inspectOn("c").end()).isZero();
+
+        follower.disk().setCapacity(Long.MAX_VALUE);
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aBurstDoesNotTakeAFollowerPastItsReserve() {
         SimNode follower = cluster.node("c");
         assertThat(fill(List.of(follower))).isGreaterThan(CAPACITY_BYTES);
 
