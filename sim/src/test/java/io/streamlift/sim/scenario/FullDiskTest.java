@@ -69,7 +69,7 @@ class FullDiskTest {
         var idleUntilNow = other.append("taken at once");
         cluster.runFor(ofMillis(500));
         assertThat(idleUntilNow).isCompletedWithValue(SimClient.Outcome.STORED);
-        long handovers = cluster.counters().get("handovers_total");
+        long handovers = cluster.counters().getOrDefault("handovers_total", 0L);
         for (int i = 0; i < 50; i++) {
             other.appendAndAwaitAck("and more");
             cluster.runFor(ofMillis(200));
