@@ -131,7 +131,7 @@ function* ofNodes(cluster) {
     [
       (node) => node.state === "up" && isNearlyFull(node),
       "nearly full",
-      "A node stops when its disk is full. Add nodes, then `streamlift rebalance`.",
+      "A node refuses appends when its disk is almost full. Add nodes, then `streamlift rebalance`.",
     ],
   ];
   for (const [test, words, advice] of kinds) {
