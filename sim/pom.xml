@@ -31,5 +31,11 @@
       <version>2.53.0</version>
       <scope>provided</scope>
     </dependency>
+    <dependency>
+      <groupId>io.streamlift</groupId>
+      <artifactId>streamlift-kurrent</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
