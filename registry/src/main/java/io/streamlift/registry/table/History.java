@@ -46,9 +46,11 @@ public final class History {
     public void add(long author) {
         long position = globals.position;
         if (latest.position() == 0 || latest.author() != author) {
-            authorsByFirstPosition.put(position, author);
-            meta.put(Meta.key(Meta.Kind.AUTHOR, position), out -> {
-                out.varint(position);
+            // The entries with which Raft begins a term are no commands. They must not pass for the last leader's.
+            long first = latest.position() + 1;
+            authorsByFirstPosition.put(first, author);
+            meta.put(Meta.key(Meta.Kind.AUTHOR, first), out -> {
+                out.varint(first);
                 out.fixed64(author);
             });
             if (authorsByFirstPosition.size() > MAX_ROWS) {

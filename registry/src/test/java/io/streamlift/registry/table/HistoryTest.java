@@ -1,7 +1,6 @@
-package io.streamlift.sim.known;
+package io.streamlift.registry.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.registry.kv.MemoryStore;
@@ -9,11 +8,8 @@ import io.streamlift.registry.state.Command;
 import io.streamlift.registry.state.Registry;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
 
-/** A registry that is behind a node, and does not notice. */
-@ExtendWith(ExpectedToFail.class)
-class RegistryMarkIssues {
+class HistoryTest {
     private static final Command OF_FIRST_LEADER = Command.tick(new UUID(1, 1), 0);
     private static final Command OF_NEXT_LEADER = Command.tick(new UUID(2, 2), 0);
 
@@ -30,7 +26,9 @@ class RegistryMarkIssues {
         oldCopy.apply(1, OF_FIRST_LEADER);
         // Position 2 goes to the entry with which Raft begins a term, and that is no command.
         oldCopy.apply(3, OF_NEXT_LEADER);
-        assumeFalse(oldCopy.history().holds(twoAhead), "the lack of two commands is noticed");
+        assertThat(oldCopy.history().holds(twoAhead)).isFalse();
+        assertThat(original.history().holds(oneAhead)).isTrue();
+        assertThat(oldCopy.history().holds(oldCopy.history().latest())).isTrue();
 
         assertThat(oldCopy.history().holds(oneAhead))
                 .withFailMessage("the old copy claims to hold a command that it lacks")
