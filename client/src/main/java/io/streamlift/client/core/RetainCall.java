@@ -104,6 +104,8 @@ final class RetainCall extends StreamCall {
         if (!holds(now)) {
             return;
         }
+        // Deleting all of an empty stream changes nothing either, but must still shut out earlier attempts.
+        boolean mustFence = change.before() == Request.END && now.record().exists();
         if (change.before() == Request.END) {
             change = new RetentionChange(now.nextPosition(), change.limits(), change.forGood());
         }
@@ -111,7 +113,7 @@ final class RetainCall extends StreamCall {
             fail(
                     ErrorCode.INVALID,
                     "cannot truncate before " + change.before() + ", since the stream ends at " + now.nextPosition());
-        } else if (change.equals(RetentionChange.NONE)) {
+        } else if (change.equals(RetentionChange.NONE) && !mustFence) {
             finish(now);
         } else {
             basis = now;

@@ -251,4 +251,16 @@ class ChangeInDoubtTest {
     private static RetentionChange count(long maxCount) {
         return new RetentionChange(0, new RetentionChange.Limits(Retention.UNLIMITED, maxCount), false);
     }
+
+    @Test
+    void deletingAllOfAnEmptyStreamTakesANewEpochToo() {
+        var own = SimulatedCluster.of(1, "a");
+        var empty = own.stream("empty");
+        empty.retainAndAwait(new RetentionChange(0, new RetentionChange.Limits(0, 5), false));
+        int epoch = empty.record().epoch();
+
+        empty.retainAndAwait(new RetentionChange(Request.END, null, false));
+
+        assertThat(empty.record().epoch()).isGreaterThan(epoch);
+    }
 }
