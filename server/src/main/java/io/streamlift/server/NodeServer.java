@@ -10,6 +10,7 @@ import io.streamlift.node.Node;
 import io.streamlift.node.host.ClientLink;
 import io.streamlift.node.host.Host;
 import io.streamlift.node.host.NodeSettings;
+import io.streamlift.node.host.Scratchpad;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.registry.link.MembersFile;
 import io.streamlift.registry.link.RegistryLink;
@@ -29,6 +30,7 @@ import io.streamlift.server.net.PeerLinks;
 import io.streamlift.storage.disk.DiskStorage;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +71,7 @@ public final class NodeServer {
     private final KurrentApi kurrent;
     private final HttpApi http;
     private final Node node;
+    private final Scratchpad scratchpad;
     private final CompletableFuture<Endpoint> serving = new CompletableFuture<>();
     private volatile boolean stopping;
     private @Nullable StreamliftClient ownClient;
@@ -113,7 +116,8 @@ public final class NodeServer {
                 options.advertisedHttp(),
                 heapBytes / 3,
                 options.replacesLostDisk());
-        node = new Node(settings, storage.storage(), hosts, UUID::randomUUID, new Outcome());
+        scratchpad = SharedMemoryScratchpad.open(Path.of("/dev/shm"), options.dataDir());
+        node = new Node(settings, storage.storage(), scratchpad, hosts, UUID::randomUUID, new Outcome());
 
         Ebb ebb = new Ebb(() -> node.stats().snapshot().getOrDefault("cached_replicas", 0L), Ebb::collectInBackground);
         acceptor.repeat(Ebb.CHECK_MILLIS, ebb::check);
@@ -186,6 +190,7 @@ public final class NodeServer {
         acceptor.close();
         loops.forEach(Loop::close);
         storage.close();
+        scratchpad.discard();
         LOG.info("Stopped");
     }
 

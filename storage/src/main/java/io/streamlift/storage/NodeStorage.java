@@ -1,5 +1,6 @@
 package io.streamlift.storage;
 
+import io.streamlift.protocol.registry.Witness;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.UUID;
@@ -45,6 +46,9 @@ public interface NodeStorage {
 
     /** Moves everything out of the way, deleting nothing, and leaves a blank directory. */
     void setAside();
+
+    /** The most that shards have been given to {@link ShardStorage#witness} of each node. May also be called while they run. */
+    List<Witness> witnessed();
 
     /** Opens one shard's access. Its callbacks run on {@code loop}. */
     ShardStorage openShard(Executor loop);

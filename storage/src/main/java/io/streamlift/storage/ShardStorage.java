@@ -1,5 +1,6 @@
 package io.streamlift.storage;
 
+import io.streamlift.protocol.registry.Witness;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.function.Consumer;
@@ -40,6 +41,9 @@ public interface ShardStorage {
      * second. This is for seals that hold what was never journalled. Calls that wait together share the work.
      */
     void afterSealsDurable(Runnable durable);
+
+    /** Stores how far another node's journal has come. It may never call back, if the disk is full or far behind. */
+    void witness(Witness disk, Runnable durable);
 
     /** Fetches sealed states, in order; null stands for a stream that has none. */
     void load(List<StreamName> streams, Consumer<List<byte @Nullable []>> loaded);

@@ -128,6 +128,9 @@ public final class Acceptor {
     }
 
     private void answer(Replica replica, int to, StreamMessage.Body body) {
-        shard.replicas.afterDurable(replica, () -> shard.send(to, replica, body));
+        Runnable send = () -> shard.send(to, replica, body);
+        boolean needsWitness =
+                body instanceof StreamMessage.Ack ack && shard.standsAlone(replica.record(), ack.ballot());
+        shard.replicas.afterDurable(replica, needsWitness ? () -> shard.notary.afterWitnessed(send) : send);
     }
 }

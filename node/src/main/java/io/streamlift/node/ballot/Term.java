@@ -42,6 +42,11 @@ public final class Term {
     private boolean syncIsUrgent;
     private boolean over;
 
+    /** Whether this node's word counts only once its witnesses have answered, and whether they are being asked for a round. */
+    private final boolean standsAlone;
+
+    private boolean confirming;
+
     private Term(ShardContext shard, Replica replica, Ballot ballot, Listener listener) {
         this.shard = shard;
         this.replica = replica;
@@ -50,6 +55,10 @@ public final class Term {
         members = new Members(shard, replica.record(), ballot.joint());
         pieces = new PieceReader(shard, replica);
         own = members.own;
+        standsAlone = shard.standsAlone(replica.record(), ballot);
+        if (standsAlone && !shard.notary.isAlone()) {
+            own.round = 0;
+        }
         for (int i = 0; i < members.voters.nodes().size(); i++) {
             int node = members.voters.nodes().get(i);
             if (node != shard.self() && members.votes(node)) {
@@ -104,13 +113,17 @@ public final class Term {
                 replica.log().last().position(), replica.record().retention().firstPosition());
         Run run = new Run(ballot, position, events);
         long end = run.endPosition();
+        // P5. A mark that commits no event may be forgotten, so a stream can be read while nobody can witness.
+        boolean needsWitness =
+                standsAlone && (events.count() > 0 || replica.log().committed().position() < position);
         shard.replicas.append(replica, run);
         pumpSoon();
-        shard.replicas.afterDurable(replica, () -> {
+        Runnable held = () -> {
             own.held = end;
             own.caughtUp |= end >= committed;
             advance();
-        });
+        };
+        shard.replicas.afterDurable(replica, needsWitness ? () -> shard.notary.afterWitnessed(held) : held);
     }
 
     /** Whether the mark, and the events before this position, are committed. */
@@ -332,6 +345,20 @@ public final class Term {
             if (confirmedRound < wantedRound || ballot.joint()) {
                 advance();
             }
+            confirmOwnRound();
+        }
+    }
+
+    /** P2: no member would tell a lone owner that a copy of its disk has been started in its place. */
+    private void confirmOwnRound() {
+        if (own.round < wantedRound && !confirming) {
+            confirming = true;
+            long round = wantedRound;
+            shard.notary.afterConfirmed(() -> {
+                confirming = false;
+                own.round = round;
+                pumpSoon();
+            });
         }
     }
 

@@ -1,6 +1,7 @@
 package io.streamlift.node.batch;
 
 import io.streamlift.node.host.Host;
+import io.streamlift.node.host.Scratchpad;
 import io.streamlift.node.log.Change;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.stats.Stat;
@@ -26,6 +27,7 @@ public final class Journal {
 
     private final Host host;
     private final ShardStorage storage;
+    private final Scratchpad scratchpad;
     private final Turn turn;
     private final Stats stats;
     private final LongConsumer flushTimes;
@@ -38,7 +40,15 @@ public final class Journal {
     private long worstWaitNanos;
 
     /** {@code flushTimes} is told how many nanoseconds each batch waited for the disk. */
-    public Journal(Host host, ShardStorage storage, Turn turn, Stats stats, long position, LongConsumer flushTimes) {
+    public Journal(
+            Host host,
+            ShardStorage storage,
+            Scratchpad scratchpad,
+            Turn turn,
+            Stats stats,
+            long position,
+            LongConsumer flushTimes) {
+        this.scratchpad = scratchpad;
         this.host = host;
         this.storage = storage;
         this.turn = turn;
@@ -93,6 +103,7 @@ public final class Journal {
     }
 
     private void flushed(long position) {
+        scratchpad.advance(position);
         Batch batch = flushing.removeFirst();
         durableBatches++;
         durablePosition = position;

@@ -5,6 +5,7 @@ import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.Panel;
 import io.streamlift.protocol.registry.RegistryReply;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -14,6 +15,7 @@ public final class Membership {
     private final int self;
     private final int boot;
     private final NodeList excused;
+    private final Panel firstPanel;
     private volatile ClusterView view;
     private NodeList toCompare;
 
@@ -21,6 +23,7 @@ public final class Membership {
         this.self = booted.node();
         this.boot = booted.boot();
         this.excused = booted.shunned();
+        this.firstPanel = booted.panel();
         this.view = booted.view();
         this.toCompare = booted.toCompare();
     }
@@ -31,6 +34,10 @@ public final class Membership {
 
     public int boot() {
         return boot;
+    }
+
+    Panel firstPanel() {
+        return firstPanel;
     }
 
     public ClusterView view() {

@@ -90,7 +90,7 @@ public final class Peers {
 
     public void send(int node, PeerMessage message) {
         Peer peer = peer(node);
-        if (peer.shunned && !isSignOfLife(message)) {
+        if (peer.shunned && !isHarmless(message)) {
             return;
         }
         if (peer.frame.size() == 0) {
@@ -333,7 +333,11 @@ public final class Peers {
         return peer;
     }
 
-    private static boolean isSignOfLife(PeerMessage message) {
-        return message instanceof PeerMessage.Ping || message instanceof PeerMessage.Pong;
+    /** Whether the message is about no stream, so that a shunned peer may have it. */
+    private static boolean isHarmless(PeerMessage message) {
+        return message instanceof PeerMessage.Ping
+                || message instanceof PeerMessage.Pong
+                || message instanceof PeerMessage.Attest
+                || message instanceof PeerMessage.Attested;
     }
 }

@@ -85,7 +85,8 @@ final class Restorer {
                         refuse.accept(request.stream() + " is not lost");
                     } else {
                         store(copy, part, replica);
-                        shard.replicas.afterDurable(replica, () -> stored.accept(replica));
+                        shard.replicas.afterDurable(
+                                replica, () -> shard.notary.afterWitnessed(() -> stored.accept(replica)));
                     }
                 }));
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.node.batch.Journal;
 import io.streamlift.node.batch.Turn;
 import io.streamlift.node.host.Host;
+import io.streamlift.node.host.Scratchpad;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.stream.StreamName;
@@ -29,7 +30,7 @@ class SealerTest {
     private final Stats stats = new Stats();
     private final Sealer sealer = new Sealer(
             storage,
-            new Journal(host, storage, turn, stats, 0, _ -> {}),
+            new Journal(host, storage, Scratchpad.NONE, turn, stats, 0, _ -> {}),
             new ReplicaCache(storage, turn, stats, LIMIT_BYTES, new IdBudget(LIMIT_BYTES)),
             turn,
             stats,

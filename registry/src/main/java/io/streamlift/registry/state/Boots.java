@@ -33,6 +33,7 @@ final class Boots {
     private final Roster roster;
     private final JobBoard jobs;
     private final Claims claims;
+    private final Panels panels;
     private final Clocks clocks;
 
     Boots(Tables tables, Roster roster, JobBoard jobs, Clocks clocks) {
@@ -42,6 +43,7 @@ final class Boots {
         this.clocks = clocks;
         nodes = tables.nodes;
         claims = new Claims(tables);
+        panels = new Panels(tables);
     }
 
     RegistryReply boot(Boot boot) {
@@ -143,15 +145,27 @@ final class Boots {
         if (obstacle != null) {
             return new Unavailable(obstacle);
         }
+        panels.heardAtBoot(node.id(), boot.witnessed());
+        obstacle = isWhole(node, boot) ? null : panels.obstacle(node);
+        if (obstacle != null) {
+            return new Unavailable(obstacle);
+        }
         issueBoot(nodes.edit(node.id()), boot);
         return booted(node);
     }
 
+    /** Whether the last process has ended, and the disk has all that it relied on. */
+    private static boolean isWhole(NodeEntry node, Boot boot) {
+        return node.farewell || (boot.whole() && boot.lastBoot() == node.boot);
+    }
+
     private void issueBoot(NodeEntry node, Boot boot) {
+        node.bootedCompared = isWhole(node, boot) && node.compared;
+        node.witnessedPosition = Math.max(node.witnessedPosition, boot.position());
         node.boot++;
         node.attempt = boot.attempt();
         node.claims = List.of();
-        node.bootedCompared = node.farewell && node.compared;
+
         node.farewell = false;
         node.compared = node.bootedCompared;
         nodes.setHealth(node.id(), NodeHealth.UNKNOWN);
@@ -159,6 +173,7 @@ final class Boots {
         roster.heardFrom(node.id());
         nodes.setInfo(
                 new NodeInfo(node.id(), boot.name(), boot.zone(), boot.address(), boot.http(), NodeInfo.State.UP));
+        panels.booted(node);
     }
 
     private Booted booted(NodeEntry node) {
@@ -181,7 +196,9 @@ final class Boots {
                 node.shunned,
                 nodes.view(),
                 clocks.time(),
-                clocks.retriesSinceMillis(node.id()));
+                clocks.retriesSinceMillis(node.id()),
+                node.panel,
+                panels.closings());
     }
 
     RegistryReply heartbeat(Heartbeat beat) {
@@ -204,6 +221,7 @@ final class Boots {
             nodes.setHealth(id, beat.health());
             node.traffic = beat.traffic();
             nodes.setDiskUse(id, beat.usedBytes(), beat.freeBytes());
+            panels.heard(beat);
             if (beat.farewell()) {
                 roster.markDown(id);
             } else {
@@ -216,7 +234,9 @@ final class Boots {
                 tables.tokens.version(),
                 jobs.jobsOf(id),
                 beat.health().probe() < node.probe.number() ? node.probe : null,
-                current ? null : nodes.view());
+                current ? null : nodes.view(),
+                node.panel,
+                panels.inquiriesOf(id));
     }
 
     /** Whether the statement is about the latest boot of a node that is not retired. */

@@ -77,10 +77,11 @@ final class Excuses {
         }
     }
 
-    /** The known limit: at factor 1, a disk that lacks only what came after it was last witnessed passes for good. */
+    /** At factor 1, an old disk passes for good only if a disk that witnessed for it has been harmed as well. */
     void booted(int node) {
+        boolean witnessIsHarmed = harmed.stream().anyMatch(other -> other != node);
         shortened.forEach((replica, ownEnd) -> {
-            if (replica.node == node && isOnlyCopy(replica)) {
+            if (witnessIsHarmed && replica.node == node && isOnlyCopy(replica)) {
                 long end = Math.max(ownEnd, endOnSyncNodes(cluster.stream(replica.stream)));
                 cluster.world()
                         .note("checker", replica.stream, "the only copy lost its events from " + end + " unnoticed");

@@ -53,6 +53,7 @@ final class Life implements Node.Listener {
         this.node = new Node(
                 machine.cluster.cachesAreFull() ? settings.withCacheBytes(0) : settings,
                 machine.disk().open(process, machine.clock, this::escaped),
+                machine.scratchpad,
                 hosts,
                 machine.dice::uuid,
                 this);

@@ -33,6 +33,8 @@ public final class SimNode implements CopyHolder {
     @Nullable
     UUID directory;
 
+    SimScratchpad scratchpad = new SimScratchpad();
+
     private final World world;
     private final String name;
     private final Network.Endpoint endpoint;
@@ -99,6 +101,7 @@ public final class SimNode implements CopyHolder {
         powered = false;
         endLife();
         disk.losePower();
+        scratchpad = new SimScratchpad();
     }
 
     /** As {@code kill -9}: what was written stays in the page cache, unflushed, and connections are reset. */

@@ -66,6 +66,7 @@ public final class DiskStorage implements AutoCloseable {
                 pool("merger", 2),
                 pool("reader", readerThreads),
                 pool("background", Math.ceilDiv(readerThreads, 2)),
+                pool("witness", 1),
                 (delayMillis, task) -> {
                     var _ = timer.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
                 });

@@ -2,6 +2,7 @@ package io.streamlift.storage.engine;
 
 import static io.streamlift.protocol.Invariants.check;
 
+import io.streamlift.protocol.registry.Witness;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.DamagedRange;
@@ -36,13 +37,15 @@ final class Shard implements ShardStorage {
     private final Holds holds;
     private final States states;
     private final History history;
+    private final WitnessFile witnessFile;
     private final Workers workers;
 
     private final Queue<WaitingSeal> waitingSeals = new ArrayDeque<>();
     private long journalledBatches;
     private long durableBatches;
 
-    Shard(Executor loop, Running running, SealedStore store, Workers workers) {
+    Shard(Executor loop, Running running, SealedStore store, WitnessFile witnessFile, Workers workers) {
+        this.witnessFile = witnessFile;
         this.loop = loop;
         journal = running.journal;
         sealer = running.sealer;
@@ -94,6 +97,11 @@ final class Shard implements ShardStorage {
     @Override
     public void afterSealsDurable(Runnable durable) {
         seal(List.of(), 0, () -> flusher.afterFlush(() -> loop.execute(durable)));
+    }
+
+    @Override
+    public void witness(Witness disk, Runnable durable) {
+        witnessFile.add(disk, () -> loop.execute(durable));
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.streamlift.storage.engine;
 import static io.streamlift.protocol.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.protocol.registry.Witness;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Identity;
@@ -43,6 +44,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
     private @Nullable SealedStore store;
     private @Nullable Recovery replayed;
     private @Nullable Running running;
+    private @Nullable WitnessFile witnessFile;
 
     /**
      * @param salts asked once for each new journal. Whoever can guess its answer can forge journal frames
@@ -139,7 +141,13 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
     public synchronized void setAside() {
         check(running == null, "a directory is set aside before any shard is opened");
         closeStore();
+        witnessFile = null;
         volume.setAside();
+    }
+
+    @Override
+    public synchronized List<Witness> witnessed() {
+        return witnessFile().all();
     }
 
     @Override
@@ -147,7 +155,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         if (running == null) {
             running = start(requireNonNull(replayed, "shards are opened after the journal is replayed"));
         }
-        return new Shard(loop, running, store(), workers);
+        return new Shard(loop, running, store(), witnessFile(), workers);
     }
 
     @Override
@@ -187,6 +195,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         fuse.stop();
         if (running != null) {
             running.journal.close();
+            witnessFile().close();
         }
         closeStore();
     }
@@ -236,6 +245,13 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
             store = new SealedStore(volume.folder(), settings.store());
         }
         return store;
+    }
+
+    private WitnessFile witnessFile() {
+        if (witnessFile == null) {
+            witnessFile = new WitnessFile(volume.folder(), workers.witness());
+        }
+        return witnessFile;
     }
 
     private void closeStore() {

@@ -15,6 +15,7 @@ import java.util.concurrent.Executor;
  * @param merger merges, reclaims and scrubs, two tasks at a time at most
  * @param foreground reads for a waiting client
  * @param background reads for copying and scanning
+ * @param witness stores other nodes' journal positions. Their appends wait for it
  */
 public record Workers(
         Executor gatherer,
@@ -25,11 +26,12 @@ public record Workers(
         Executor merger,
         Executor foreground,
         Executor background,
+        Executor witness,
         Scheduler scheduler) {
 
     /** One executor for everything. */
     public static Workers sharing(Executor all, Scheduler scheduler) {
-        return new Workers(all, all, all, all, all, all, all, all, scheduler);
+        return new Workers(all, all, all, all, all, all, all, all, all, scheduler);
     }
 
     Workers guardedBy(Fuse fuse) {
@@ -42,6 +44,7 @@ public record Workers(
                 fuse.guard(merger),
                 fuse.guard(foreground),
                 fuse.guard(background),
+                fuse.guard(witness),
                 (delayMillis, task) -> scheduler.schedule(delayMillis, () -> fuse.run(task)));
     }
 }

@@ -1,0 +1,161 @@
+package io.streamlift.registry.state;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.NodeRequest.Heartbeat;
+import io.streamlift.protocol.registry.Panel;
+import io.streamlift.protocol.registry.Witness;
+import io.streamlift.registry.table.NodeEntry;
+import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.Tables;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses each node's {@link Panel}, and hears it before a node that crashed may serve a stream at factor 1 again (P5).
+ *
+ * <pre>
+ *   in use -> replaced, but still heard -> forgotten, by a heartbeat from after the node has changed over
+ *   in use -> closed by a boot -> members testify -> the boot is issued, or the disk is found to be old
+ * </pre>
+ *
+ * A member testifies only once it witnesses no more. So a process that a boot displaces can acknowledge nothing afterwards.
+ */
+final class Panels {
+    private final Tables tables;
+    private final NodeTable nodes;
+
+    Panels(Tables tables) {
+        this.tables = tables;
+        nodes = tables.nodes;
+    }
+
+    /** Closes the node's panel, and says whom its boot must still wait for, or is null if for nobody. */
+    @Nullable
+    String obstacle(NodeEntry node) {
+        if (tables.census.sum(shape -> shape.quorum().equals(NodeList.of(node.id()))) == 0) {
+            return null;
+        }
+        if (!node.isPanelClosed()) {
+            nodes.edit(node.id()).closedPanel = node.panel.version();
+            node.testified = NodeList.EMPTY;
+        }
+        NodeList awaited = awaited(node, node.panel).union(awaited(node, node.formerPanel));
+        return awaited.isEmpty()
+                ? null
+                : "node '" + node.name() + "' has streams at factor 1, and only its witnesses can tell whether this"
+                        + " disk has all their events. It starts once more of these are running, or have been retired: "
+                        + awaited.stream().mapToObj(id -> nodes.get(id).name()).collect(Collectors.joining(", "));
+    }
+
+    /** What a retired member witnessed is given up with its disk. */
+    private NodeList awaited(NodeEntry node, Panel panel) {
+        NodeList silent = panel.members().filter(id -> !node.testified.contains(id));
+        return silent.size() < panel.needed()
+                ? NodeList.EMPTY
+                : silent.filter(id -> !nodes.get(id).isRetired());
+    }
+
+    /** Takes what a member that is about to boot has on its disk. It witnesses nothing until it is told of every closing. */
+    void heardAtBoot(int member, List<Witness> witnessed) {
+        inquiriesOf(member).forEach(closing -> take(member, closing.testimonyFrom(witnessed)));
+    }
+
+    /** Takes the latest heartbeat of a node. */
+    void heard(Heartbeat beat) {
+        NodeEntry node = nodes.edit(beat.disk().node());
+        beat.testimonies().forEach(testimony -> take(node.id(), testimony));
+        if (beat.panelVersion() == node.panel.version()) {
+            node.formerPanel = Panel.NONE;
+            NodeList chosen = choose(node);
+            if (!chosen.equals(node.panel.members())) {
+                node.formerPanel = node.panel;
+                node.panel = new Panel(node.panel.version() + 1, chosen);
+            }
+        }
+        if (node.isPanelClosed()) {
+            // It is running after all. Whoever asked to take its place must begin again.
+            node.panel = new Panel(node.panel.version() + 1, node.panel.members());
+        }
+    }
+
+    /** The registry itself vouches for the position at which the new boot begins. */
+    void booted(NodeEntry node) {
+        node.closedPanel = node.panel.version();
+        node.formerPanel = Panel.NONE;
+        node.panel = new Panel(node.panel.version() + 1, choose(node));
+    }
+
+    /** The closed panels that wait for this member. */
+    List<Panel.Closing> inquiriesOf(int member) {
+        return nodes.all().stream()
+                .filter(node -> node.isPanelClosed()
+                        && !node.isRetired()
+                        && node.isWitnessedBy(member)
+                        && !node.testified.contains(member))
+                .map(node -> new Panel.Closing(node.id(), node.closedPanel))
+                .toList();
+    }
+
+    /** Every closing so far, since a member forgets them when it restarts. */
+    List<Panel.Closing> closings() {
+        return nodes.all().stream()
+                .filter(node -> node.closedPanel > 0 && !node.isRetired())
+                .map(node -> new Panel.Closing(node.id(), node.closedPanel))
+                .toList();
+    }
+
+    private void take(int member, Panel.Testimony testimony) {
+        Witness disk = testimony.disk();
+        if (!nodes.exists(disk.node())) {
+            return;
+        }
+        NodeEntry node = nodes.get(disk.node());
+        if (node.isPanelClosed() && testimony.version() == node.closedPanel && node.isWitnessedBy(member)) {
+            nodes.edit(node.id()).testified = node.testified.union(NodeList.of(member));
+            // A displaced process of an earlier boot may have gone on writing, and nobody was told of that.
+            if (disk.boot() == node.boot) {
+                node.witnessedBoot = disk.boot();
+                node.witnessedPosition = Math.max(node.witnessedPosition, disk.position());
+            }
+        }
+    }
+
+    /** Keeps the members that are fit. It adds others from as many zones as it can, and else the next by id, which spreads the work. */
+    private NodeList choose(NodeEntry node) {
+        NodeList kept = node.panel.members().filter(id -> isFit(nodes.get(id), node));
+        if (kept.size() == Panel.MAX_MEMBERS) {
+            return kept;
+        }
+        List<NodeEntry> chosen =
+                new ArrayList<>(kept.stream().mapToObj(nodes::get).toList());
+        List<NodeEntry> others = nodes.all().stream()
+                .filter(peer -> isFit(peer, node) && !kept.contains(peer.id()))
+                .collect(Collectors.toCollection(ArrayList::new));
+        while (chosen.size() < Panel.MAX_MEMBERS && !others.isEmpty()) {
+            NodeEntry best = others.stream()
+                    .min(Comparator.<NodeEntry>comparingLong(peer -> chosen.stream()
+                                            .filter(member -> isInZoneOf(member, peer))
+                                            .count()
+                                    + (isInZoneOf(node, peer) ? 1 : 0))
+                            .thenComparing(peer -> peer.id() < node.id())
+                            .thenComparingInt(NodeEntry::id))
+                    .orElseThrow();
+            others.remove(best);
+            chosen.add(best);
+        }
+        return NodeList.of(chosen.stream().mapToInt(NodeEntry::id).toArray());
+    }
+
+    private static boolean isFit(NodeEntry peer, NodeEntry node) {
+        return peer.id() != node.id()
+                && peer.isUp()
+                && !node.health.unreachable().contains(peer.id());
+    }
+
+    private static boolean isInZoneOf(NodeEntry one, NodeEntry other) {
+        return one.info.zone().equals(other.info.zone());
+    }
+}
