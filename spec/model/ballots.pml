@@ -86,6 +86,15 @@ inline advanceCommit(b) {
 
 /* Acks may be reordered, so the leader is given the most favourable one, even from before a rollback. */
 inline acknowledge(b, n) {
+#if WITNESSES
+  if
+  :: n == OLD && backup == TAKEN && standsAlone(n, b) ->
+     for (m : 0 .. LOG - 1) {
+       attested = attested || (m < shared && saved.log.at[m] != ballot[b].log.at[m] && isEvent(ballot[b].log, m))
+     }
+  :: else
+  fi;
+#endif
   if
   :: shared >= ballot[b].mark && promotes(b) && fitToOwn(n) && ackWitnessed(n) && outgrewPastBoot(b, n, shared) ->
      ballot[b].reliedOn = ballot[b].reliedOn | bit(n)

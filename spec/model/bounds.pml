@@ -45,6 +45,12 @@
 #ifndef RESTARTING        /* whose */
 #define RESTARTING ROLLBACK
 #endif
+#ifndef WITNESSES         /* the ROLLBACK node's witnesses keep their disks; without this, what they knew is lost too */
+#define WITNESSES 0
+#endif
+#ifndef SAME_MACHINE      /* a crash may leave the machine's memory, which then proves the disk */
+#define SAME_MACHINE 0
+#endif
 #ifndef SHUN              /* the peer that the ROLLBACK node may shun, and deal with again */
 #define SHUN 0
 #endif

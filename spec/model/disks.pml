@@ -27,6 +27,13 @@ inline restart(n) {
 
 inline stopCleanly(n) { printf("> %c stops cleanly and boots\n", name(n)); flush(n); restart(n) }
 
+/* Only the process dies, and the machine shows that the disk has all that it relied on. What was not flushed is still lost, and
+ * may have been committed by an old disk and a third. The old one has yet to ask this node, and may have asked the third too soon. */
+#define isAwaited(n) has(boot[0].toCompare | boot[1].toCompare | boot[N - 1].toCompare | boot[N / 2].toCompare | boot[N - 2].toCompare, n)
+#define mayCrashWhole(n) \
+  (SAME_MACHINE && mayRestart(n) && (!boot[n].toCompare || broken(MACHINE_ENDS_COMPARISON)) && (!isAwaited(n) || broken(WHOLE_THOUGH_AWAITED)))
+inline crashWhole(n) { printf("> %c crashes and boots on the same machine\n", name(n)); restart(n) }
+
 inline crash(n) {
   printf("> %c crashes and boots\n", name(n));
   restart(n);
@@ -35,7 +42,7 @@ inline crash(n) {
 
 inline takeBackup() { copyDisk(saved, disk[OLD]); backup = TAKEN; printf("> %c is backed up\n", name(OLD)) }
 
-/* The known limit: what a quorum of one forgets is lost, and so are the answers given about it.
+/* A quorum of one may forget marks. Without its witnesses it may forget events too, and the answers given about them.
  * The history that it took over in a promotion, and all that it commits afterwards, must stay. So must what it has
  * committed under a joint ballot of the present plan. */
 inline forgiveQuorumOfOne() {
@@ -47,6 +54,7 @@ inline forgiveQuorumOfOne() {
   if
   :: carried && !(isJoint(top) && epochOf(top) == epoch && isMoving(epoch)) ->
      agree(committed, disk[OLD].log); forgiven = LOCAL_READS && shared < committed.length;
+     for (m : 0 .. LOG - 1) { assert(!WITNESSES || m < shared || m >= committed.length || !isEvent(committed, m)) };
      cut(committed, shared); for (i : 0 .. N - 1) { resign(i) }
   :: else
   fi;
@@ -54,7 +62,7 @@ inline forgiveQuorumOfOne() {
 }
 
 inline restoreBackup() {
-  copyDisk(disk[OLD], saved); backup = RESTORED; printf("> %c is rolled back\n", name(OLD));
+  copyDisk(disk[OLD], saved); backup = RESTORED; attested = false; printf("> %c is rolled back\n", name(OLD));
   saved.promise = 0; saved.epoch = 0; saved.waitsFor = 0; saved.commit = 0; cut(saved.log, 0);
   crash(OLD);
   forgiveQuorumOfOne()

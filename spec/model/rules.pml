@@ -9,7 +9,7 @@ mtype = {
   VOTES_IGNORE_NEEDS, ACKS_IGNORE_NEEDS, READS_IGNORE_NEEDS,
   PROOF_BY_MAJORITY, PROOF_TO_COMMIT_POINT, NEEDS_ONE_DEEP, AGREES_WITH_UNSURE_PEER,
   COMPARES_POINTS_ONLY, COMPARES_PROMISES_ONLY, JOINT_COMPARES_EQUAL, REPORTS_FLUSHED_ONLY,
-  DOUBT_IN_MEMORY, CLEAN_STOP_ENDS_COMPARISON,
+  DOUBT_IN_MEMORY, CLEAN_STOP_ENDS_COMPARISON, MACHINE_ENDS_COMPARISON, WHOLE_THOUGH_AWAITED, OWNER_UNATTESTED, HEIR_UNATTESTED, JOINT_UNATTESTED,
   SHUNS_UNWITNESSED, SHUNS_UNCOMPARED, SHUNS_AND_LISTENS, JOINS_SHUNNED_NEXT, RETIRES_UNWITNESSED,
   ANY_JOINT_UNOPPOSED, FIRST_TERM_OF_ANY_LEADER, FIRST_TERM_NOT_LOWEST, FIRST_TERM_AFTER_RESTART, FIRST_TERM_OF_ANY_EPOCH,
   DOUBT_ON_PROPOSER, SUCCESSOR_REOPENS, DELETES_BEFORE_MARK, DELETION_UNWITNESSED, DELETION_OUTLIVES_BOOT
@@ -53,6 +53,13 @@ inline carries(b, trusting, skippingOld, skippingNew) {
  * So the model takes only the runs in which no such report gets through. */
 #define heartbeatsCommit(n) ((n != OLD || backup != TAKEN) && (n != SECOND || secondBackup != TAKEN))
 
+/* Witnesses. A node that is the whole quorum, or is to be, acknowledges an event only once they know of it. They are heard
+ * when it boots as the whole quorum, and an old disk that they expose is as good as a pause. */
+#define standsAlone(n, b) \
+  ((quorum[epochOf(b)] == bit(n) && !broken(OWNER_UNATTESTED) && !(isJoint(b) && broken(JOINT_UNATTESTED))) \
+   || (isJoint(b) && next(epochOf(b)) == bit(n) && !broken(HEIR_UNATTESTED)))
+#define isExposed (attested && quorum[epoch] == (ROLLBACK))
+
 /* Shunning. A joint ballot commits on `next` without any member of the old quorum having to stay, so a node
  * that shuns a member of `next` keeps out of it. */
 #define shuns(n, peers) (n == OLD && (shunned & (peers)) && !broken(SHUNS_AND_LISTENS))
@@ -79,7 +86,9 @@ inline carries(b, trusting, skippingOld, skippingNew) {
 #define asksSyncNodes (ROLLBACK && isMoving(epoch) && inherited(OLD, epoch) && !broken(ABORTS_UNASKED))
 
 /* Taking over. A node may vote again, with fewer needs, and may promise a ballot that it only heard of in a refusal. */
-#define mayLead(n, e, joint) (has(quorum[e], n) && !(isMoving(e) && inherited(n, e)) && (!joint || !isMoving(e) || planWitnessed(n, e)))
+#define mayLead(n, e, joint) (has(quorum[e], n) && !(isMoving(e) && inherited(n, e)) && (!joint || !isMoving(e) || planWitnessed(n, e) || hasGoneJoint(e)))
+#define isJointIn(b, e) (b <= BALLOTS && ballot[b % (BALLOTS + 1)].rank / 8 == 2 * (e) + 1)
+#define hasGoneJoint(e) (isJointIn(1, e) || isJointIn(2, e) || isJointIn(3, e) || isJointIn(4, e))
 #define voters(b) (isJoint(b) -> nodes(epochOf(b)) : quorum[epochOf(b)])
 #define collecting(b) (ballot[b].live && !ballot[b].won)
 #define mayVote(b, n) (has(voters(b), n) && ballot[b].rank >= disk[n].promise + !collecting(b) && ballot[b].rank)

@@ -10,6 +10,7 @@
 #define point(b, position) ((b) * 8 + (position))
 #define positionOf(p) ((p) % 8)
 #define last(log) (log.length == 0 -> 0 : log.at[log.length - 1])
+#define isEvent(log, index) (index > 0 && positionOf(log.at[index]) > positionOf(log.at[index - 1]))
 typedef Log { byte length; byte at[LOG] }
 
 /* Ballots are numbered from 1 in rising order, but begin in any order. The number stands for (term, node, boot). */
@@ -66,7 +67,8 @@ byte secondBackup; Disk secondSaved;
 #endif
 
 Log committed;                    /* what clients may have been told */
-bool forgiven;                    /* some of it was lost within the known limit at factor 1 */
+bool forgiven;                    /* a quorum of one forgot some of it */
+bool attested;                    /* the ROLLBACK node's witnesses know of something that its backup lacks */
 byte promotedAt;                  /* the joint mark that installed the current quorum */
 byte begun, events, restarts;
 bool ready, pickedJoint, pickedFirst; byte pickedBallot, pickedEpoch, pickedPeer;

@@ -65,6 +65,7 @@ end:
   :: d_step { disk[me].waitsFor && !needsOf(me) -> prove(me) }  /* all it waited for have left or been retired */
   :: d_step { mayRestart(me) -> restarts++; crash(me) }
   :: d_step { mayStopCleanly(me) -> restarts++; stopCleanly(me) }
+  :: d_step { mayCrashWhole(me) -> restarts++; crashWhole(me) }
   od
 }
 
@@ -77,7 +78,7 @@ end:
   :: d_step { epoch < LAST_EPOCH && !isMoving(epoch) -> plan() }
   :: d_step { mayDelete -> delete() }
   :: d_step { ROLLBACK && backup == NOT_TAKEN -> takeBackup() }
-  :: d_step { backup == TAKEN -> restoreBackup() }
+  :: d_step { backup == TAKEN && !isExposed -> restoreBackup() }
 #if ALSO_OLD
   :: d_step { secondBackup == NOT_TAKEN -> takeSecondBackup() }
   :: d_step { secondBackup == TAKEN -> restoreSecondBackup() }

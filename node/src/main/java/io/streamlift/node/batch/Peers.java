@@ -43,6 +43,7 @@ public final class Peers {
         boolean everAnswered;
         boolean shunned;
         boolean full;
+        boolean reachesRegistry;
         Fitness fitness = Fitness.FIT;
         long watchedUntil;
         long pingedAt = -PING_MILLIS;
@@ -109,6 +110,7 @@ public final class Peers {
         Peer peer = peer(sender.node());
         peer.boot = Math.max(peer.boot, sender.boot());
         peer.fitness = sender.fitness();
+        peer.reachesRegistry = sender.reachesRegistry();
         if (peer.full != sender.full()) {
             peer.full = sender.full();
             fullPeers += peer.full ? 1 : -1;
@@ -150,6 +152,11 @@ public final class Peers {
     /** Whether the node is a peer that is alive, and has said that its disk has no room for appends. */
     public boolean isFull(int node) {
         return node != membership.self() && isAlive(node) && peer(node).full;
+    }
+
+    /** Whether the peer last said that the registry answers it. */
+    public boolean reachesRegistry(int node) {
+        return peer(node).reachesRegistry;
     }
 
     private Fitness fitnessOf(int node) {

@@ -34,6 +34,8 @@ public final class Registrar {
     /** More than two heartbeats. All nodes count from the start of an outage, so a client that tries several waits only once. */
     private static final long OUT_OF_TOUCH_MILLIS = 1_200;
 
+    private static final long LONG_OUT_OF_TOUCH_MILLIS = 5_000;
+
     /** Is given the stream's record, or null if the registry did not answer and the outcome is unknown. */
     public interface Outcome extends Consumer<@Nullable StreamRecord> {}
 
@@ -89,6 +91,11 @@ public final class Registrar {
     /** Whether the registry has answered nothing for some heartbeats. */
     public boolean isOutOfTouch() {
         return turn.nowMillis() - heardMillis > OUT_OF_TOUCH_MILLIS;
+    }
+
+    /** Whether it has answered nothing for so long that it takes this node for down. An election of its own is over sooner. */
+    public boolean isLongOutOfTouch() {
+        return turn.nowMillis() - heardMillis > LONG_OUT_OF_TOUCH_MILLIS;
     }
 
     /** How long a request should wait for an answer that is asked for now. */

@@ -109,11 +109,15 @@ final class Move {
     }
 
     /** Enters the phase for a ballot of that kind, and says if it may be taken now. If not, the registry is being asked. */
-    boolean prepareFor(boolean joint) {
+    boolean prepareFor(boolean joint, boolean alreadyJoint) {
         // An unproven replica may have forgotten a joint ballot, so it must not take a plain one.
         if (inherited || (!joint && !shard.membership.needs(replica.state()).isEmpty())) {
             abort(inherited ? RESTARTED : "its leader has crashed, and is yet to be vouched for");
             return false;
+        }
+        // Nothing else can serve under a plan that has gone joint, and its first joint ballot had the plan witnessed.
+        if (alreadyJoint && phase == Phase.WITNESSING) {
+            phase = Phase.SYNCING;
         }
         ask();
         if (joint && phase == Phase.SYNCING) {
@@ -121,7 +125,7 @@ final class Move {
             jointSinceMillis = shard.nowMillis();
             shard.stats.count(Stat.MOVES_JOINT);
         }
-        return !joint || phase == Phase.JOINT || phase == Phase.PROMOTING;
+        return !joint || alreadyJoint || phase == Phase.JOINT || phase == Phase.PROMOTING;
     }
 
     /** Takes the next step that the term allows, and says whether that is to go joint. */

@@ -19,7 +19,7 @@ class NodeFuzzTest {
     static List<byte[]> frames() {
         return DecodersTest.messages().stream()
                 .map(message -> DecodersTest.encode(
-                        new PeerFrame(List.of(message), new Sender(1, 2, 3, 4, Fitness.BUSY, 5, true))))
+                        new PeerFrame(List.of(message), new Sender(1, 2, 3, 4, Fitness.BUSY, 5, true, true))))
                 .toList();
     }
 

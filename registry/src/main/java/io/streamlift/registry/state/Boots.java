@@ -159,8 +159,20 @@ final class Boots {
         return node.farewell || (boot.whole() && boot.lastBoot() == node.boot);
     }
 
+    /**
+     * Whether a peer has yet to compare with the node. It counts on the node to remember what it sent as a leader, flushed or not.
+     * A node that has crashed may not, and must then find that out from the others itself.
+     */
+    private boolean isAwaited(NodeEntry node) {
+        return nodes.all().stream()
+                .anyMatch(peer -> peer.id() != node.id()
+                        && !peer.isRetired()
+                        && !peer.compared
+                        && (peer.sequence == 0 || peer.health.uncompared().contains(node.id())));
+    }
+
     private void issueBoot(NodeEntry node, Boot boot) {
-        node.bootedCompared = isWhole(node, boot) && node.compared;
+        node.bootedCompared = node.compared && (node.farewell || (isWhole(node, boot) && !isAwaited(node)));
         node.witnessedPosition = Math.max(node.witnessedPosition, boot.position());
         node.boot++;
         node.attempt = boot.attempt();
