@@ -160,7 +160,7 @@ public final class Notary {
             askingRegistry = true;
             long question = asked;
             stats.count(Stat.REGISTRY_WITNESSINGS);
-            registrar.witness(witnessed -> {
+            registrar.witnessNow(witnessed -> {
                 askingRegistry = false;
                 if (witnessed) {
                     release(question);

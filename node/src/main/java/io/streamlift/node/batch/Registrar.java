@@ -47,6 +47,7 @@ public final class Registrar {
     private final Lane<StreamName> lookups;
     private final Lane<StreamName> freshLookups;
     private final Lane<RecordChange> changes;
+    private final Lane<RecordChange> attestations;
     private long heardMillis;
     private boolean silent;
     private boolean closed;
@@ -58,6 +59,7 @@ public final class Registrar {
         this.lookups = new Lane<>(streams -> new NodeRequest.Lookup(streams, false));
         this.freshLookups = new Lane<>(streams -> new NodeRequest.Lookup(streams, true));
         this.changes = new Lane<>(batch -> new NodeRequest.Change(disk.get(), batch));
+        this.attestations = new Lane<>(none -> new NodeRequest.Change(disk.get(), none));
     }
 
     public void lookUp(StreamName stream, Outcome outcome) {
@@ -76,6 +78,11 @@ public final class Registrar {
     /** Has the registry witness all that this shard knows to be durable, and says whether it did. */
     public void witness(Consumer<Boolean> done) {
         changes.add(new Entry<>(null, record -> done.accept(record != null)));
+    }
+
+    /** The same for a client that is waiting, so it does not queue behind creations and moves. */
+    void witnessNow(Consumer<Boolean> done) {
+        attestations.add(new Entry<>(null, record -> done.accept(record != null)));
     }
 
     /** Whether work that can be refused should be. */
@@ -114,6 +121,7 @@ public final class Registrar {
         lookups.flush();
         freshLookups.flush();
         changes.flush();
+        attestations.flush();
     }
 
     public void close() {

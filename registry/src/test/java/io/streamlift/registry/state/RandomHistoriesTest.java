@@ -53,9 +53,9 @@ class RandomHistoriesTest {
             step(scene, random, streams);
         }
         ClusterView view = scene.view();
-        scene.nodes.stream()
+        scene.startTogether(scene.nodes.stream()
                 .filter(node -> !node.running && !view.isRetired(node.id))
-                .forEach(scene::start);
+                .toList());
         waves(scene).forEach(wave -> scene.ask(new ResumeWave(wave.id())));
         scene.settle();
 

@@ -21,6 +21,7 @@ import io.streamlift.protocol.registry.NodeRequest.Boot;
 import io.streamlift.protocol.registry.NodeRequest.Change;
 import io.streamlift.protocol.registry.NodeRequest.FindWork;
 import io.streamlift.protocol.registry.NodeRequest.Heartbeat;
+import io.streamlift.protocol.registry.Panel;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RecordChange.Abort;
 import io.streamlift.protocol.registry.RecordChange.Create;
@@ -71,6 +72,10 @@ final class Scene {
         boolean running;
         boolean answersPeers;
         boolean replacesLostDisk = true;
+        Panel panel = Panel.NONE;
+        List<Panel.Closing> inquiries = List.of();
+        List<Witness> witnessed = List.of();
+        boolean whole;
 
         Node(UUID token, String name, String zone) {
             this.token = token;
@@ -135,11 +140,26 @@ final class Scene {
                 node.position,
                 false,
                 0,
-                node.replacesLostDisk);
+                node.replacesLostDisk,
+                node.whole,
+                node.witnessed);
     }
 
     Booted start(Node node) {
         return started(node, (Booted) askUntilSilent(node, bootOf(node)));
+    }
+
+    /** For nodes that stopped together, and so may each wait for what another has witnessed. */
+    void startTogether(List<Node> stopped) {
+        for (int tries = 0; tries < 6 && !stopped.stream().allMatch(node -> node.running); tries++) {
+            for (Node node : stopped) {
+                if (!node.running && ask(bootOf(node)) instanceof Booted booted) {
+                    started(node, booted);
+                }
+            }
+            pass(500);
+        }
+        assertThat(stopped).allMatch(node -> node.running);
     }
 
     /** Ends the node's process, and asks until the registry has missed it for long enough. */
@@ -175,7 +195,11 @@ final class Scene {
                 1000,
                 node.freeBytes,
                 node.traffic,
-                Activity.NONE);
+                Activity.NONE,
+                node.panel.version(),
+                node.inquiries.stream()
+                        .map(closing -> closing.testimonyFrom(node.witnessed))
+                        .toList());
     }
 
     /** A real node looks for each that is down, and reports those that do not answer. */
@@ -201,6 +225,8 @@ final class Scene {
     Pulse beat(Node node) {
         Pulse pulse = (Pulse) ask(heartbeatOf(node, NodeList.EMPTY, false, true));
         node.registryPosition = pulse.registryPosition();
+        node.panel = pulse.panel();
+        node.inquiries = pulse.inquiries();
         return pulse;
     }
 

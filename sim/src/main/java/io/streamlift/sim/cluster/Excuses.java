@@ -34,6 +34,7 @@ final class Excuses {
     private final Map<Replica, Long> shortened = new LinkedHashMap<>();
 
     private long lastHarmNanos = Long.MIN_VALUE;
+    private boolean witnessIsLost;
 
     Excuses(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -47,6 +48,10 @@ final class Excuses {
         cluster.streams().stream()
                 .filter(stream -> stream.record().lists(node))
                 .forEach(stream -> heldWhenHarmed.add(new Replica(node, stream.name())));
+    }
+
+    void witnessLost() {
+        witnessIsLost = true;
     }
 
     void directoryWiped(UUID token) {
@@ -79,7 +84,7 @@ final class Excuses {
 
     /** At factor 1, an old disk passes for good only if a disk that witnessed for it has been harmed as well. */
     void booted(int node) {
-        boolean witnessIsHarmed = harmed.stream().anyMatch(other -> other != node);
+        boolean witnessIsHarmed = witnessIsLost || harmed.stream().anyMatch(other -> other != node);
         shortened.forEach((replica, ownEnd) -> {
             if (witnessIsHarmed && replica.node == node && isOnlyCopy(replica)) {
                 long end = Math.max(ownEnd, endOnSyncNodes(cluster.stream(replica.stream)));

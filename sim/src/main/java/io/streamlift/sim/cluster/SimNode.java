@@ -104,8 +104,14 @@ public final class SimNode implements CopyHolder {
         scratchpad = new SimScratchpad();
     }
 
-    /** As {@code kill -9}: what was written stays in the page cache, unflushed, and connections are reset. */
+    /** As {@link #killProcess}, in a container whose shared memory ends with it. */
     public void kill() {
+        killProcess();
+        scratchpad = new SimScratchpad();
+    }
+
+    /** As {@code kill -9}: what was written stays in the page cache, unflushed, and connections are reset. */
+    public void killProcess() {
         world.note(this, "is killed");
         wanted = false;
         endLife();
@@ -171,6 +177,24 @@ public final class SimNode implements CopyHolder {
         crash();
         world.note(this, "gets its old disk back");
         cluster.excuses().harm(this, false, () -> disk.replaceWith(backup.image.copy()));
+    }
+
+    /** Kills the process, and puts that old disk in while the machine runs on. */
+    public void restoreWithoutReboot(Backup backup) {
+        killProcess();
+        SimScratchpad kept = scratchpad;
+        restore(backup);
+        scratchpad = kept;
+    }
+
+    /** Cuts the power, and takes from the disk all that it knows of other nodes' journals. */
+    public void forgetWhatItWitnessed() {
+        crash();
+        world.note(this, "forgets what it witnessed");
+        cluster.excuses().witnessLost();
+        if (disk.files().list().contains("witnessed")) {
+            disk.files().delete("witnessed");
+        }
     }
 
     /** Cuts the power, and puts an empty disk in. */

@@ -179,7 +179,7 @@ final class Maintenance {
     }
 
     private Runnable anyWayToStop(SimNode node) {
-        return dice.pick(List.<Runnable>of(node::stop, node::kill, node::crash));
+        return dice.pick(List.<Runnable>of(node::stop, node::kill, node::killProcess, node::crash));
     }
 
     private boolean await(BooleanSupplier condition) {

@@ -44,7 +44,7 @@ final class Saboteur {
         SimRegistry registry = cluster.registry();
         return switch (fault) {
             case POWER_CUT -> until(victim::crash, victim::start);
-            case KILL -> until(victim::kill, victim::start);
+            case KILL -> until(dice.chance(0.7) ? victim::killProcess : victim::kill, victim::start);
             case POWER_CUT_OF_MANY -> blackOut();
             case CLEAN_STOP -> until(victim::stop, victim::start);
             case PAUSE -> until(victim::pause, victim::resume);
@@ -92,14 +92,14 @@ final class Saboteur {
             case WIPE -> victim::wipeDisk;
             case ROLLBACK, SHORT_ROLLBACK -> {
                 Backup backup = victim.backUp();
-                yield () -> victim.restore(backup);
+                yield () -> restore(victim, backup);
             }
             case UNWITNESSED_ROLLBACK -> {
                 Wire heartbeats = victim.endpoint().to(cluster.registry().endpoint());
                 heartbeats.cut(Wire.Cut.DROPS);
                 Backup backup = victim.backUp();
                 yield () -> {
-                    victim.restore(backup);
+                    restore(victim, backup);
                     heartbeats.mend();
                 };
             }
@@ -114,6 +114,14 @@ final class Saboteur {
                     timer.inStorm(dice.spread(Duration.ofMillis(1), Duration.ofSeconds(1)), victim::retire);
                 };
         };
+    }
+
+    private void restore(SimNode victim, Backup backup) {
+        if (dice.chance(0.3)) {
+            victim.restoreWithoutReboot(backup);
+        } else {
+            victim.restore(backup);
+        }
     }
 
     private static Runnable until(Runnable begin, Runnable end) {
@@ -135,7 +143,7 @@ final class Saboteur {
                 victim.crash();
             } else {
                 // The next process finds in the page cache what failed to reach the disk, and then the power goes.
-                victim.kill();
+                victim.killProcess();
                 timer.inStorm(dice.spread(Duration.ofMillis(5), Duration.ofSeconds(1)), () -> {
                     victim.crash();
                     victim.start();

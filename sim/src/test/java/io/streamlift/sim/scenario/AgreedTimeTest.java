@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.sim.check.Append;
@@ -205,6 +206,9 @@ class AgreedTimeTest {
     void aRetryIsStoredOnceAfterTheDeathOfALeaderThatMissedAStepOfEveryOtherClock() {
         use("a", "b", "c", "d");
         stream.moveAndAwaitSettled("a", "b", "c");
+        // Otherwise a repair would take the stream away from a.
+        cluster.registry()
+                .administer(new AdminRequest.SetGracePeriod(ofHours(24).toMillis()));
         a.endpoint().to(cluster.registry().endpoint()).cut(Wire.Cut.DROPS);
         stepEveryClock(ofHours(1));
         a.skewClock(Duration.ZERO);

@@ -3,7 +3,6 @@ package io.streamlift.sim.scenario;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimStream;
@@ -19,12 +18,12 @@ class FrozenStreamIssues {
     private final SimStream stream = cluster.createStreamOn("a");
 
     @Test
-    void aProcessThatRestartsBesideADeadPeerServesAgain() {
+    void aMachineThatRebootsBesideADeadPeerServesAgain() {
         replicate();
 
-        cluster.node("c").kill();
+        cluster.node("c").crash();
         cluster.runFor(ofSeconds(1));
-        cluster.node("b").kill();
+        cluster.node("b").crash();
         cluster.node("b").start();
         cluster.runUntil(cluster.node("b")::isServing);
         cluster.runFor(ofMinutes(5));
@@ -35,21 +34,27 @@ class FrozenStreamIssues {
     }
 
     @Test
-    void aStreamInMidPromotionFailsOverWithoutTheRegistry() {
-        replicate();
-        stream.appendAndAwaitAck(Move.TOO_LONG_TO_SKIP_SYNC);
-        new Move(cluster, stream, "a", "b", "d").runTo(Move.Step.JOINT);
-        cluster.registry().stop();
-        cluster.runFor(ofSeconds(15));
-        assumeTrue(stream.isMoving());
-        stream.appendAndAwaitAck("before the leader dies");
+    void aSoleOwnerThatRebootsBesideADeadWitnessServesAgain() {
+        var three = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream alone = three.createStreamOn("a");
+        three.runFor(ofSeconds(3));
 
-        cluster.node("a").kill();
-        cluster.runFor(ofSeconds(30));
+        three.node("c").crash();
+        three.node("a").crash();
+        three.node("a").start();
+        three.runFor(ofMinutes(5));
 
-        assertThat(cluster.await(stream.append("after")))
-                .as("an append, while both quorums have a majority")
-                .isEqualTo(SimClient.Outcome.STORED);
+        assertThat(three.await(alone.append("first"))).isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    @Test
+    void aClusterOfOneNodeTakesAppendsWithoutTheRegistry() {
+        var one = SimulatedCluster.of(1, "a");
+        SimStream alone = one.createStreamOn("a");
+
+        one.registry().stop();
+
+        assertThat(one.await(alone.append("first"))).isEqualTo(SimClient.Outcome.STORED);
     }
 
     /** A simulated disk takes writes beyond its capacity, so this one is also made to fail them. */

@@ -11,6 +11,7 @@ import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Wire;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -20,13 +21,24 @@ import org.junit.jupiter.api.Test;
  * Nobody hears of that, so appends go on under the joint ballot, each on three disks. Then a comes back on a disk that lacks them.
  */
 class LateAbortTest {
-    final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c");
+    private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c");
     private final SimNode a = cluster.node("a");
-    final SimStream stream = cluster.createStreamOn("a");
+    private final SimStream stream = cluster.createStreamOn("a");
+
+    @Test
+    void theOldDiskIsExposedAndTheEventsAreRecoveredFromACopyThatHasLeft() {
+        rollBackPastAJointAppend("on three disks", false);
+        cluster.runFor(ofSeconds(90));
+        assertThat(stream.isLost()).isTrue();
+
+        stream.recover(stream.planRecovery(List.of()), a);
+
+        assertThat(stream.readAll()).containsExactly("before", "on three disks", "and one more");
+    }
 
     @Test
     void aCopyThatHasLeftMendsNothingWithEventsThatTheOwnerForgot() {
-        rollBackPastAJointAppend("old".repeat(10_000));
+        rollBackPastAJointAppend("old".repeat(10_000), true);
         cluster.runFor(ofSeconds(5));
         var outcome = cluster.await(stream.append("new".repeat(10_000)));
         cluster.runFor(ofSeconds(15));
@@ -41,7 +53,7 @@ class LateAbortTest {
                         .contains("new"));
     }
 
-    void rollBackPastAJointAppend(String text) {
+    private void rollBackPastAJointAppend(String text, boolean witnessesForget) {
         stream.appendAndAwaitAck("before");
         cluster.runFor(ofSeconds(3));
         AtomicBoolean asked = new AtomicBoolean();
@@ -65,6 +77,12 @@ class LateAbortTest {
         assumeTrue(
                 Stream.of("a", "b", "c").allMatch(node -> stream.inspectOn(node).end() == 3));
         a.restore(old);
+        if (witnessesForget) {
+            for (SimNode witness : List.of(cluster.node("b"), cluster.node("c"))) {
+                witness.forgetWhatItWitnessed();
+                witness.start();
+            }
+        }
         cluster.network().heal();
         cluster.registry().start();
         cluster.registry().administer(new AdminRequest.CancelWave(move.wave()));

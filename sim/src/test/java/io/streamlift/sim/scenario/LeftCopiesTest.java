@@ -144,7 +144,8 @@ class LeftCopiesTest {
     @Test
     void aMendReachesTheDiskThoughOtherDamageRemains() {
         mendTheFirstOfTwoDamagedEvents();
-        a.crash();
+        // It cannot mend again, but it can tell the registry what it has witnessed of b.
+        cluster.isolate("a");
         b.crash();
         b.start();
         cluster.runUntil(b::isServing);
@@ -205,10 +206,15 @@ class LeftCopiesTest {
         stream.appendAndAwaitAck("joint");
         a.restore(old);
         b.crash();
-        c.pause();
+        // The witnesses would expose the old disk, and the stream would be lost until it was recovered.
+        c.forgetWhatItWitnessed();
+        cluster.isolate("c");
         cluster.registry().start();
         a.start();
         b.start();
+        c.start();
+        cluster.runUntil(a::isServing);
+        c.pause();
         cluster.runFor(ofSeconds(20));
 
         assertThat(cluster.await(stream.append("too soon"))).isNotEqualTo(SimClient.Outcome.STORED);
@@ -217,6 +223,7 @@ class LeftCopiesTest {
                 .isInstanceOf(RegistryReply.Rejected.class);
 
         c.resume();
+        cluster.network().heal();
         cluster.runFor(ofSeconds(10));
         assertThat(stream.readAll()).startsWith("before", "joint");
         cluster.healAndVerify();

@@ -41,20 +41,6 @@ class MoveIssues {
                 .hasSize(3);
     }
 
-    @Test
-    void aStreamIsRepairedAwayFromALeaderThatTheRegistryCannotReach() {
-        var cluster = SimulatedCluster.of(1, "a", "b", "c", "d");
-        SimStream stream = cluster.createStreamOn("a");
-        stream.moveAndAwaitSettled("a", "b", "c");
-        stream.appendAndAwaitAck("first");
-        cluster.runFor(ofSeconds(3));
-
-        cluster.cut(cluster.node("a").endpoint(), cluster.registry().endpoint());
-        cluster.runFor(ofMinutes(10));
-
-        assertThat(stream.quorum()).as("nine minutes after the grace period").doesNotContain("a");
-    }
-
     /** Repairs get at least 16 MiB/s, so 4 MiB should be back on three disks within seconds. */
     @Test
     void aRepairIsNotHeldToTheCapOfAWave() {

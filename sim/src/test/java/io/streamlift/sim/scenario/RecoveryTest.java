@@ -125,7 +125,11 @@ class RecoveryTest {
         c.endpoint().to(d.endpoint()).mend();
         d.endpoint().to(c.endpoint()).mend();
 
-        stream.moveAndAwaitSettled("c");
+        stream.moveTo("c");
+        cluster.runUntil(() -> stream.inspectOn("c").record().isMoving());
+        // It can stand alone only once it has heard who its witnesses are.
+        cluster.registry().endpoint().to(c.endpoint()).mend();
+        cluster.runUntil(() -> stream.isSettledOn("c"));
         cluster.healAndVerify();
     }
 

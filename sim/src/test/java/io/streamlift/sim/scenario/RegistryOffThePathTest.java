@@ -139,6 +139,7 @@ class RegistryOffThePathTest {
         SimNode node = cluster.addNode("a", new Hardware("zone", 1, 256 << 20, false));
         cluster.startAll();
         SimStream stream = cluster.createStreamOn("a");
+        addAWitness(cluster);
         cluster.registry().slowBy(ofMillis(900));
         EventBlock event = EventBlock.of(stream.prepare(0, "x").events());
         List<Response> interim = new ArrayList<>();
@@ -162,6 +163,7 @@ class RegistryOffThePathTest {
         var cluster = SimulatedCluster.of(1, "a");
         cluster.client().keepToTheLeastWindow();
         SimStream settled = cluster.createStreamOn("a");
+        addAWitness(cluster);
         cluster.registry().slowBy(ofSeconds(1));
 
         for (int round = 0; round < 200; round++) {
@@ -173,6 +175,12 @@ class RegistryOffThePathTest {
             cluster.runFor(ofMillis(30));
             assertThat(append).as("in round %d", round).isCompletedWithValue(SimClient.Outcome.STORED);
         }
+    }
+
+    /** A lone node's appends wait for the registry. This one joins after the first stream, so it is the home of none. */
+    private static void addAWitness(SimulatedCluster cluster) {
+        cluster.addNode("witness", Hardware.ordinary("zone", 1)).start();
+        cluster.runFor(ofSeconds(2));
     }
 
     private static List<SimStream> settledStreams(SimulatedCluster cluster, int count) {

@@ -1,0 +1,87 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.sim.cluster.Backup;
+import io.streamlift.sim.cluster.SimClient;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A process that restarts on a machine that did not reboot has its disk proven by that machine. */
+class SameMachineTest {
+    private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c", "d");
+    private final SimStream stream = cluster.createStreamOn("a");
+    private final SimNode a = cluster.node("a");
+    private final SimNode b = cluster.node("b");
+    private final SimNode c = cluster.node("c");
+
+    @BeforeEach
+    void replicate() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        stream.appendAndAwaitAck("first");
+        cluster.runFor(ofSeconds(3));
+    }
+
+    @Test
+    void itsStreamsGoOnBesideAPeerThatHasJustDied() {
+        c.crash();
+        cluster.runFor(ofSeconds(1));
+        b.killProcess();
+        start(b);
+
+        assertThat(cluster.await(stream.append("second"))).isEqualTo(SimClient.Outcome.STORED);
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void anOldDiskOnThatMachineStillWaits() {
+        cluster.registry().stop();
+        Backup old = b.backUp();
+        a.pause();
+        stream.appendAndAwaitAck("on b and c");
+        c.crash();
+        b.restoreWithoutReboot(old);
+        cluster.registry().start();
+        a.resume();
+        start(b);
+
+        assertThat(cluster.await(stream.append("too soon"))).isNotEqualTo(SimClient.Outcome.STORED);
+        cluster.healAndVerify();
+        assertThat(stream.readAll()).startsWith("first", "on b and c");
+    }
+
+    @Test
+    void aComparisonThatWasUnfinishedIsBegunAgain() {
+        c.crash();
+        b.crash();
+        start(b);
+        cluster.runFor(ofSeconds(2));
+        b.killProcess();
+        start(b);
+
+        assertThat(stream.inspectOn("b").waitsFor().contains(c.id())).isTrue();
+    }
+
+    /** The leader may have lost an entry that c once had, and that reached b only after c had asked it. */
+    @Test
+    void aNodeThatARebootedPeerHasYetToAskComparesForItself() {
+        cluster.cut(a.endpoint(), c.endpoint());
+        c.crash();
+        start(c);
+        cluster.runFor(ofSeconds(2));
+        a.killProcess();
+        start(a);
+        cluster.runFor(ofSeconds(2));
+
+        assertThat(a.stats().get("peers_compared_total")).isPositive();
+    }
+
+    private void start(SimNode node) {
+        node.start();
+        cluster.runUntil(node::isServing);
+    }
+}

@@ -1,0 +1,279 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.sim.cluster.Backup;
+import io.streamlift.sim.cluster.SimClient;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import io.streamlift.sim.world.Wire;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** P5 at factor 1: the owner, a, acknowledges only what others know of, so its old disk never passes for a whole one. */
+class WitnessesTest {
+    private SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c");
+    private SimNode a = cluster.node("a");
+    private SimStream stream = begin();
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 5})
+    void aDiskThatLacksOnlyTheLastAppendIsOld(int nodes) {
+        use(nodes);
+        Backup backup = a.backUp();
+        stream.appendAndAwaitAck("last");
+
+        a.restore(backup);
+
+        requireLostOnceStarted();
+    }
+
+    @Test
+    void soIsOneFromWhileTheNodeWasCutOffFromTheRegistry() {
+        a.endpoint().to(cluster.registry().endpoint()).cut(Wire.Cut.DROPS);
+        cluster.runFor(ofSeconds(3));
+        Backup backup = a.backUp();
+        for (int second = 1; second <= 15; second++) {
+            stream.appendAndAwaitAck("old " + second);
+            cluster.runFor(ofSeconds(1));
+        }
+
+        a.restore(backup);
+        cluster.network().heal();
+
+        requireLostOnceStarted();
+    }
+
+    /** Each node waits for the others' testimony, so they must give it before they have booted themselves. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatWasWitnessedOutlastsAPowerCutOfEveryMachine(boolean diskIsOld) {
+        SimStream ofB = cluster.createStreamOn("b");
+        SimStream ofC = cluster.createStreamOn("c");
+        cluster.registry().stop();
+        Backup backup = a.backUp();
+        stream.appendAndAwaitAck("last");
+
+        cluster.nodes().forEach(SimNode::crash);
+        if (diskIsOld) {
+            a.restore(backup);
+        }
+        cluster.registry().start();
+        cluster.nodes().forEach(SimNode::start);
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(stream.isLost()).isEqualTo(diskIsOld);
+        ofB.appendAndAwaitAck("after");
+        ofC.appendAndAwaitAck("after");
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aMachineThatDidNotRebootDoesNotVouchForAnOldDisk() {
+        cluster.registry().stop();
+        Backup backup = a.backUp();
+        stream.appendAndAwaitAck("last");
+
+        a.restoreWithoutReboot(backup);
+        cluster.registry().start();
+
+        requireLostOnceStarted();
+    }
+
+    @Test
+    void theOnlyPeerThatWitnessedIsWaitedFor() {
+        cluster.registry().stop();
+        cluster.node("b").crash();
+        Backup backup = a.backUp();
+        stream.appendAndAwaitAck("known to c");
+        cluster.node("c").crash();
+        a.restore(backup);
+        cluster.registry().start();
+        cluster.node("b").start();
+        a.start();
+        cluster.runFor(ofMinutes(1));
+        assertThat(a.isServing()).isFalse();
+
+        cluster.node("c").start();
+
+        requireLostOnceStarted();
+    }
+
+    @Test
+    void aWitnessThatIsGoneForGoodIsWaitedForUntilItIsRetired() {
+        cluster.node("c").crash();
+        a.crash();
+        a.start();
+        cluster.runFor(ofSeconds(20));
+        assertThat(a.isServing()).isFalse();
+
+        cluster.node("c").retire();
+        cluster.runUntil(a::isServing);
+
+        assertThat(stream.readAll()).containsExactly("base");
+    }
+
+    @Test
+    void aWitnessThatDiedAWhileAgoIsNotWaitedFor() {
+        cluster.node("c").crash();
+        cluster.runFor(ofSeconds(7));
+        a.crash();
+        a.start();
+
+        cluster.runUntil(a::isServing);
+        stream.appendAndAwaitAck("after");
+    }
+
+    @Test
+    void norIsOneOfThree() {
+        use(4);
+        cluster.node("c").crash();
+        a.crash();
+        a.start();
+
+        cluster.runUntil(a::isServing);
+        stream.appendAndAwaitAck("after");
+    }
+
+    /** The registry has already named the next panel, but the node has not heard of it. */
+    @Test
+    void aPanelThatIsBeingReplacedIsStillHeard() {
+        use(2);
+        cluster.registry().endpoint().to(a.endpoint()).cut(Wire.Cut.DROPS);
+        SimNode b = cluster.node("b");
+        b.endpoint().to(cluster.registry().endpoint()).cut(Wire.Cut.DROPS);
+        cluster.runFor(ofSeconds(10));
+        a.endpoint().to(cluster.registry().endpoint()).cut(Wire.Cut.DROPS);
+        cluster.runFor(ofSeconds(1));
+        Backup backup = a.backUp();
+        stream.appendAndAwaitAck("known to b");
+
+        a.restore(backup);
+        cluster.network().heal();
+
+        requireLostOnceStarted();
+    }
+
+    @Test
+    void aNodeThatIsToBeTheOnlyOneIsWitnessedBeforeItKnowsThatItIs() {
+        SimNode b = cluster.node("b");
+        stream.appendAndAwaitAck(Move.TOO_LONG_TO_SKIP_SYNC);
+        new Move(cluster, stream, "b").runTo(Move.Step.JOINT);
+        cluster.nodes()
+                .forEach(node ->
+                        cluster.registry().endpoint().to(node.endpoint()).cut(Wire.Cut.DROPS));
+        cluster.runUntil(() -> stream.isSettledOn("b"));
+        cluster.registry().stop();
+        Backup backup = b.backUp();
+        stream.appendAndAwaitAck("under the joint ballot");
+
+        b.restore(backup);
+        cluster.network().heal();
+        cluster.registry().start();
+        b.start();
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(stream.isLost()).isTrue();
+    }
+
+    @Test
+    void appendsAndReadsGoOnWithoutTheRegistryAndOnePeer() {
+        cluster.registry().stop();
+        cluster.node("b").pause();
+
+        for (int i = 0; i < 100; i++) {
+            var append = stream.append("next");
+            cluster.runFor(ofMillis(50));
+            assertThat(append).isCompletedWithValue(SimClient.Outcome.STORED);
+        }
+        assertThat(stream.readAll()).hasSize(101);
+    }
+
+    @Test
+    void theyGoOnWithTheRegistryAlone() {
+        cluster.node("b").pause();
+        cluster.node("c").disk().stall();
+
+        for (int i = 0; i < 20; i++) {
+            var append = stream.append("next");
+            cluster.runFor(ofMillis(300));
+            assertThat(append).isCompletedWithValue(SimClient.Outcome.STORED);
+        }
+        assertThat(stream.readAll()).hasSize(21);
+    }
+
+    @Test
+    void withNeitherNothingIsAcknowledgedOrReadUntilOneIsBack() {
+        cluster.registry().stop();
+        cluster.isolate("a");
+
+        assertThat(cluster.await(stream.append("written"))).isEqualTo(SimClient.Outcome.UNKNOWN);
+        assertThat(cluster.await(stream.append("turned away"))).isEqualTo(SimClient.Outcome.REFUSED);
+        assertThat(stream.tryReadAll()).isEmpty();
+
+        cluster.network().heal();
+        cluster.runFor(ofSeconds(2));
+        assertThat(stream.readAll()).containsExactly("base", "written");
+    }
+
+    @Test
+    void aClusterOfOneNodeIsStillReadWithoutTheRegistry() {
+        use(1);
+        cluster.registry().stop();
+
+        assertThat(cluster.await(stream.append("unwitnessed"))).isNotEqualTo(SimClient.Outcome.STORED);
+        assertThat(stream.readAll()).containsExactly("base");
+    }
+
+    @Test
+    void aProcessThatRestartsOnItsMachineNeedsNoWitness() {
+        cluster.node("b").crash();
+        cluster.node("c").crash();
+        a.killProcess();
+        a.start();
+
+        cluster.runUntil(a::isServing);
+        stream.appendAndAwaitAck("after");
+    }
+
+    @Test
+    void aNodeWithNoStreamAtFactorOneNeedsNone() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        cluster.registry().administer(new AdminRequest.SetGracePeriod(3_600_000));
+        cluster.nodes().forEach(SimNode::crash);
+        a.start();
+
+        cluster.runUntil(a::isServing);
+    }
+
+    private void use(int nodes) {
+        cluster = SimulatedCluster.of(
+                1, List.of("a", "b", "c", "d", "e").subList(0, nodes).toArray(String[]::new));
+        a = cluster.node("a");
+        stream = begin();
+    }
+
+    private SimStream begin() {
+        SimStream created = cluster.createStreamOn("a");
+        created.appendAndAwaitAck("base");
+        cluster.runFor(ofSeconds(2));
+        return created;
+    }
+
+    private void requireLostOnceStarted() {
+        a.start();
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(stream.isLost()).as("the stream is lost").isTrue();
+        assertThat(stream.tryReadAll()).isEmpty();
+        assertThat(cluster.await(stream.send(stream.prepare(1, "second winner"))))
+                .isNotEqualTo(SimClient.Outcome.STORED);
+    }
+}

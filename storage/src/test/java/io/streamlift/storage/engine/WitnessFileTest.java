@@ -1,0 +1,73 @@
+package io.streamlift.storage.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.registry.Witness;
+import io.streamlift.storage.memory.MemoryFolder;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class WitnessFileTest {
+    private final MemoryFolder folder = new MemoryFolder();
+    private final ArrayDeque<Runnable> work = new ArrayDeque<>();
+    private final Map<Integer, Long> answered = new HashMap<>();
+
+    @Test
+    void whatWasAnsweredOutlastsAFailureAtAnyStepAndAPowerCut() {
+        Random random = new Random(1);
+        long position = 0;
+        for (int life = 0; life < 500; life++) {
+            WitnessFile file = new WitnessFile(folder, work::add);
+            Map<Integer, Long> found = new HashMap<>();
+            file.all().forEach(disk -> found.put(disk.node(), disk.position()));
+            answered.forEach((node, least) -> assertThat(found.get(node)).isGreaterThanOrEqualTo(least));
+
+            folder.failAfter(random.nextInt(20));
+            try {
+                for (int save = 0; save < 12; save++) {
+                    // Enough nodes, in the end, for the table to outgrow a page.
+                    add(file, 1 + random.nextInt(2_000), ++position);
+                    runWork();
+                }
+            } catch (UncheckedIOException processStops) {
+                work.clear();
+            }
+            folder.stopFailing();
+            if (random.nextBoolean()) {
+                folder.crash(random);
+            }
+        }
+        assertThat(answered).hasSizeGreaterThan(800);
+    }
+
+    /** The last process may have written it and died before its flush. */
+    @Test
+    void whatWasOnlyReadBackIsFlushedBeforeItIsAnswered() {
+        add(new WitnessFile(folder, work::add), 1, 5);
+        runWork();
+        answered.clear();
+        WitnessFile next = new WitnessFile(folder, work::add);
+
+        add(next, 1, 5);
+        assertThat(answered).isEmpty();
+        runWork();
+        add(next, 1, 4);
+
+        assertThat(answered).containsEntry(1, 4L);
+        assertThat(work).isEmpty();
+    }
+
+    private void add(WitnessFile file, int node, long position) {
+        file.add(new Witness(node, 1, position), () -> answered.put(node, position));
+    }
+
+    private void runWork() {
+        while (!work.isEmpty()) {
+            work.remove().run();
+        }
+    }
+}
