@@ -1,13 +1,16 @@
 package io.streamlift.faults.nemesis;
 
 import io.streamlift.faults.history.Entry;
+import io.streamlift.faults.history.Promise;
 import io.streamlift.faults.history.Recorder;
 import io.streamlift.faults.load.Operator;
 import io.streamlift.faults.load.Waves;
 import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.StreamEntry;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +25,9 @@ import java.util.SplittableRandom;
 final class DiskFaults {
     /** Many heartbeats, so that the limit about the last half second is no excuse. */
     private static final long PLAINLY_OLD_MICROS = 10_000_000;
+
+    /** How long a peer stays paused after the start on a slightly old disk. */
+    private static final long PAUSED_MILLIS = 4_000;
 
     private final Stage stage;
     private final Salvage salvage;
@@ -132,7 +138,7 @@ final class DiskFaults {
         boolean unheard = random.nextInt(4) > 0;
         int millis = random.nextInt(20, unheard ? 1_500 : 400);
         rollBack(quorum.get(0), unheard, () -> Thread.sleep(millis), () -> stage.pause(quorum.get(2)));
-        Thread.sleep(4_000);
+        Thread.sleep(PAUSED_MILLIS);
     }
 
     /** Makes the victim's disk forget a moment. Returns once the network is mended and the victim serves again. */
@@ -157,8 +163,11 @@ final class DiskFaults {
         Thread.sleep(1_000);
         long restarted = recorder.now();
         stage.cluster.faults().healAll();
-        stage.launch(victim);
-        Operator.asSoonAs(Operator.PATIENCE, () -> !victim.isRunning() || victim.isServing());
+        long logBytes = Files.size(victim.log());
+        startAndAwait(victim);
+        if (!victim.isRunning()) {
+            startAgainIfRightlyRefused(victim, id, logBytes);
+        }
         if (stage.operator.idOf(victim.name()) == id) {
             recorder.note("episode", "SLIGHTLY_OLD_DISK that passed for a good one");
             held.stream()
@@ -170,6 +179,45 @@ final class DiskFaults {
             suspect.add(id);
             recorder.add(new Entry.Harm(restarted, id));
         }
+    }
+
+    private void startAndAwait(LocalProcess node) throws InterruptedException {
+        stage.launch(node);
+        Operator.asSoonAs(Operator.PATIENCE, () -> !node.isRunning() || node.isServing());
+    }
+
+    /**
+     * A paused peer looks like one that has crashed, and may need the word of the disk that is to be replaced. So that start may be
+     * refused, if it names only such peers and changes nothing. Once they are back it must succeed. Any other exit is a violation.
+     */
+    private void startAgainIfRightlyRefused(LocalProcess victim, int id, long logBytes)
+            throws InterruptedException, IOException {
+        List<LocalProcess> paused =
+                stage.cluster.nodes().stream().filter(LocalProcess::isPaused).toList();
+        String log = Files.readString(victim.log(), StandardCharsets.ISO_8859_1);
+        if (!Refusal.isOnlyFor(
+                log.substring(Math.toIntExact(logBytes)),
+                paused.stream().map(LocalProcess::name).toList())) {
+            return;
+        }
+        stage.excuseExit(victim);
+        recorder.note("episode", "SLIGHTLY_OLD_DISK that was not replaced beside a paused peer");
+        Thread.sleep(PAUSED_MILLIS);
+        recorder.expect(
+                Promise.P5,
+                stage.operator.nodes().stream()
+                                .anyMatch(node -> node.id() == id && node.state() != NodeInfo.State.RETIRED)
+                        && stage.operator.idOf(victim.name()) == id,
+                "the refused start of " + victim + " left id " + id + " as it was");
+        for (LocalProcess peer : paused) {
+            stage.say("resume " + peer);
+            peer.resume();
+            int peerId = stage.operator.idOf(peer.name());
+            stage.await(peer + " is proven", () -> stage.operator.shows(status -> Restarts.isProven(status, peerId)));
+        }
+        startAndAwait(victim);
+        recorder.expect(
+                Promise.P5, stage.operator.idOf(victim.name()) != id, victim + " gave up id " + id + " with its disk");
     }
 
     /** The node may stop, but must come back with its id and its data once there is room. */

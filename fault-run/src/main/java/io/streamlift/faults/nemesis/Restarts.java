@@ -134,7 +134,7 @@ final class Restarts {
         stage.load.survey().replicatedStreamsServeWithout(node, status);
     }
 
-    private static boolean isProven(ClusterStatus status, int id) {
+    static boolean isProven(ClusterStatus status, int id) {
         return status.nodes().stream()
                 .anyMatch(node -> node.info().id() == id && node.info().state() == NodeInfo.State.UP && node.proven());
     }

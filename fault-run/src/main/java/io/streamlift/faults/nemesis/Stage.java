@@ -141,6 +141,11 @@ final class Stage {
         mayBeDown.add(process);
     }
 
+    /** It has exited, for a reason that the episode has checked. */
+    void excuseExit(LocalProcess process) {
+        mayBeDown.add(process);
+    }
+
     /** Ends every fault, and returns whether every process then came to serve. */
     boolean heal() throws InterruptedException {
         say("heal");

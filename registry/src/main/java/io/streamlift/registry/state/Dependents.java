@@ -32,7 +32,7 @@ final class Dependents {
     /** Streams that were being copied to it from a lone owner that has crashed, and may have forgotten what this disk has. */
     long unasked;
 
-    /** At most how many lost streams it still has a copy of, from before they left it. */
+    /** Lost streams that it still has a copy of, from before they left it. */
     long leftOver;
 
     /** Whether that number cannot be told until the peers have reported again. */
@@ -48,8 +48,14 @@ final class Dependents {
         nodes = tables.nodes;
         nowMillis = tables.globals.nowMillis;
         tables.census.forEach(this::add);
-        leftOver = Math.min(
-                node.toDrop, tables.census.sum(shape -> !shape.lists(node.id()) && nodes.isLost(shape.quorum())));
+        // The counts by shape cannot tell whose copies the node has, but they nearly always spare the reading.
+        if (node.toDrop > 0
+                && tables.census.sum(shape -> !shape.lists(node.id()) && nodes.isLost(shape.quorum())) > 0) {
+            leftOver = tables.drops.count(
+                    node.id(),
+                    stream ->
+                            nodes.isLost(tables.records.current(stream).record().quorum()));
+        }
     }
 
     long total() {

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** For each node, the streams whose records have left it out and whose copies it may still hold. */
@@ -107,6 +108,21 @@ public final class DropTable {
             }
             return null;
         }
+    }
+
+    /** Counts the node's notes whose stream passes the test, with those of the command being applied. It reads them all. */
+    public long count(int node, Predicate<StreamName> test) {
+        long count = unwritten.entrySet().stream()
+                .filter(each -> each.getKey().node() == node && !each.getValue().equals(Note.NONE))
+                .filter(each -> test.test(each.getKey().stream()))
+                .count();
+        try (Cursor cursor = store.forward(DROPS, Keys.ofNode(node, Keys.LOWEST), Keys.ofNode(node, Keys.HIGHEST))) {
+            while (cursor.next()) {
+                StreamName stream = StreamName.decode(Keys.withoutNode(cursor.key()));
+                count += !unwritten.containsKey(new Copy(node, stream)) && test.test(stream) ? 1 : 0;
+            }
+        }
+        return count;
     }
 
     private void put(Copy copy, Note note) {

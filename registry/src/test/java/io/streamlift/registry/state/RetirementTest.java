@@ -3,10 +3,16 @@ package io.streamlift.registry.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest.Recover;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
+import io.streamlift.protocol.registry.NodeRequest.Change;
+import io.streamlift.protocol.registry.RecordChange.Plan;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryReply.Booted;
 import io.streamlift.protocol.registry.RegistryReply.Done;
 import io.streamlift.protocol.registry.RegistryReply.Records;
+import io.streamlift.protocol.registry.RegistryReply.Rejected;
 import io.streamlift.protocol.registry.RegistryReply.Unavailable;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
@@ -79,6 +85,45 @@ class RetirementTest {
         scene.kill(3);
         assertThat(((Done) scene.ask(new Retire("n3", true, true))).message()).contains("1 streams go on");
         assertThat(scene.status().lost()).isZero();
+    }
+
+    @Test
+    void aLostStreamThatANodeNeverHadDoesNotMakeItsDiskNeeded() {
+        scene.move(STREAM, 1, 2);
+        scene.create(4, "lost");
+        scene.retire(4);
+        scene.kill(3);
+
+        assertThat(scene.ask(scene.bootOf(new Scene.Node(scene.token(), "n3", ""))))
+                .isInstanceOf(Booted.class);
+    }
+
+    @Test
+    void ofTheCopiesThatANodeHasYetToDropOnlyThoseOfLostStreamsAreCounted() {
+        scene.create(3, "left");
+        scene.move(StreamName.of("left"), 4);
+        scene.move(STREAM, 1, 2);
+        scene.create(4, "never there");
+        scene.retire(4);
+        scene.kill(3);
+
+        assertThat(scene.rejection(scene.bootOf(new Scene.Node(scene.token(), "n3", ""))))
+                .contains("the last copy of 1 lost streams");
+    }
+
+    @Test
+    void aCopyThatWasLeftEarlierInTheSameCommandIsCounted() {
+        StreamName left = StreamName.of("left");
+        int epoch = scene.create(3, "left").epoch();
+        StreamRecord moving =
+                scene.change(3, new Plan(left, epoch, NodeList.of(4))).getFirst();
+
+        List<RegistryReply> replies = scene.apply(List.of(
+                new Change(scene.node(3).disk(), List.of(scene.promotion(left, moving))),
+                new Retire("n4", true, true),
+                new Retire("n3", false)));
+
+        assertThat(((Rejected) replies.getLast()).reason()).contains("the last copy of 1 lost streams");
     }
 
     @Test

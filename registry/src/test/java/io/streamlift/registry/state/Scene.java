@@ -360,7 +360,7 @@ final class Scene {
         throw new AssertionError("the nodes are given jobs for ever");
     }
 
-    private List<RegistryReply> apply(List<RegistryRequest> requests) {
+    List<RegistryReply> apply(List<RegistryRequest> requests) {
         log.add(new Command(CLUSTER, wallMillis, requests));
         return registry.apply(log.size(), log.getLast());
     }

@@ -1,0 +1,41 @@
+package io.streamlift.faults.nemesis;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads from a node's log why the registry would not let it replace its disk. */
+final class Refusal {
+    private static final Pattern NEEDED = Pattern.compile("that one is needed: (.*)\\. If its volume");
+    private static final Pattern UNVOUCHED = Pattern.compile(
+            "\\d+ streams may have events that are only on '[^']+', which has yet to vouch for (.*) after a crash");
+
+    /** It names no peer. */
+    private static final Pattern UNASKED =
+            Pattern.compile("\\d+ streams were being copied to '[^']+' when their only node crashed, .*");
+
+    /** It is listed too, but the start accepts it. */
+    private static final Pattern ACCEPTED = Pattern.compile("\\d+ streams would be lost with node '[^']+'");
+
+    private Refusal() {}
+
+    /** Whether the start was refused, and for no other reason than that some of these peers may need the old disk's word. */
+    static boolean isOnlyFor(String log, List<String> peers) {
+        Matcher needed = NEEDED.matcher(log);
+        if (peers.isEmpty() || !needed.find()) {
+            return false;
+        }
+        List<String> reasons = Arrays.stream(needed.group(1).split("; ", -1))
+                .filter(reason -> !ACCEPTED.matcher(reason).matches())
+                .toList();
+        return !reasons.isEmpty() && reasons.stream().allMatch(reason -> isFor(reason, peers));
+    }
+
+    private static boolean isFor(String reason, List<String> peers) {
+        Matcher unvouched = UNVOUCHED.matcher(reason);
+        return unvouched.matches()
+                ? peers.containsAll(List.of(unvouched.group(1).split(", ", -1)))
+                : UNASKED.matcher(reason).matches();
+    }
+}

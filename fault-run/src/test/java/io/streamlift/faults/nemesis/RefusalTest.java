@@ -1,0 +1,28 @@
+package io.streamlift.faults.nemesis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RefusalTest {
+    private static final String DOOMED = "3 streams would be lost with node 'a'";
+    private static final String UNVOUCHED =
+            "7 streams may have events that are only on 'a', which has yet to vouch for b after a crash";
+    private static final String LEFT_OVER = "'a' may have the last copy of 1 lost streams that had left it";
+
+    @Test
+    void onlyAPausedPeerExcusesARefusal() {
+        assertThat(Refusal.isOnlyFor(log(DOOMED, UNVOUCHED), List.of("b"))).isTrue();
+
+        assertThat(Refusal.isOnlyFor(log(UNVOUCHED), List.of())).isFalse();
+        assertThat(Refusal.isOnlyFor(log(UNVOUCHED), List.of("c"))).isFalse();
+        assertThat(Refusal.isOnlyFor(log(UNVOUCHED, LEFT_OVER), List.of("b"))).isFalse();
+        assertThat(Refusal.isOnlyFor(log(DOOMED), List.of("b"))).isFalse();
+        assertThat(Refusal.isOnlyFor("OutOfMemoryError", List.of("b"))).isFalse();
+    }
+
+    private static String log(String... reasons) {
+        return "and that one is needed: " + String.join("; ", reasons) + ". If its volume is not mounted, mount it";
+    }
+}
