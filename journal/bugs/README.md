@@ -130,6 +130,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [The registry hung on a leader that could not flush, or that the nodes could not reach](registry-hangs-on-its-leader.md)
 - [The survivors of a registry could not be brought back](vouched-survivors-elect-nobody.md)
 - [Any lost stream kept a node from replacing its disk](any-lost-stream-blocks-a-new-disk.md)
+- [`node retire --force` missed a peer that had just died, and counted only afterwards](force-misses-a-peer-that-just-died.md)
 - [Vouching for a registry member could overwrite the newest copy](vouching-overwrote-the-newest-copy.md)
 - [One client's appends overtook each other, with no retry](append-overtakes-an-inquiry.md)
 - [The simulator took "deferred" for an answer](deferred-taken-for-an-answer.md)

@@ -125,7 +125,9 @@ class CommandLineTest {
         eventually("it waits", () -> run("stream list --waiting").out().contains("waits for node-2,node-3"));
         run("stream recover chat/1 --accept-data-loss").failedSaying("not lost");
         json("node retire node-2 --force");
-        json("node retire node-3 --force");
+        Cli forced = run("node retire node-3 --force --json");
+        forced.json();
+        assertThat(forced.err()).contains("This gives up", "would be lost with node 'node-3'");
         eventually("it is lost", () -> run("stream list --lost").out().contains("chat/1"));
         run("stream recover chat/1").failedSaying("--accept-data-loss");
         assertThat(run("append chat/1 more").exitCode()).isEqualTo(1);

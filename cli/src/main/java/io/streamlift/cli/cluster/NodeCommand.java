@@ -11,6 +11,7 @@ import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.RegistryReply;
+import java.io.Console;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -148,8 +149,8 @@ public final class NodeCommand {
             @Option(
                             names = "--force",
                             description = "Even if it is up and holds streams, or its disk may have the only copy of an"
-                                    + " event. Such streams then count as lost until they are recovered. Without this"
-                                    + " option, the refusal says how many there are.")
+                                    + " event. Such streams then count as lost until they are recovered. It first"
+                                    + " says how many there are, and on a terminal asks whether to go on.")
                     boolean force,
             @Option(
                             names = "--accept-data-loss",
@@ -158,9 +159,29 @@ public final class NodeCommand {
                     boolean acceptDataLoss,
             @Mixin Target target,
             @Mixin Output output) {
-        RegistryReply.Done done =
-                target.ask(new AdminRequest.Retire(node, force, acceptDataLoss), RegistryReply.Done.class);
-        output.print(done, done.message());
+        try (Session session = target.connect()) {
+            RegistryReply reply =
+                    session.ask(new AdminRequest.Retire(node, force, acceptDataLoss, 0), RegistryReply.class);
+            if (reply instanceof RegistryReply.AtStake(long streams, String description)) {
+                output.warn("This gives up " + streams + " streams: " + description + ".");
+                requireConsent();
+                reply = session.ask(new AdminRequest.Retire(node, force, acceptDataLoss, streams), RegistryReply.class);
+            }
+            if (reply instanceof RegistryReply.AtStake(long streams, String description)) {
+                throw new IllegalStateException("nothing has changed, since the number has grown to " + streams + ": "
+                        + description + ". If the node is still taking new streams, stop it first");
+            }
+            RegistryReply.Done done = (RegistryReply.Done) reply;
+            output.print(done, done.message());
+        }
+    }
+
+    /** A script has given its consent with {@code --force}. */
+    private static void requireConsent() {
+        Console terminal = System.console();
+        if (terminal != null && terminal.isTerminal() && !"yes".equals(terminal.readLine("Type yes to go on: "))) {
+            throw new IllegalStateException("nothing has changed");
+        }
     }
 
     @Command(

@@ -86,6 +86,7 @@ final class AdminRequestCodec {
         codec.add(35, Retire.class, AdminRequestCodec::readRetire, (retire, out) -> {
             out.string(retire.node());
             out.u8((retire.force() ? FORCE : 0) | (retire.acceptDataLoss() ? ACCEPT_DATA_LOSS : 0));
+            out.fixed64(retire.maxStreams());
         });
         codec.add(36, CheckRestart.class, in -> new CheckRestart(in.string(), in.varlong()), (ask, out) -> {
             out.string(ask.node());
@@ -106,7 +107,7 @@ final class AdminRequestCodec {
         if (flags > (FORCE | ACCEPT_DATA_LOSS)) {
             throw new MalformedException("unknown options " + flags + " of a retirement");
         }
-        return new Retire(node, (flags & FORCE) != 0, (flags & ACCEPT_DATA_LOSS) != 0);
+        return new Retire(node, (flags & FORCE) != 0, (flags & ACCEPT_DATA_LOSS) != 0, in.fixed64());
     }
 
     private static void addWaves(Union<RegistryRequest> codec) {

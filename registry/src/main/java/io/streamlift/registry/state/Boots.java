@@ -66,7 +66,7 @@ final class Boots {
             return new Unavailable(obstacle);
         }
         if (predecessor != null && !predecessor.isRetired()) {
-            Dependents dependents = new Dependents(tables, predecessor);
+            Dependents dependents = new Dependents(tables, predecessor, tables.globals.nowMillis);
             requireDispensable(predecessor, dependents, boot.replacesLostDisk());
             if (dependents.pending || (!boot.replacesLostDisk() && !isOutlived(predecessor))) {
                 return new Unavailable("the peers of node '" + boot.name()

@@ -46,22 +46,26 @@ final class ClusterCommands {
         return new Done("a node's streams are repaired once it has been down for " + millis + " ms");
     }
 
-    RegistryReply retire(Retire request) {
+    RegistryReply retire(Retire request, long askedMillis) {
         NodeEntry node = Rejection.requireNode(nodes, request.node());
         String retired = "node '" + node.name() + "' is retired; its files are untouched";
         require(request.force() || !request.acceptDataLoss(), "only a retirement by force can accept a loss of data");
         if (node.isRetired()) {
             return new Done(retired);
         }
-        Dependents dependents = new Dependents(tables, node);
+        Dependents dependents = new Dependents(tables, node, askedMillis);
         if (!request.force()) {
             requireHarmless(node, dependents);
         }
+        // One who accepts any loss at all needs no exact count.
+        if (dependents.pending && !(request.acceptDataLoss() && request.maxStreams() == Long.MAX_VALUE)) {
+            return new RegistryReply.Unavailable("the peers of node '" + node.name()
+                    + "' have yet to report whether they need it to vouch for them");
+        }
+        if (dependents.total() > request.maxStreams()) {
+            return new RegistryReply.AtStake(dependents.total(), dependents.describe());
+        }
         if (!request.acceptDataLoss()) {
-            if (dependents.pending) {
-                return new RegistryReply.Unavailable("the peers of node '" + node.name()
-                        + "' have yet to report whether they need it to vouch for them");
-            }
             nodes.setUnvouched(node.id(), dependents.unvouched());
         }
         roster.retire(node.id());

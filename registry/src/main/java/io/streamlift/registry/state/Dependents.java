@@ -40,13 +40,14 @@ final class Dependents {
 
     private final NodeTable nodes;
     private final NodeEntry node;
-    private final long nowMillis;
+    private final long lastAliveMillis;
     private final Set<Integer> unvouched = new TreeSet<>();
 
-    Dependents(Tables tables, NodeEntry node) {
+    /** The request was first made at that time, by the registry's clock. */
+    Dependents(Tables tables, NodeEntry node, long askedMillis) {
         this.node = node;
         nodes = tables.nodes;
-        nowMillis = tables.globals.nowMillis;
+        lastAliveMillis = Math.min(node.heardMillis, askedMillis);
         tables.census.forEach(this::add);
         // The counts by shape cannot tell whose copies the node has, but they nearly always spare the reading.
         if (node.toDrop > 0
@@ -129,11 +130,12 @@ final class Dependents {
         return !peer.isUp() && !(health.audited() && (stoppedCleanly || peer.shunned.contains(node.id())));
     }
 
-    /** Nodes that fail together all look up and proven for some seconds, so only later heartbeats count. */
+    /**
+     * Nodes that fail together all look up and proven for some seconds, so only later heartbeats count: later than the node's last,
+     * or, if it runs on, later than the request.
+     */
     private boolean hasReported(NodeEntry peer) {
-        boolean outlived = node.mayBeRunning(nowMillis)
-                ? peer.mayBeRunning(nowMillis)
-                : peer.heardMillis - node.heardMillis >= NodeEntry.SILENCE_MILLIS;
+        boolean outlived = peer.heardMillis - lastAliveMillis >= NodeEntry.SILENCE_MILLIS;
         // The audit lags behind the comparison, and finds the replicas that it has left in doubt.
         return !peer.isUp()
                 || (outlived

@@ -4,16 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.AdminRequest.Ordered;
 import io.streamlift.protocol.registry.AdminRequest.Recover;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
 import io.streamlift.protocol.registry.NodeRequest.Change;
 import io.streamlift.protocol.registry.RecordChange.Plan;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryReply.AtStake;
 import io.streamlift.protocol.registry.RegistryReply.Booted;
 import io.streamlift.protocol.registry.RegistryReply.Done;
 import io.streamlift.protocol.registry.RegistryReply.Records;
 import io.streamlift.protocol.registry.RegistryReply.Rejected;
+import io.streamlift.protocol.registry.RegistryReply.Ticketed;
 import io.streamlift.protocol.registry.RegistryReply.Unavailable;
+import io.streamlift.protocol.registry.Ticket;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -51,6 +55,48 @@ class RetirementTest {
         scene.pass(5_500);
 
         assertThat(scene.rejection(new Retire("n3", false))).contains("1 streams", "yet to vouch for n1");
+    }
+
+    @Test
+    void forceWaitsForAPeerThatHasJustDiedTogetherWithTheNode() {
+        scene.node(1).running = false;
+        scene.node(3).running = false;
+        scene.pass(500);
+        assertThat(scene.ask(ticketed(new Retire("n3", true)))).isInstanceOf(Unavailable.class);
+
+        scene.pass(5_000);
+
+        assertThat(((Done) scene.ask(ticketed(new Retire("n3", true)))).message())
+                .contains("1 of its streams are lost");
+    }
+
+    @Test
+    void aNodeThatRunsIsRetiredByForceOnceItsPeersHaveOutlivedTheRequest() {
+        Ordered retire = ticketed(new Retire("n3", true));
+        assertThat(scene.ask(retire)).isInstanceOf(Unavailable.class);
+
+        scene.pass(2_000);
+
+        assertThat(scene.ask(retire)).isInstanceOf(Done.class);
+    }
+
+    @Test
+    void forceGivesUpNoMoreStreamsThanWereAgreedTo() {
+        scene.create(3, "alone");
+        scene.kill(1);
+        scene.kill(3);
+
+        assertThat(((AtStake) scene.ask(new Retire("n3", true, false, 0))).streams())
+                .isEqualTo(2);
+        assertThat(scene.ask(new Retire("n3", true, true, 1))).isInstanceOf(AtStake.class);
+        assertThat(scene.status().lost()).isZero();
+
+        assertThat(scene.ask(new Retire("n3", true, false, 2))).isInstanceOf(Done.class);
+        assertThat(scene.status().lost()).isEqualTo(2);
+    }
+
+    private Ordered ticketed(Retire retire) {
+        return new Ordered(((Ticketed) scene.ask(new Ordered(Ticket.NONE, retire))).ticket(), retire);
     }
 
     @Test

@@ -1,25 +1,19 @@
 package io.streamlift.sim.scenario;
 
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.streamlift.protocol.registry.AdminRequest;
-import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.known.ExpectedToFail;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /** Wrong things that an operator is told. */
 @ExtendWith(ExpectedToFail.class)
 class OperatorIssues {
-    private static final String WARNING = "1 of its streams are lost";
-
     @Test
     void aStreamThatServesIsNotCountedAsWaiting() {
         var cluster = SimulatedCluster.of(1, "a", "b", "c");
@@ -31,34 +25,5 @@ class OperatorIssues {
         assumeTrue(cluster.await(stream.append("second")) == SimClient.Outcome.STORED, "the stream serves");
 
         assertThat(cluster.registry().status().waiting()).as("waiting streams").isZero();
-    }
-
-    @Test
-    void aRetirementByForceWaitsForAPeerThatHasJustDiedToo() {
-        assumeTrue(retireOneOfTwoDead(ofSeconds(3)).contains(WARNING), "a later retirement notices the peer");
-
-        assertThat(retireOneOfTwoDead(ofMillis(500))).contains(WARNING);
-    }
-
-    /** The last event is only on the two that die, so once c is retired nobody can vouch that a still has it. */
-    private static String retireOneOfTwoDead(Duration delay) {
-        var cluster = SimulatedCluster.of(1, "a", "b", "c", "d");
-        SimStream stream = cluster.createStreamOn("a");
-        stream.moveAndAwaitSettled("a", "b", "c");
-        cluster.runFor(ofSeconds(10));
-        cluster.cut(cluster.node("a").endpoint(), cluster.node("b").endpoint());
-        stream.appendAndAwaitAck("not on b");
-        cluster.node("a").crash();
-        cluster.node("c").crash();
-        cluster.node("c").wipeDisk();
-        cluster.runFor(delay);
-
-        for (int tries = 0; tries < 30; tries++) {
-            if (cluster.registry().administer(new AdminRequest.Retire("c", true)) instanceof RegistryReply.Done done) {
-                return done.message();
-            }
-            cluster.runFor(ofSeconds(1));
-        }
-        throw new IllegalStateException("c cannot be retired");
     }
 }

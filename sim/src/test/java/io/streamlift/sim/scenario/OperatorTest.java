@@ -1,0 +1,45 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** What an operator is told. */
+class OperatorTest {
+    private static final String WARNING = "1 of its streams are lost";
+
+    @Test
+    void aRetirementByForceWaitsForAPeerThatHasJustDiedToo() {
+        assertThat(retireOneOfTwoDead(ofSeconds(3))).contains(WARNING);
+        assertThat(retireOneOfTwoDead(ofMillis(500))).contains(WARNING);
+    }
+
+    /** The last event is only on the two that die, so once c is retired nobody can vouch that a still has it. */
+    private static String retireOneOfTwoDead(Duration delay) {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c", "d");
+        SimStream stream = cluster.createStreamOn("a");
+        stream.moveAndAwaitSettled("a", "b", "c");
+        cluster.runFor(ofSeconds(10));
+        cluster.cut(cluster.node("a").endpoint(), cluster.node("b").endpoint());
+        stream.appendAndAwaitAck("not on b");
+        cluster.node("a").crash();
+        cluster.node("c").crash();
+        cluster.node("c").wipeDisk();
+        cluster.runFor(delay);
+
+        for (int tries = 0; tries < 30; tries++) {
+            if (cluster.registry().administer(new AdminRequest.Retire("c", true)) instanceof RegistryReply.Done done) {
+                return done.message();
+            }
+            cluster.runFor(ofSeconds(1));
+        }
+        throw new IllegalStateException("c cannot be retired");
+    }
+}
