@@ -12,4 +12,4 @@ The model does not cover the operator's word.
 
 **Cost.** A member that is vouched for waits for one round of probes, and for the copy.
 
-**Left.** Old copies that are vouched for while a newer member runs out of their reach still elect a leader. That member checks its mark only when it starts or rejoins, so it may follow them once it is in reach again.
+**Later.** A newer member that ran out of reach [could still be overwritten](vouched-copies-overwrite-a-running-member.md).

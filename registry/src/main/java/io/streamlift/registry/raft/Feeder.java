@@ -2,6 +2,8 @@ package io.streamlift.registry.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.protocol.registry.RegistryMark;
+import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.registry.wire.Call;
 import java.io.IOException;
 import java.util.Comparator;
@@ -56,6 +58,11 @@ final class Feeder extends LogAppenderBase {
     /** Whether the follower is known to have the entry before its next. Until then it gets only heartbeats. */
     private boolean aligned;
 
+    /** Whether this log is known to hold all that the follower has as committed. Until then the follower gets nothing. */
+    private boolean sameHistory;
+
+    private boolean warned;
+
     Feeder(
             RaftServer.Division division,
             LeaderState leader,
@@ -107,6 +114,9 @@ final class Feeder extends LogAppenderBase {
             // Stepping down would need the disk. Silence has the followers elect another.
             return;
         }
+        if (!sameHistory) {
+            requireSameHistory();
+        }
         long next = getFollower().getNextIndex();
         TermIndex previous = getPrevious(next);
         if (next < getRaftLog().getStartIndex() || (next > 0 && previous == null)) {
@@ -115,6 +125,28 @@ final class Feeder extends LogAppenderBase {
             batch = send(previous, Logs.batchFrom(getRaftLog(), next));
         } else if (heartbeat == null && isHeartbeatDue()) {
             heartbeat = send(previous, List.of());
+        }
+    }
+
+    /**
+     * In Raft a leader has every committed entry. One that was elected among old copies does not, and uses the same terms again, so
+     * Raft's own checks would let it extend or replace the only log that has them.
+     */
+    private void requireSameHistory() throws IOException, ExecutionException, InterruptedException {
+        RegistryMark mark = RegistryMark.read(new WireReader(transport
+                .send(getFollowerId(), Call.Raft.Kind.COMMITTED, new byte[0])
+                .get()));
+        sameHistory = mark.position() == 0 || Logs.holds(getServer(), machine.history(), mark);
+        if (!sameHistory) {
+            if (!warned) {
+                LOG.warn(
+                        "{} knows position {} to be committed, which this leader lacks, so it is sent nothing. Unless this"
+                                + " leader has just been replaced, one of the two was started on an old copy",
+                        getFollowerId(),
+                        mark.position());
+            }
+            warned = true;
+            throw new IOException("the follower has another history");
         }
     }
 
@@ -235,6 +267,7 @@ final class Feeder extends LogAppenderBase {
         if (cause instanceof RuntimeException && isRunning()) {
             LOG.warn("could not send to {}, and will try again", getFollowerId(), cause);
         }
+        sameHistory = false;
         restartFrom(getRaftLog().getNextIndex());
         if (getLeaderState().isFollowerBootstrapping(getFollower())) {
             // A busy leader looks at a joining member only when told this, and would never give up on a dead one.

@@ -2,8 +2,6 @@ package io.streamlift.registry.raft;
 
 import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.wire.WireReader;
-import io.streamlift.registry.state.Command;
-import io.streamlift.registry.table.History;
 import io.streamlift.registry.wire.Call;
 import java.io.IOException;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -14,7 +12,6 @@ import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
@@ -63,7 +60,14 @@ final class Inbox {
                                                         .encode());
                                     case HOLDS ->
                                         CompletableFuture.completedFuture(new byte[] {
-                                            (byte) (holds(RegistryMark.read(new WireReader(message.payload()))) ? 1 : 0)
+                                            (byte)
+                                                    (Logs.holds(
+                                                                    division,
+                                                                    machine.history(),
+                                                                    RegistryMark.read(
+                                                                            new WireReader(message.payload())))
+                                                            ? 1
+                                                            : 0)
                                         });
                                     default -> handle(message).thenApply(MessageLite::toByteArray);
                                 };
@@ -72,17 +76,6 @@ final class Inbox {
                             }
                         },
                         thread);
-    }
-
-    /** A member that stands by has applied only its snapshot, so the log is looked at too. */
-    private boolean holds(RegistryMark mark) throws IOException {
-        LogEntryProto entry = division.getRaftLog().get(mark.position() - 1);
-        if (entry == null) {
-            History history = machine.history();
-            return mark.position() <= history.latest().position() && history.holds(mark);
-        }
-        byte[] command = entry.getStateMachineLogEntry().getLogData().toByteArray();
-        return command.length > 0 && Command.read(new WireReader(command)).author() == mark.author();
     }
 
     private CompletableFuture<? extends MessageLite> handle(Call.Raft message) throws IOException {
@@ -110,7 +103,7 @@ final class Inbox {
                 requireLeaderAllowed(request.getLeaderTerm());
                 yield CompletableFuture.completedFuture(machine.install(server, request));
             }
-            case READ, COPY, HOLDS -> throw new IOException("that is not Ratis's to answer");
+            case READ, COPY, HOLDS, COMMITTED -> throw new IOException("that is not Ratis's to answer");
         };
     }
 

@@ -1,5 +1,9 @@
 package io.streamlift.registry.raft;
 
+import io.streamlift.protocol.registry.RegistryMark;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.registry.state.Command;
+import io.streamlift.registry.table.History;
 import io.streamlift.registry.wire.LogEnd;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,6 +30,16 @@ final class Logs {
             last = snapshot.getTermIndex();
         }
         return last == null ? LogEnd.EMPTY : new LogEnd(last.getTerm(), last.getIndex() + 1);
+    }
+
+    /** Whether the member has that command. A member that stands by has applied only its snapshot, so the log is looked at too. */
+    static boolean holds(RaftServer.Division division, History history, RegistryMark mark) throws IOException {
+        LogEntryProto entry = division.getRaftLog().get(mark.position() - 1);
+        if (entry == null) {
+            return mark.position() <= history.latest().position() && history.holds(mark);
+        }
+        byte[] command = entry.getStateMachineLogEntry().getLogData().toByteArray();
+        return command.length > 0 && Command.read(new WireReader(command)).author() == mark.author();
     }
 
     /** As many entries as one message should carry. */

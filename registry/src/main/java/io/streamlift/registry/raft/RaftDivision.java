@@ -2,6 +2,7 @@ package io.streamlift.registry.raft;
 
 import static io.streamlift.protocol.Invariants.check;
 
+import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.state.Command;
@@ -75,6 +76,7 @@ public final class RaftDivision implements AutoCloseable {
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
     private volatile boolean caughtUp;
+    private volatile RegistryMark committedBefore = RegistryMark.NONE;
 
     RaftDivision(RaftSetup setup, Carrier carrier, RatisStateMachine machine) throws IOException {
         this.machine = machine;
@@ -110,7 +112,17 @@ public final class RaftDivision implements AutoCloseable {
                     .thenApply(index ->
                             ByteBuffer.allocate(Long.BYTES).putLong(index).array());
         }
+        if (message.kind() == Call.Raft.Kind.COMMITTED) {
+            WireWriter out = new WireWriter();
+            committedBefore.advancedTo(machine.history().latest()).write(out);
+            return CompletableFuture.completedFuture(out.toByteArray());
+        }
         return inbox.receive(message);
+    }
+
+    /** Tells it what the member knew to be committed before this start, which Ratis has forgotten. */
+    public void setCommittedBefore(RegistryMark mark) {
+        committedBefore = mark;
     }
 
     /** Checks the latest snapshot in the background, so that damage is found while the other members still have sound copies. */

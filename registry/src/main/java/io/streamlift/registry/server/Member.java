@@ -184,6 +184,7 @@ final class Member implements AutoCloseable {
                             slowness),
                     wires,
                     onFailure);
+            registry.raft().setCommittedBefore(directory.committed().latest());
             run = new Run(registry, new MembershipChanges(registry, peer, wires, namesToInvite), peer, admitted);
         } catch (IOException | RuntimeException e) {
             throw new IOException(

@@ -45,7 +45,9 @@ public sealed interface Call {
             /** Asks any member for a piece of its log. */
             COPY,
             /** Asks any member whether it has the command of a {@link RegistryMark}. Answered with one byte, 1 if so. */
-            HOLDS
+            HOLDS,
+            /** Empty, and answered with the {@link RegistryMark} of the last command that the member knows to be committed. */
+            COMMITTED
         }
 
         private final String to;

@@ -19,6 +19,7 @@ import io.streamlift.protocol.registry.RegistryReply.Unavailable;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.registry.Witness;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.link.MarkFile;
 import io.streamlift.registry.link.RegistryLink;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.Peer;
@@ -177,6 +178,13 @@ final class Members implements AutoCloseable {
         } finally {
             var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         }
+    }
+
+    /** As far as the member has saved it. */
+    long committedPosition(String name) {
+        return new MarkFile(root.resolve(name).resolve("committed.mark"))
+                .latest()
+                .position();
     }
 
     void wipe(String name) throws IOException {

@@ -15,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -162,6 +164,54 @@ class OldCopiesTest {
             members.wipe("c");
             members.start("c");
             members.assertExist("s", 20);
+        }
+    }
+
+    @Test
+    void oldCopiesThatAreVouchedForDoNotOverwriteANewerMemberThatWasOutOfReach() throws IOException {
+        UnaryOperator<RegistrySettings> tuning =
+                settings -> settings.withSnapshotEntries(40).withSuspendMillis(600_000);
+        try (Members members = new Members(root, tuning, "a", "b", "c")) {
+            restartAndKeepCopies(members, "a", "b", "c");
+            members.create("s", 20);
+            long written = members.standing(members.leader()).log().length();
+            members.await("c to apply all", () -> members.committedPosition("c") >= written);
+            members.stop("a", "b");
+            long newestTerm = members.standing("c").term();
+
+            AtomicBoolean cutOff = new AtomicBoolean(true);
+            members.server("c").cutOffWhile(cutOff::get);
+            members.rollBack("a");
+            members.rollBack("b");
+            startVouched(members, "a", "b");
+            // Raft refuses to cut committed entries from c's log. It does take a snapshot from a later term.
+            for (int terms = 0; terms < 3 || members.standing("a").term() <= newestTerm; terms++) {
+                members.create("other", 80);
+                String leader = members.server("a").isLeader() ? "a" : "b";
+                members.stop(leader);
+                startVouched(members, leader);
+            }
+            members.create("other", 80);
+            cutOff.set(false);
+            // Long enough for a snapshot to arrive. A slower machine can only miss the bug.
+            long until = System.nanoTime() + TimeUnit.SECONDS.toNanos(5);
+            members.await("the leader to try", () -> System.nanoTime() - until > 0);
+
+            members.stop("a", "b", "c");
+            members.start(RegistrySettings.of(
+                            "c", root.resolve("c"), members.address("c"), List.of(members.address("c")), false)
+                    .withVouched(true));
+            members.assertExist("s", 20);
+        }
+    }
+
+    private static void startVouched(Members members, String... names) throws IOException {
+        for (String name : names) {
+            members.start(members.settings(name, false).withVouched(true));
+        }
+        for (String name : names) {
+            members.await(
+                    name + " to vote", () -> members.server(name).obstacle().isEmpty());
         }
     }
 
