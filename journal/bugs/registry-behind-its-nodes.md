@@ -15,8 +15,8 @@ Putting the mark in the node's journal was considered and dropped: the journal i
 
 **Tests.** `OldCopiesTest`.
 
-**Cost.** A batch of creations or moves waits for one more flush on its node, and an idle node or member flushes 64 bytes twice a second. That wait ends after 250 ms, so that streams can still leave a slow disk;
-a power cut in just that state can lose the latest mark. Requests and answers grow by about 28 bytes. The log has one new kind of request and the state one new kind of row.
+**Cost.** A batch of creations or moves waits for one more flush on its node, and an idle node or member flushes 64 bytes twice a second. That wait at first [ended after 250 ms](slow-flush-hides-an-old-registry.md).
+Requests and answers grow by about 28 bytes. The log has one new kind of request and the state one new kind of row.
 If nodes have seen two different histories, neither serves until the nodes of the other are stopped.
 
 **A hole in the first fix.** An old copy that lacked exactly one command was not noticed. Its next leader's first Raft entry took that command's position, and the history credited the position to the leader before.

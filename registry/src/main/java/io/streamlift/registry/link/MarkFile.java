@@ -44,7 +44,7 @@ public final class MarkFile {
     private final Path path;
     private RegistryMark latest;
     private RegistryMark saving;
-    private CompletableFuture<Void> saved = CompletableFuture.completedFuture(null);
+    private CompletableFuture<Boolean> saved = CompletableFuture.completedFuture(true);
     private boolean queued;
     private volatile boolean failing;
 
@@ -64,11 +64,11 @@ public final class MarkFile {
         latest = latest.advancedTo(mark);
     }
 
-    /** Completes once the latest mark has been flushed, or that has failed. Calls that wait together share a flush. */
-    public synchronized CompletableFuture<Void> save() {
-        if (!queued && !latest.equals(saving)) {
+    /** Completes with true once the latest mark has been flushed, or with false if that has failed. Calls that wait together share a flush. */
+    public synchronized CompletableFuture<Boolean> save() {
+        if (!queued && (failing || !latest.equals(saving))) {
             queued = true;
-            saved = saved.thenRunAsync(() -> write(take()), writer);
+            saved = saved.thenApplyAsync(_ -> write(take()), writer);
         }
         return saved.copy();
     }
@@ -79,7 +79,7 @@ public final class MarkFile {
         return saving;
     }
 
-    private void write(RegistryMark mark) {
+    private boolean write(RegistryMark mark) {
         WireWriter out = new WireWriter();
         mark.write(out);
         byte[] bytes = Arrays.copyOf(out.toByteArray(), BYTES);
@@ -101,6 +101,7 @@ public final class MarkFile {
             }
             failing = true;
         }
+        return !failing;
     }
 
     private static RegistryMark read(Path path) {

@@ -1,6 +1,7 @@
 package io.streamlift.registry.link;
 
 import io.netty.channel.EventLoop;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -29,8 +30,10 @@ public final class RegistryLink implements AutoCloseable {
     private static final long DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long TIMER_MILLIS = 50;
 
-    /** A disk that is slower than this must not stop its streams from being moved away. */
-    private static final long SAVE_MILLIS = 250;
+    /** Far beyond the deadline, since each new attempt needs a new flush, and a slow disk would never get an answer through. */
+    private static final long SAVE_MILLIS = 30_000;
+
+    private static final long CLOSING_SAVE_MILLIS = 250;
 
     /** With no leader in reach for this long, which is more than an election takes, questions go by way of the followers. */
     private static final long RELAY_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
@@ -38,6 +41,9 @@ public final class RegistryLink implements AutoCloseable {
     private static final long RELAY_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     private static final int MAX_OPEN = 4096;
+
+    private static final RegistryReply UNSAVED =
+            new RegistryReply.Unavailable("this node cannot save the registry's position; check its disk");
 
     private static final class Question {
         final RegistryRequest request;
@@ -62,6 +68,7 @@ public final class RegistryLink implements AutoCloseable {
 
     private final Set<Question> unsent = new LinkedHashSet<>();
     private long ledNanos = System.nanoTime();
+    private int self = NodeList.NOBODY;
     private boolean timerSet;
     private boolean closed;
 
@@ -93,7 +100,10 @@ public final class RegistryLink implements AutoCloseable {
         members = new Members(loop, RegistryTls.calling(tls), List.copyOf(addresses), file, this::dispatch);
     }
 
-    /** Completes normally within about three seconds, with {@code Unavailable} if need be, on the link's thread. */
+    /**
+     * Completes normally within about three seconds, with {@code Unavailable} if need be, on the link's thread. On a node's link, an
+     * answer may then wait for the disk.
+     */
     public CompletableFuture<RegistryReply> ask(RegistryRequest request) {
         Question question = new Question(request);
         try {
@@ -122,7 +132,7 @@ public final class RegistryLink implements AutoCloseable {
             }
             if (marks != null) {
                 marks.save()
-                        .completeOnTimeout(null, SAVE_MILLIS, TimeUnit.MILLISECONDS)
+                        .completeOnTimeout(false, CLOSING_SAVE_MILLIS, TimeUnit.MILLISECONDS)
                         .join();
             }
         }
@@ -161,6 +171,7 @@ public final class RegistryLink implements AutoCloseable {
                 members.compare(connection, membersHash);
                 if (reply instanceof RegistryReply.Booted booted) {
                     members.belongTo(booted.view().cluster());
+                    self = booted.node();
                 }
                 open.remove(question);
                 deliver(question, reply, mark);
@@ -174,31 +185,42 @@ public final class RegistryLink implements AutoCloseable {
     }
 
     /**
-     * A node acts on a boot or a changed record only once its disk can show that the registry had them. Other marks are saved in
-     * the background, with each heartbeat and each command of an operator.
+     * A node acts on a boot or a record only once its disk can show that the registry had them. Other marks are saved in the
+     * background, with each heartbeat and each command of an operator.
      */
     private void deliver(Question question, RegistryReply reply, RegistryMark mark) {
-        if (marks != null && mark.cluster().equals(members.cluster())) {
-            marks.advanceTo(mark);
-            RegistryRequest request = question.request;
-            if (request instanceof NodeRequest.Boot
-                    || (request instanceof NodeRequest.Change change
-                            && !change.changes().isEmpty())
-                    || (request instanceof NodeRequest.Lookup lookup && lookup.fresh())) {
+        if (marks != null) {
+            if (mark.cluster().equals(members.cluster())) {
+                marks.advanceTo(mark);
+            }
+            if (isActedOn(question.request, reply)) {
                 var _ = marks.save()
-                        .completeOnTimeout(null, SAVE_MILLIS, TimeUnit.MILLISECONDS)
-                        .thenRunAsync(() -> question.reply.complete(reply), loop)
+                        .completeOnTimeout(false, SAVE_MILLIS, TimeUnit.MILLISECONDS)
+                        .thenAcceptAsync(saved -> question.reply.complete(saved ? reply : UNSAVED), loop)
                         .exceptionally(_ -> {
                             unavailable(question, "the link to the registry is closed");
                             return null;
                         });
                 return;
             }
-            if (!Registry.isQuery(request)) {
+            if (!Registry.isQuery(question.request)) {
                 var _ = marks.save();
             }
         }
         question.reply.complete(reply);
+    }
+
+    /** A change whose answer was lost comes to light in a lookup or a job. One that only routes a client need not wait. */
+    private boolean isActedOn(RegistryRequest request, RegistryReply reply) {
+        return switch (reply) {
+            case RegistryReply.Booted _ -> true;
+            case RegistryReply.Work work -> !work.items().isEmpty();
+            case RegistryReply.Records(var records)
+            when request instanceof NodeRequest.Lookup lookup ->
+                records.stream().anyMatch(record -> lookup.fresh() ? record.exists() : record.lists(self));
+            case RegistryReply.Records(var records) -> request instanceof NodeRequest && !records.isEmpty();
+            default -> false;
+        };
     }
 
     /** Followers take the scans off the leader, and answer lookups that may be stale while there is no leader. */
