@@ -20,6 +20,9 @@
 #ifndef IMPOSE             /* whether A, as one of two voters, may write an entry with no election */
 #define IMPOSE 0
 #endif
+#ifndef KEPT               /* whether B's machine may remember its floor, so that it need hear nobody */
+#define KEPT 0
+#endif
 #ifndef SURVEYS            /* those after the first can only lower the floor */
 #define SURVEYS 1
 #endif
@@ -32,6 +35,8 @@
 #define UNCOMMITTED_SUSPENSION 6
 #define VOTES_BEFORE_COPYING 7
 #define IMPOSES_AMONG_THREE 8
+#define KEEPS_NO_TERM 9
+#define KEEPS_NO_OWN_ENTRY 10
 #ifndef BREAK
 #define BREAK 0
 #endif
@@ -49,6 +54,7 @@ Disk disk[3], backup;
 Acks acks[3];
 byte role[3], votes[3];
 byte floorTerm, floorLog;
+byte keptTerm, keptLog;    /* FloorFile */
 byte heard, heardTerm, heardLog, surveys;
 bit excused, backedUp;
 byte owed;                 /* how many committed entries B had when it lost its disk */
@@ -72,6 +78,9 @@ hidden byte i;
 #define hasFloorLog(c) (BREAK == NO_LOG_FLOOR || rank(B) >= floorLog || (BREAK == VOTES_BEFORE_COPYING && rank(c) >= floorLog))
 #define allowsVote(c, t) (hasFloorLog(c) && (BREAK == NO_TERM_FLOOR || (t) > floorTerm))
 #define allowsLeader(t) (BREAK == FOLLOWS_PAST_LEADER || (t) >= floorTerm)
+
+/* B keeps what it acknowledges, and what it sends as a leader. A write is one step with its flush. */
+inline keepLog(who) { keptLog = (KEPT && who == B && surveys == 0 -> max(keptLog, rank(B)) : keptLog) }
 
 inline copy(to, from) {
   to.term = from.term; to.vote = from.vote; to.length = from.length;
@@ -136,6 +145,7 @@ inline write(n) {
        learnTerm(n, l); become(n, FOLLOWER); \
        for (i : 0 .. ENTRIES - 1) { disk[n].entry[i] = disk[l].entry[i] } \
        disk[n].length = disk[l].length; disk[n].suspension = disk[l].suspension; disk[n].settled = disk[l].settled; \
+       keepLog(n); if :: BREAK != KEEPS_NO_OWN_ENTRY -> keepLog(l) :: else fi; \
        acks[l].by[n] = disk[l].length; printf("> %c copies %c's log\n", name(n), name(l)) }
 
 #define commit(n) \
@@ -176,7 +186,7 @@ init {
 #if SUSPEND
   d_step {
     for (i : A .. C) { disk[i].term = 1; disk[i].vote = A + 1; disk[i].entry[0] = 1; disk[i].length = 1 }
-    role[A] = LEADER; elected = bitOf(1); committed[0] = 1; committedLength = 1
+    role[A] = LEADER; elected = bitOf(1); committed[0] = 1; committedLength = 1; keepLog(B)
   }
 #endif
   do
@@ -187,6 +197,7 @@ init {
   :: d_step { surveys == 0 && !backedUp -> copy(backup, disk[B]); backedUp = true; printf("> B's disk is copied\n") }
   :: d_step { surveys == 0 ->
        for (i : 0 .. ENTRIES - 1) { owed = (i < committedLength && disk[B].entry[i] == committed[i] -> i + 1 : owed) }
+       keptTerm = (KEPT && BREAK != KEEPS_NO_TERM -> disk[B].term : 0);
        copy(disk[B], backup); become(B, WAITING); floorTerm = 255; floorLog = 255; backedUp = false;
        backup.term = 0; backup.vote = 0; backup.length = 0; backup.suspension = 0; backup.settled = 0;
        for (i : 0 .. ENTRIES - 1) { backup.entry[i] = 0 }
@@ -196,5 +207,9 @@ init {
        floorTerm = min(floorTerm, heardTerm); floorLog = min(floorLog, heardLog);
        heard = 0; heardTerm = 0; heardLog = 0; excused = false;
        role[B] = (role[B] == WAITING -> FOLLOWER : role[B]); printf("> B has its floor\n") }
+  /* The code also has a majority answer, which can only raise this floor. */
+  :: d_step { KEPT && role[B] == WAITING && rank(B) >= keptLog ->
+       floorTerm = keptTerm; floorLog = keptLog; heard = 0; heardTerm = 0; heardLog = 0; excused = false;
+       role[B] = FOLLOWER; printf("> B has its floor from its machine\n") }
   od
 }

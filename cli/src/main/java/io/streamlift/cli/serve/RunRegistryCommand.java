@@ -2,6 +2,7 @@ package io.streamlift.cli.serve;
 
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
+import io.streamlift.registry.raft.FloorFile;
 import io.streamlift.registry.server.RegistryServer;
 import io.streamlift.registry.server.RegistrySettings;
 import io.streamlift.server.Compilers;
@@ -29,6 +30,8 @@ import picocli.CommandLine.Option;
             "    --registry 10.0.0.1:7300,10.0.0.2:7300,10.0.0.3:7300 --tls certs/r1 --create"
         })
 public final class RunRegistryCommand implements Callable<Integer> {
+    private static final Path SHARED_MEMORY = Path.of("/dev/shm");
+
     @Mixin
     ServerOptions options;
 
@@ -70,7 +73,8 @@ public final class RunRegistryCommand implements Callable<Integer> {
                         options.name, options.dataDir, listen, options.advertised(listen), options.registry, create)
                 .withVouched(vouched)
                 .withTls(tls);
-        RegistryServer member = RegistryServer.start(settings, reason -> Halt.now(reason, null));
+        RegistryServer member =
+                RegistryServer.start(settings, FloorFile.under(SHARED_MEMORY), reason -> Halt.now(reason, null));
         if (faultFile != null) {
             new FaultSwitch(faultFile).govern(member);
         }

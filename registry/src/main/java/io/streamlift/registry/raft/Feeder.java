@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.registry.wire.Call;
+import io.streamlift.registry.wire.LogEnd;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -167,12 +168,20 @@ final class Feeder extends LogAppenderBase {
         if (!isRunning() || request.getLeaderTerm() != term) {
             throw new IOException("this member leads no more");
         }
+        transport.willTell(term, flushedEnd());
         getFollower().updateLastRpcSendTime(entries.isEmpty());
         Call.Raft.Kind kind =
                 getServer().getInfo().isLeaderReady() ? Call.Raft.Kind.APPEND : Call.Raft.Kind.URGENT_APPEND;
         CompletableFuture<byte[]> reply = transport.send(getFollowerId(), kind, request.toByteArray());
         var _ = reply.whenComplete((_, _) -> wakeUps.release());
         return new Sent(previous == null ? -1 : previous.getIndex(), entries.size(), sentRound, reply);
+    }
+
+    /** It covers all that this leader calls committed. What is not flushed yet a crash may take, even from a sound disk. */
+    private LogEnd flushedEnd() {
+        long index = getRaftLog().getFlushIndex();
+        TermIndex last = index < 0 ? null : getRaftLog().getTermIndex(index);
+        return last == null ? LogEnd.EMPTY : new LogEnd(last.getTerm(), index + 1);
     }
 
     private void settle(Sent sent) throws IOException, ExecutionException, InterruptedException {

@@ -18,6 +18,10 @@ public record Floor(long term, LogEnd log) {
         return new Floor(Math.min(term, other.term), log.reaches(other.log) ? other.log : log);
     }
 
+    public Floor highest(Floor other) {
+        return new Floor(Math.max(term, other.term), log.reaches(other.log) ? log : other.log);
+    }
+
     boolean allowsLeader(long leaderTerm) {
         return leaderTerm >= term;
     }

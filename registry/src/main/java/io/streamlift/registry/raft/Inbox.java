@@ -3,6 +3,7 @@ package io.streamlift.registry.raft;
 import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.registry.wire.Call;
+import io.streamlift.registry.wire.LogEnd;
 import java.io.IOException;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
@@ -69,13 +71,18 @@ final class Inbox {
                                                             ? 1
                                                             : 0)
                                         });
-                                    default -> handle(message).thenApply(MessageLite::toByteArray);
+                                    default -> handle(message).thenApply(this::tell);
                                 };
                             } catch (IOException e) {
                                 return CompletableFuture.failedFuture(e);
                             }
                         },
                         thread);
+    }
+
+    private byte[] tell(MessageLite reply) {
+        transport.willTell(division.getInfo().getCurrentTerm(), LogEnd.EMPTY);
+        return reply.toByteArray();
     }
 
     private CompletableFuture<? extends MessageLite> handle(Call.Raft message) throws IOException {
@@ -96,7 +103,7 @@ final class Inbox {
                 yield server.appendEntriesAsync(request)
                         .thenCompose(reply -> request.getEntriesCount() == 0
                                 ? CompletableFuture.completedFuture(reply)
-                                : acknowledge(reply, enough));
+                                : acknowledge(reply, request.getEntriesList().getLast(), enough));
             }
             case SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(message.payload());
@@ -111,10 +118,14 @@ final class Inbox {
      * A follower whose log ran ahead of its state could be elected, and would then serve nobody until it had applied it all. So it
      * answers only once it has nearly caught up, or has applied {@code enough} to be gaining: the leader may depend on it.
      */
-    private CompletableFuture<AppendEntriesReplyProto> acknowledge(AppendEntriesReplyProto reply, long enough) {
+    private CompletableFuture<AppendEntriesReplyProto> acknowledge(
+            AppendEntriesReplyProto reply, LogEntryProto last, long enough) {
         // Ratis acknowledges entries that are sent a second time at once, even if their first write is still under way.
         if (reply.getMatchIndex() > division.getRaftLog().getFlushIndex()) {
             return CompletableFuture.failedFuture(new IOException("the entries are not on disk yet"));
+        }
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+            transport.willTell(reply.getTerm(), new LogEnd(last.getTerm(), last.getIndex() + 1));
         }
         return machine.whenApplied(Math.min(enough, reply.getFollowerCommit() - MAX_UNAPPLIED), HOLD_MILLIS)
                 .thenApply(_ -> reply);

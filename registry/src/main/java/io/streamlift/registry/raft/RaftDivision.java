@@ -78,12 +78,12 @@ public final class RaftDivision implements AutoCloseable {
     private volatile boolean caughtUp;
     private volatile RegistryMark committedBefore = RegistryMark.NONE;
 
-    RaftDivision(RaftSetup setup, Carrier carrier, RatisStateMachine machine) throws IOException {
+    RaftDivision(RaftSetup setup, Carrier carrier, FloorFile kept, RatisStateMachine machine) throws IOException {
         this.machine = machine;
         this.carrier = carrier;
         founders = setup.founders();
         group = RaftGroupId.valueOf(setup.group());
-        transport = new Transport(carrier, setup.floor());
+        transport = new Transport(carrier, setup.floor(), kept);
         boolean founder = founders.stream().anyMatch(peer -> peer.id().equals(setup.id()));
         OpenSegments.makeDurable(RaftSetup.logDirectory(setup.directory()), setup.group());
         server = RaftServer.newBuilder()

@@ -6,6 +6,7 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.registry.state.Command;
 import io.streamlift.registry.table.History;
+import io.streamlift.registry.wire.LogEnd;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -58,6 +59,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private final Path liveDirectory;
     private final Snapshots snapshots;
     private final ReplayDebt debt;
+    private final FloorFile kept;
     private final BiConsumer<String, Throwable> onFailure;
     private final AtomicBoolean checkpointing = new AtomicBoolean();
     private final AtomicInteger snapshotHolds = new AtomicInteger();
@@ -70,7 +72,13 @@ final class RatisStateMachine extends BaseStateMachine {
 
     private long reportedIndex = RaftLog.INVALID_LOG_INDEX;
 
-    RatisStateMachine(LiveState state, Path directory, long snapshotEntries, BiConsumer<String, Throwable> onFailure) {
+    RatisStateMachine(
+            LiveState state,
+            Path directory,
+            long snapshotEntries,
+            FloorFile kept,
+            BiConsumer<String, Throwable> onFailure) {
+        this.kept = kept;
         this.state = state;
         debt = new ReplayDebt(snapshotEntries, System.nanoTime());
         this.onFailure = onFailure;
@@ -183,6 +191,8 @@ final class RatisStateMachine extends BaseStateMachine {
         List<RegistryReply> replies;
         long began = System.nanoTime();
         try {
+            // A leader has counted its own disk towards the commit.
+            kept.raise(entry.getTerm(), new LogEnd(entry.getTerm(), entry.getIndex() + 1));
             // Raft counts from 0, and the registry's positions from 1.
             replies = state.apply(entry.getIndex() + 1, Command.read(new WireReader(bytes)));
         } catch (RuntimeException e) {

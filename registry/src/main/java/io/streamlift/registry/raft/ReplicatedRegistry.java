@@ -68,9 +68,18 @@ public final class ReplicatedRegistry implements AutoCloseable {
     /** Starts Ratis on the directory. {@code onFailure} is told when this member must stop. */
     public ReplicatedRegistry(RaftSetup setup, Carrier carrier, BiConsumer<String, Throwable> onFailure)
             throws IOException {
+        this(setup, carrier, FloorFile.none(), onFailure);
+    }
+
+    /** As above, and raises that floor as it goes. */
+    public ReplicatedRegistry(RaftSetup setup, Carrier carrier, FloorFile kept, BiConsumer<String, Throwable> onFailure)
+            throws IOException {
         this.onFailure = onFailure;
         raft = new RaftDivision(
-                setup, carrier, new RatisStateMachine(state, setup.directory(), setup.snapshotEntries(), onFailure));
+                setup,
+                carrier,
+                kept,
+                new RatisStateMachine(state, setup.directory(), setup.snapshotEntries(), kept, onFailure));
         proposer = new Proposer(
                 requests -> raft.commit(new Command(clusterIfFirst, System.currentTimeMillis(), requests)),
                 raft::hasStraggler,

@@ -32,11 +32,13 @@ import org.apache.ratis.util.ProtoUtils;
 /** Sends Raft's messages, in place of Ratis's gRPC, and keeps the member's {@link Floor}. They arrive at an {@link Inbox}. */
 final class Transport implements RaftServerRpc {
     private final Carrier carrier;
+    private final FloorFile kept;
     private final Map<RaftPeerId, String> addresses = new ConcurrentHashMap<>();
 
     private volatile Floor floor;
 
-    Transport(Carrier carrier, Floor floor) {
+    Transport(Carrier carrier, Floor floor, FloorFile kept) {
+        this.kept = kept;
         this.carrier = carrier;
         this.floor = floor;
     }
@@ -49,6 +51,11 @@ final class Transport implements RaftServerRpc {
         floor = next;
     }
 
+    /** Must come before another member can learn that this one has been in that term, or has stored so much. */
+    void willTell(long term, LogEnd log) {
+        kept.raise(term, log);
+    }
+
     CompletableFuture<byte[]> send(RaftPeerId to, Call.Raft.Kind kind, byte[] payload) {
         String address = addresses.get(to);
         return address == null
@@ -59,6 +66,7 @@ final class Transport implements RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         requireVoteAllowed(candidateLog(request), request);
+        willTell(request.getCandidateTerm(), LogEnd.EMPTY);
         return RequestVoteReplyProto.parseFrom(await(request.getServerRequest(), Call.Raft.Kind.VOTE, request));
     }
 

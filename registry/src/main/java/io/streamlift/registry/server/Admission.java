@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
  * otherwise                                          wait for every voter, which gives it a floor; see Survey
  * below its floor, and there is no leader            copy the best log first; see Copier
  * the other of two voters has moved                  give it a new id at its new address; see Survey
+ * its disk is proven, and a majority answers          take the floor from those and the machine; see FloorFile
  * vouched for, and a majority answers                take the floor from those
  * vouched for, and those left can elect nobody        the one with the best log makes itself the only voter
  * it leads, and a voter has long been silent         suspend that voter, so that no restart has to wait for it
@@ -115,9 +116,13 @@ final class Admission implements Runnable {
         }
     }
 
-    /** The operator's word stands in for the members that do not answer. It does not outweigh one that does. */
-    private Optional<Floor> floorFrom(Survey survey) {
-        return trustedSinceNanos == null ? survey.floor() : survey.floor().or(survey::floorOfAMajority);
+    /** A proven disk, or the operator's word, stands in for the members that do not answer. Neither outweighs one that does. */
+    private Optional<Floor> floorFrom(Standing own, Survey survey) throws IOException {
+        Optional<Floor> standIn = trustedSinceNanos != null
+                ? Optional.of(Floor.NONE)
+                : survey.isVoter(own) ? member.provenFloor(own) : Optional.empty();
+        return survey.floor()
+                .or(() -> standIn.flatMap(floor -> survey.floorOfAMajority().map(floor::highest)));
     }
 
     private boolean mustGoOnAlone(Standing own, Survey survey) {
@@ -274,7 +279,7 @@ final class Admission implements Runnable {
                     + " belongs to another registry than the one at " + settings.members());
         }
         Survey survey = new Survey(answers);
-        Optional<Floor> floor = floorFrom(survey);
+        Optional<Floor> floor = floorFrom(own, survey);
         Optional<Peer> seat = survey.seatFor(own);
         Optional<List<Peer>> moved = leader.isPresent() ? Optional.empty() : survey.votersAfterMove(own);
         if (moved.isPresent()) {
@@ -324,7 +329,7 @@ final class Admission implements Runnable {
         List<Standing> answers = Standings.ofSameRegistry(own, neighbours.probe(own));
         Survey survey = new Survey(answers);
         // The log that set the floor may have lost its unflushed end since, or its disk.
-        floorFrom(survey).map(run.raft().floor()::lowest).ifPresent(run.raft()::setFloor);
+        floorFrom(own, survey).map(run.raft().floor()::lowest).ifPresent(run.raft()::setFloor);
         Optional<Standing> leader = Standings.leaderAmong(answers);
         if (Standings.isDisplaced(own, answers)) {
             standBy();
@@ -346,8 +351,8 @@ final class Admission implements Runnable {
     }
 
     /** Whether the leader that was to catch it up, or to give it a vote, has gone before it had done so. */
-    private boolean mustCopy(Standing own, Member.Run run, Survey survey) {
-        return floorFrom(survey).isPresent()
+    private boolean mustCopy(Standing own, Member.Run run, Survey survey) throws IOException {
+        return floorFrom(own, survey).isPresent()
                 && survey.seatFor(own).isPresent()
                 && !(survey.isVoter(own) && own.log().reaches(run.raft().floor().log()));
     }

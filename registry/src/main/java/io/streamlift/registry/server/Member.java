@@ -3,6 +3,7 @@ package io.streamlift.registry.server;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.registry.raft.Floor;
+import io.streamlift.registry.raft.FloorFile;
 import io.streamlift.registry.raft.RaftDivision;
 import io.streamlift.registry.raft.RaftSetup;
 import io.streamlift.registry.raft.ReplicatedRegistry;
@@ -11,7 +12,10 @@ import io.streamlift.registry.wire.LogEnd;
 import io.streamlift.registry.wire.Peer;
 import io.streamlift.registry.wire.Standing;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,6 +39,7 @@ final class Member implements AutoCloseable {
     private final RegistrySettings settings;
     private final MemberDirectory directory;
     private final Wires wires;
+    private final FloorFile kept;
     private final BiConsumer<String, Throwable> onFailure;
 
     /** Never stored before it is used, so it has certainly never voted. */
@@ -45,7 +50,16 @@ final class Member implements AutoCloseable {
     private volatile @Nullable Run run;
     private int slowness = 1;
 
-    Member(RegistrySettings settings, MemberDirectory directory, Wires wires, BiConsumer<String, Throwable> onFailure) {
+    /** The floors that earlier processes on this machine left, each as of before this one took part under that id. */
+    private final Map<Peer, Optional<Floor>> recalled = new HashMap<>();
+
+    Member(
+            RegistrySettings settings,
+            MemberDirectory directory,
+            Wires wires,
+            FloorFile kept,
+            BiConsumer<String, Throwable> onFailure) {
+        this.kept = kept;
         this.wires = wires;
         this.settings = settings;
         this.directory = directory;
@@ -115,6 +129,23 @@ final class Member implements AutoCloseable {
         return current.raft().standing(new Peer(membership.id(), settings.advertised()), process, phase);
     }
 
+    /** The most that it can have promised before this start, if the machine remembers that and the log is not behind it. */
+    Optional<Floor> provenFloor(Standing own) throws IOException {
+        return recall(own.group(), own.peer()).filter(floor -> own.log().reaches(floor.log()));
+    }
+
+    private Optional<Floor> recall(UUID group, Peer peer) throws IOException {
+        if (!recalled.containsKey(peer)) {
+            recalled.put(peer, kept.recall(group, peer));
+        }
+        return requireNonNull(recalled.get(peer));
+    }
+
+    private void keepFloor(UUID group, Peer peer, Floor floor) throws IOException {
+        var _ = recall(group, peer);
+        kept.open(group, peer, floor);
+    }
+
     /** Starts a blank directory as one of the first members. */
     void found(UUID group, List<Peer> founders) throws IOException {
         directory.save(new Membership(group, founder.id(), founders));
@@ -155,6 +186,7 @@ final class Member implements AutoCloseable {
         Run current = requireNonNull(run);
         current.raft().setFloor(new Floor(0, leadersLog));
         Membership old = requireNonNull(directory.membership());
+        keepFloor(old.group(), current.peer(), current.raft().floor());
         directory.save(new Membership(old.group(), current.peer().id(), old.founders()));
         run = new Run(current.registry(), current.changes(), current.peer(), true);
     }
@@ -167,11 +199,15 @@ final class Member implements AutoCloseable {
             directory.committed().advanceTo(current.registry().history().latest());
             current.registry().close();
         }
+        kept.close();
     }
 
     private void start(Peer peer, Floor floor, boolean admitted) throws IOException {
         close();
         Membership membership = requireNonNull(directory.membership());
+        if (admitted) {
+            keepFloor(membership.group(), peer, floor);
+        }
         try {
             ReplicatedRegistry registry = new ReplicatedRegistry(
                     new RaftSetup(
@@ -183,6 +219,7 @@ final class Member implements AutoCloseable {
                             settings.snapshotEntries(),
                             slowness),
                     wires,
+                    kept,
                     onFailure);
             registry.raft().setCommittedBefore(directory.committed().latest());
             run = new Run(registry, new MembershipChanges(registry, peer, wires, namesToInvite), peer, admitted);

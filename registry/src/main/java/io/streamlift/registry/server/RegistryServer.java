@@ -7,6 +7,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.streamlift.registry.raft.DamagedSnapshotException;
+import io.streamlift.registry.raft.FloorFile;
 import io.streamlift.registry.wire.RegistryTls;
 import java.io.IOException;
 import java.util.List;
@@ -38,12 +39,13 @@ public final class RegistryServer implements AutoCloseable {
     private final Thread admissionThread;
     private final AtomicBoolean ended = new AtomicBoolean();
 
-    private RegistryServer(RegistrySettings settings, MemberDirectory directory, Consumer<String> onFailure)
+    private RegistryServer(
+            RegistrySettings settings, MemberDirectory directory, FloorFile kept, Consumer<String> onFailure)
             throws IOException {
         this.directory = directory;
         this.onFailure = onFailure;
         SslContext calling = RegistryTls.calling(settings.tls());
-        member = new Member(settings, directory, new Wires(raftLoop.next(), calling), this::fail);
+        member = new Member(settings, directory, new Wires(raftLoop.next(), calling), kept, this::fail);
         Neighbours neighbours = new Neighbours(loops, calling, settings.members());
         try {
             port = new Port(
@@ -68,9 +70,15 @@ public final class RegistryServer implements AutoCloseable {
      * @throws IOException with a sentence for the operator, if the directory or the port cannot be used
      */
     public static RegistryServer start(RegistrySettings settings, Consumer<String> onFailure) throws IOException {
+        return start(settings, FloorFile.none(), onFailure);
+    }
+
+    /** As above. With a floor that outlasts the process, it can vote again after a restart though another voter is dead. */
+    public static RegistryServer start(RegistrySettings settings, FloorFile kept, Consumer<String> onFailure)
+            throws IOException {
         MemberDirectory directory = MemberDirectory.open(settings.dataDirectory(), settings.name());
         try {
-            return new RegistryServer(settings, directory, onFailure);
+            return new RegistryServer(settings, directory, kept, onFailure);
         } catch (IOException e) {
             directory.close();
             throw e;

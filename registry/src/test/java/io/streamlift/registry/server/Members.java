@@ -21,6 +21,7 @@ import io.streamlift.protocol.registry.Witness;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.link.MarkFile;
 import io.streamlift.registry.link.RegistryLink;
+import io.streamlift.registry.raft.FloorFile;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.Peer;
 import io.streamlift.registry.wire.Standing;
@@ -47,6 +48,9 @@ import org.apache.ratis.util.FileUtils;
 
 /** A registry of real members in this process, and one node's link to it. */
 final class Members implements AutoCloseable {
+    /** If the root has a directory of this name, it stands for the memory of a machine. If not, every start follows a reboot. */
+    static final String MEMORY = "memory";
+
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final long SNAPSHOT_ENTRIES = 40;
 
@@ -103,7 +107,9 @@ final class Members implements AutoCloseable {
     }
 
     void start(RegistrySettings settings) throws IOException {
-        running.put(settings.name(), RegistryServer.start(settings, failures::add));
+        Path memory = root.resolve(MEMORY);
+        FloorFile kept = Files.exists(memory) ? FloorFile.under(memory) : FloorFile.none();
+        running.put(settings.name(), RegistryServer.start(settings, kept, failures::add));
     }
 
     void start(String... names) throws IOException {

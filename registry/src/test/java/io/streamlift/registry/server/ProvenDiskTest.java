@@ -1,0 +1,105 @@
+package io.streamlift.registry.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.registry.raft.FloorFile;
+import io.streamlift.registry.wire.Standing;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One member of three is dead and still a voter, and a second restarts. */
+@Timeout(240)
+class ProvenDiskTest {
+    private static final String WAITS = "its disk may be old";
+
+    @TempDir
+    Path root;
+
+    private Path memory;
+    private Members members;
+
+    @BeforeEach
+    void found() throws IOException {
+        memory = Files.createDirectory(root.resolve(Members.MEMORY));
+        members = new Members(root, settings -> settings.withSuspendMillis(600_000), "a", "b", "c");
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        members.close();
+    }
+
+    @Test
+    void onAMachineThatDidNotRebootItGoesOnWhetherItFollowedOrLed() throws IOException {
+        members.stop("c");
+        members.create("s", 5);
+        for (String name : List.of(members.followers().getFirst(), members.leader())) {
+            members.stop(name);
+            members.start(name);
+            members.awaitAllVoting();
+            members.create(name, 5);
+        }
+        members.assertExist("s", 5);
+    }
+
+    @Test
+    void afterARebootItWaits() throws IOException {
+        members.stop("c", "b");
+        FileUtils.deleteFully(memory);
+        Files.createDirectory(memory);
+        members.start("b");
+
+        assertWaits("b");
+    }
+
+    @Test
+    void anOldCopyWaitsForTheOnlyOtherDiskThatHasWhatItAcknowledged() throws IOException {
+        members.stop("b");
+        members.backUp("b");
+        members.start("b");
+        members.awaitAllVoting();
+        members.stop("a");
+        members.create("s", 5);
+        members.stop("b", "c");
+        members.rollBack("b");
+        members.start("a", "b");
+
+        assertWaits("b");
+        members.start("c");
+        members.assertExist("s", 5);
+    }
+
+    @Test
+    void aFloorInADirectoryThatOthersMayWriteToProvesNothing() throws IOException {
+        Standing b = members.standing("b");
+        assertThat(FloorFile.under(memory).recall(b.group(), b.peer())).isPresent();
+
+        try (Stream<Path> directories = Files.list(memory)) {
+            Files.setPosixFilePermissions(
+                    directories.findAny().orElseThrow(), PosixFilePermissions.fromString("rwxrwxrwx"));
+        }
+
+        assertThat(FloorFile.under(memory).recall(b.group(), b.peer())).isEmpty();
+    }
+
+    /** It says the same until the other has answered, so it is watched for some rounds more. */
+    private void assertWaits(String name) {
+        members.standing("a");
+        members.await(name + " to wait", () -> members.server(name).obstacle().contains(WAITS));
+        long until = System.nanoTime() + 2_000_000_000L;
+        members.await("some more probes", () -> {
+            assertThat(members.server(name).obstacle()).contains(WAITS);
+            return System.nanoTime() - until > 0;
+        });
+    }
+}
