@@ -8,4 +8,4 @@
 
 **Test.** `FailureTest.aStreamWhoseNodeIsCutOffFromTheRegistryAloneIsNotListedAsWaiting`.
 
-**Cost.** A page of the list may take a second longer just after a node has died. The count in `node list` comes from the registry alone, and still includes such streams.
+**Cost.** A page of the list may take a second longer just after a node has died. The count in `node list` [had the same fault](serving-stream-counted-as-waiting.md).

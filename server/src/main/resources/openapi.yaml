@@ -480,6 +480,7 @@ components:
             syncing: { $ref: "#/components/schemas/Count", description: Being copied to further nodes. No cause for alarm. }
             degraded: { $ref: "#/components/schemas/Count", description: Serving with a member down. }
             waiting: { $ref: "#/components/schemas/Count", description: Not serving until a node comes back. }
+            unknown: { $ref: "#/components/schemas/Count", description: "Their node runs but cannot reach the registry. They serve, unless they need it just now." }
             lost: { $ref: "#/components/schemas/Count", description: Their majority is retired. }
         nodes:
           type: array

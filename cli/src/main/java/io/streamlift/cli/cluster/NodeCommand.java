@@ -31,6 +31,7 @@ public final class NodeCommand {
             long syncing,
             long degraded,
             long waiting,
+            long unknown,
             long lost) {}
 
     record Verdict(boolean safe, long unreplicated, long atRisk, String reason) {}
@@ -112,10 +113,11 @@ public final class NodeCommand {
                         status.syncing(),
                         status.degraded(),
                         status.waiting(),
+                        status.unknown(),
                         status.lost()),
                 String.format(
                         Locale.ROOT,
-                        "%s%n%nThe cluster is %s.%n%,d streams%s; %,d moving, %,d degraded, %,d waiting, %,d lost",
+                        "%s%n%nThe cluster is %s.%n%,d streams%s; %,d moving, %,d degraded, %,d waiting, %,d lost%s",
                         Output.table("ID,NAME,ZONE,STATE,ADDRESS,REPLICAS,LEADS,USED,FREE", nodes, Entry::cells),
                         status.isHealthy() ? "healthy" : "not healthy",
                         status.streams(),
@@ -123,7 +125,11 @@ public final class NodeCommand {
                         status.syncing(),
                         status.degraded(),
                         status.waiting(),
-                        status.lost()));
+                        status.lost(),
+                        status.unknown() == 0
+                                ? ""
+                                : "; unknown for " + status.unknown()
+                                        + ", whose nodes run but cannot reach the registry"));
     }
 
     @Command(

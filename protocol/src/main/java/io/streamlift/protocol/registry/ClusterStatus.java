@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.UUID;
 
 /**
- * The whole cluster at a glance. The last four counts are those of {@link StreamCondition}; {@code waiting} is an upper
+ * The whole cluster at a glance. The counts are those of {@link StreamCondition}; {@code waiting} is an upper
  * bound while any node is unproven.
  *
  * @param nodes every node there has ever been, by id; a retired one may share its name with its successor
  * @param streamsByFactor the streams at factor {@code n} are counted at index {@code n - 1}
+ * @param unknown the streams that depend on a node which its peers reach and the registry does not. Each serves unless it needs
+ *     the registry just now, which only that node knows. They are not counted as waiting
  */
 public record ClusterStatus(
         UUID cluster,
@@ -24,6 +26,7 @@ public record ClusterStatus(
         long syncing,
         long degraded,
         long waiting,
+        long unknown,
         long lost) {
     /**
      * One node, as of its last heartbeat.
@@ -114,7 +117,17 @@ public record ClusterStatus(
 
     public ClusterStatus withMembers(List<MemberStatus> current) {
         return new ClusterStatus(
-                cluster, defaultFactor, graceMillis, nodes, current, streamsByFactor, syncing, degraded, waiting, lost);
+                cluster,
+                defaultFactor,
+                graceMillis,
+                nodes,
+                current,
+                streamsByFactor,
+                syncing,
+                degraded,
+                waiting,
+                unknown,
+                lost);
     }
 
     static ClusterStatus read(WireReader in) {
@@ -125,6 +138,7 @@ public record ClusterStatus(
                 in.list(NodeStatus::read),
                 in.list(MemberStatus::read),
                 in.list(WireReader::varlong),
+                in.varlong(),
                 in.varlong(),
                 in.varlong(),
                 in.varlong(),
@@ -141,6 +155,7 @@ public record ClusterStatus(
         out.varint(syncing);
         out.varint(degraded);
         out.varint(waiting);
+        out.varint(unknown);
         out.varint(lost);
     }
 }

@@ -10,6 +10,7 @@ import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tally;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 
 /** Derives the readiness of nodes and the availability of streams from the nodes' last heartbeats. Made for one query. */
 final class Availability {
@@ -43,7 +44,7 @@ final class Availability {
 
     /** Whether any stream of this shape may be unable to serve, though it is not lost. */
     boolean mayWait(Shape shape) {
-        return !nodes.isLost(shape.quorum()) && !canServe(shape, true);
+        return !nodes.isLost(shape.quorum()) && !canServe(shape, nodes::isUp, true);
     }
 
     /**
@@ -51,7 +52,7 @@ final class Availability {
      * shape that such replicas could block is counted only as far as there are any.
      */
     long countWaiting(Tally census) {
-        long certainly = census.sum(shape -> !nodes.isLost(shape.quorum()) && !canServe(shape, false));
+        long certainly = census.sum(shape -> !nodes.isLost(shape.quorum()) && !canServe(shape, nodes::isUp, false));
         long unproven = nodes.all().stream()
                 .filter(NodeEntry::isUp)
                 .mapToLong(node -> node.health.unprovenReplicas())
@@ -59,18 +60,42 @@ final class Availability {
         return unproven == 0 ? certainly : Math.min(certainly + unproven, census.sum(this::mayWait));
     }
 
-    private boolean canServe(Shape shape, boolean withUnprovenReplicas) {
+    /** Those of {@link #countWaiting} that lack only nodes which are cut off from the registry alone. */
+    long countUnknown(Tally census) {
+        BitSet cutOff = new BitSet();
+        nodes.all().stream().filter(this::isReachedByItsPeers).forEach(node -> cutOff.set(node.id()));
+        return cutOff.isEmpty()
+                ? 0
+                : census.sum(shape -> !nodes.isLost(shape.quorum())
+                        && !canServe(shape, nodes::isUp, false)
+                        && canServe(shape, id -> nodes.isUp(id) || cutOff.get(id), false));
+    }
+
+    /** Every node pings each that is down, so a report from a while after that began names it unless it answers. */
+    private boolean isReachedByItsPeers(NodeEntry node) {
+        return !node.isUp()
+                && !node.isRetired()
+                && !node.farewell
+                && !unreachable.get(node.id())
+                && nodes.all().stream()
+                        .anyMatch(peer -> peer.isUp()
+                                && peer.health.audited()
+                                && !peer.health.uncompared().contains(node.id())
+                                && peer.heardMillis - node.downMillis >= NodeEntry.SILENCE_MILLIS);
+    }
+
+    private boolean canServe(Shape shape, IntPredicate runs, boolean withUnprovenReplicas) {
         int first = shape.quorum().get(0);
         // A lone owner that has crashed in mid-move asks its sync nodes before it serves.
         if (shape.quorum().size() == 1
                 && !needs(first, shape, withUnprovenReplicas)
-                        .all(peer -> nodes.isUp(peer)
+                        .all(peer -> runs.test(peer)
                                 && !nodes.get(first).health.unreachable().contains(peer))) {
             return false;
         }
         return Quorums.canServe(
                 shape.quorum(),
-                nodes::isUp,
+                runs,
                 member -> nodes.get(member).health.unreachable(),
                 member -> needs(member, shape, withUnprovenReplicas));
     }

@@ -64,6 +64,7 @@ final class ClusterReports {
                         node.usedBytes,
                         node.freeBytes))
                 .toList();
+        long unknown = availability.countUnknown(tables.census);
         Globals globals = tables.globals;
         return new Cluster(new ClusterStatus(
                 globals.cluster,
@@ -74,7 +75,8 @@ final class ClusterReports {
                 Arrays.stream(byFactor).boxed().toList(),
                 count(StreamCondition.MOVING, availability),
                 count(StreamCondition.DEGRADED, availability),
-                count(StreamCondition.WAITING, availability),
+                count(StreamCondition.WAITING, availability) - unknown,
+                unknown,
                 count(StreamCondition.LOST, availability)));
     }
 

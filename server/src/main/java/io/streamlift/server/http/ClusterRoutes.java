@@ -149,6 +149,7 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         out.writeNumberProperty("syncing", status.syncing());
         out.writeNumberProperty("degraded", status.degraded());
         out.writeNumberProperty("waiting", status.waiting());
+        out.writeNumberProperty("unknown", status.unknown());
         out.writeNumberProperty("lost", status.lost());
         out.writeEndObject();
         Json.objects(out, "nodes", status.nodes(), ClusterRoutes::writeNode);

@@ -67,7 +67,7 @@ public final class ClusterMetrics {
         out.value(
                 PREFIX + "streams_waiting",
                 "At most how many streams cannot serve until a node comes back.",
-                status.waiting());
+                status.waiting() + status.unknown());
         out.value(
                 PREFIX + "streams_lost",
                 "Streams whose majority is retired, and which need an operator.",

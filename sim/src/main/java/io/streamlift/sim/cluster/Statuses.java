@@ -3,6 +3,7 @@ package io.streamlift.sim.cluster;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
@@ -102,6 +103,7 @@ public final class Statuses {
                 LAG);
         awaitSilenceOfTheDead();
         ClusterStatus status = cluster.registry().status();
+        long counted = status.waiting() + (isAnyDownThoughItRuns(status) ? status.unknown() : 0);
         Set<StreamName> listed = listed(StreamCondition.WAITING);
         // One that has only just become able to serve may have missed the last attempt.
         List<SimStream> stillWaiting = notServing(waiting, FAILOVER).stream()
@@ -109,13 +111,25 @@ public final class Statuses {
                 .toList();
         for (SimStream stream : stillWaiting) {
             cluster.count("streams_shown_waiting");
-            if (!listed.contains(stream.name()) || status.waiting() < stillWaiting.size()) {
+            if (!listed.contains(stream.name()) || counted < stillWaiting.size()) {
                 throw new Violation(
                         "P9",
                         "%s and %d more do not serve, but %d are counted as waiting, and these are listed: %s"
-                                .formatted(stream, stillWaiting.size() - 1, status.waiting(), listed));
+                                .formatted(stream, stillWaiting.size() - 1, counted, listed));
             }
         }
+    }
+
+    /** Only then may the registry say that it does not know whether a stream serves. */
+    private boolean isAnyDownThoughItRuns(ClusterStatus status) {
+        return cluster.nodes().stream().anyMatch(machine -> {
+            Life life = machine.life();
+            return life != null
+                    && !life.process.isPaused()
+                    && status.nodes().stream()
+                            .anyMatch(node -> node.info().id() == machine.id()
+                                    && node.info().state() == NodeInfo.State.DOWN);
+        });
     }
 
     /** The registry counts a node's silence from the last message that it has had, however long that was under way. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.time.Duration;
@@ -14,6 +15,38 @@ import org.junit.jupiter.api.Test;
 /** What an operator is told. */
 class OperatorTest {
     private static final String WARNING = "1 of its streams are lost";
+
+    @Test
+    void aStreamThatServesIsNotCountedAsWaitingUntilItsNodeDies() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = cluster.createStreamOn("a");
+        stream.appendAndAwaitAck("first");
+
+        cluster.cut(cluster.node("a").endpoint(), cluster.registry().endpoint());
+        cluster.runFor(ofSeconds(20));
+        assertThat(cluster.await(stream.append("second"))).isEqualTo(SimClient.Outcome.STORED);
+        assertThat(cluster.registry().status().waiting()).as("waiting streams").isZero();
+        assertThat(cluster.registry().status().unknown()).isOne();
+
+        cluster.node("a").pause();
+        cluster.runFor(ofSeconds(3));
+        assertThat(cluster.registry().status().waiting()).isOne();
+        assertThat(cluster.registry().status().unknown()).isZero();
+    }
+
+    @Test
+    void aStreamOnADeadNodeWithAnIdleLinkIsNeverCalledUnknown() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        cluster.createStreamOn("a").appendAndAwaitAck("first");
+        cluster.runFor(ofSeconds(30));
+
+        cluster.node("a").pause();
+        for (int looks = 0; looks < 100; looks++) {
+            cluster.runFor(ofMillis(100));
+            assertThat(cluster.registry().status().unknown()).isZero();
+        }
+        assertThat(cluster.registry().status().waiting()).isOne();
+    }
 
     @Test
     void aRetirementByForceWaitsForAPeerThatHasJustDiedToo() {
