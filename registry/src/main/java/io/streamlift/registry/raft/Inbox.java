@@ -2,9 +2,8 @@ package io.streamlift.registry.raft;
 
 import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.wire.WireReader;
-import io.streamlift.registry.state.Command;
-import io.streamlift.registry.table.History;
 import io.streamlift.registry.wire.Call;
+import io.streamlift.registry.wire.LogEnd;
 import java.io.IOException;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -63,9 +62,16 @@ final class Inbox {
                                                         .encode());
                                     case HOLDS ->
                                         CompletableFuture.completedFuture(new byte[] {
-                                            (byte) (holds(RegistryMark.read(new WireReader(message.payload()))) ? 1 : 0)
+                                            (byte)
+                                                    (Logs.holds(
+                                                                    division,
+                                                                    machine.history(),
+                                                                    RegistryMark.read(
+                                                                            new WireReader(message.payload())))
+                                                            ? 1
+                                                            : 0)
                                         });
-                                    default -> handle(message).thenApply(MessageLite::toByteArray);
+                                    default -> handle(message).thenApply(this::tell);
                                 };
                             } catch (IOException e) {
                                 return CompletableFuture.failedFuture(e);
@@ -74,15 +80,9 @@ final class Inbox {
                         thread);
     }
 
-    /** A member that stands by has applied only its snapshot, so the log is looked at too. */
-    private boolean holds(RegistryMark mark) throws IOException {
-        LogEntryProto entry = division.getRaftLog().get(mark.position() - 1);
-        if (entry == null) {
-            History history = machine.history();
-            return mark.position() <= history.latest().position() && history.holds(mark);
-        }
-        byte[] command = entry.getStateMachineLogEntry().getLogData().toByteArray();
-        return command.length > 0 && Command.read(new WireReader(command)).author() == mark.author();
+    private byte[] tell(MessageLite reply) {
+        transport.willTell(division.getInfo().getCurrentTerm(), LogEnd.EMPTY);
+        return reply.toByteArray();
     }
 
     private CompletableFuture<? extends MessageLite> handle(Call.Raft message) throws IOException {
@@ -103,14 +103,14 @@ final class Inbox {
                 yield server.appendEntriesAsync(request)
                         .thenCompose(reply -> request.getEntriesCount() == 0
                                 ? CompletableFuture.completedFuture(reply)
-                                : acknowledge(reply, enough));
+                                : acknowledge(reply, request.getEntriesList().getLast(), enough));
             }
             case SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(message.payload());
                 requireLeaderAllowed(request.getLeaderTerm());
                 yield CompletableFuture.completedFuture(machine.install(server, request));
             }
-            case READ, COPY, HOLDS -> throw new IOException("that is not Ratis's to answer");
+            case READ, COPY, HOLDS, COMMITTED -> throw new IOException("that is not Ratis's to answer");
         };
     }
 
@@ -118,10 +118,14 @@ final class Inbox {
      * A follower whose log ran ahead of its state could be elected, and would then serve nobody until it had applied it all. So it
      * answers only once it has nearly caught up, or has applied {@code enough} to be gaining: the leader may depend on it.
      */
-    private CompletableFuture<AppendEntriesReplyProto> acknowledge(AppendEntriesReplyProto reply, long enough) {
+    private CompletableFuture<AppendEntriesReplyProto> acknowledge(
+            AppendEntriesReplyProto reply, LogEntryProto last, long enough) {
         // Ratis acknowledges entries that are sent a second time at once, even if their first write is still under way.
         if (reply.getMatchIndex() > division.getRaftLog().getFlushIndex()) {
             return CompletableFuture.failedFuture(new IOException("the entries are not on disk yet"));
+        }
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+            transport.willTell(reply.getTerm(), new LogEnd(last.getTerm(), last.getIndex() + 1));
         }
         return machine.whenApplied(Math.min(enough, reply.getFollowerCommit() - MAX_UNAPPLIED), HOLD_MILLIS)
                 .thenApply(_ -> reply);

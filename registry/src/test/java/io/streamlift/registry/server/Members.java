@@ -19,7 +19,9 @@ import io.streamlift.protocol.registry.RegistryReply.Unavailable;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.registry.Witness;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.link.MarkFile;
 import io.streamlift.registry.link.RegistryLink;
+import io.streamlift.registry.raft.FloorFile;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.Peer;
 import io.streamlift.registry.wire.Standing;
@@ -46,6 +48,9 @@ import org.apache.ratis.util.FileUtils;
 
 /** A registry of real members in this process, and one node's link to it. */
 final class Members implements AutoCloseable {
+    /** If the root has a directory of this name, it stands for the memory of a machine. If not, every start follows a reboot. */
+    static final String MEMORY = "memory";
+
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final long SNAPSHOT_ENTRIES = 40;
 
@@ -102,7 +107,9 @@ final class Members implements AutoCloseable {
     }
 
     void start(RegistrySettings settings) throws IOException {
-        running.put(settings.name(), RegistryServer.start(settings, failures::add));
+        Path memory = root.resolve(MEMORY);
+        FloorFile kept = Files.exists(memory) ? FloorFile.under(memory) : FloorFile.none();
+        running.put(settings.name(), RegistryServer.start(settings, kept, failures::add));
     }
 
     void start(String... names) throws IOException {
@@ -177,6 +184,13 @@ final class Members implements AutoCloseable {
         } finally {
             var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         }
+    }
+
+    /** As far as the member has saved it. */
+    long committedPosition(String name) {
+        return new MarkFile(root.resolve(name).resolve("committed.mark"))
+                .latest()
+                .position();
     }
 
     void wipe(String name) throws IOException {
