@@ -1,13 +1,17 @@
-# A second recovery passes over a copy that was only shorter (open)
+# A second recovery passed over a copy that was only shorter
 
 **How it showed.** In simulator seed 7017 a stream was recovered from a directory, while a running node had the first 191 of its events. The heir then lost its disk too, before that node had freed its copy.
 The second recovery found no copy, began the stream empty on that very node, and so deleted the 191 events.
 
-**Cause.** A record remembers only a fingerprint of the copy that its last recovery chose. Any other copy from before then may hold events whose positions have since gone to others, so it counts as given up,
-even if it is in truth a prefix of the chosen one.
+**Cause.** A record remembered only a fingerprint of the copy that its last recovery chose. Any other copy from before then may hold events whose positions have since gone to others, so it counted as given up,
+even if it was a prefix of the chosen one.
 
-**Not fixed.** The record would have to hold the chosen end itself, so that a copy which ends earlier in the same ballot can be trusted. That changes the registry's format, and which copies may mend others. It was not tried.
-The stream stays lost until the operator gives `--empty-on`, or another copy is found.
+**Fix.** The record holds the chosen end itself: the ballot of the last entry, and the position. `Lineage` compares an old copy with it, as Raft matches logs. A copy that ends in the same ballot is good up to the shorter of the two ends.
+Of any other, what it had committed by that ballot is good. The last three recoveries are remembered, and a copy must pass each that came after it, so what one gave up cannot return after the next.
+A copy that is good to its end may also mend others.
 
-**Tests.** `RecoveryIssues` is expected to fail. The simulator's check of freed copies excuses only the copy that was given up, on the heir, during the operator's request
-(`SalvageTest.aNodeWhoseCopyAnEarlierRecoveryPassedOverCanBeTheHeir`).
+A copy that has committed entries of a later ballot than the chosen one is still left out, with a warning: it may have replaced the very tail that the first recovery kept.
+
+**Tests.** The simulator's `SalvageTest.aSecondRecoveryUsesACopyThatWasOnlyShorterThanTheFirstOneChose`, and four cases in `RecoveryPlanTest`.
+
+**Cost.** The record of a recovered stream grows by about 30 bytes for each recovery, in the registry, on nodes and on the wire. Older records and registry logs are read as before, and their recoveries still accept only the chosen copy.

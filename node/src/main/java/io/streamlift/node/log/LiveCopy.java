@@ -36,9 +36,9 @@ public final class LiveCopy implements RecoveryPlan.Source {
      * recovery has left there is stored with the present record, and does not count.
      */
     public static boolean isLeftOver(Response.CopyPart part, StreamRecord record) {
-        return Point.ofRank(part.last()).position() > 0
-                && part.epoch() < record.epoch()
-                && record.recovery().continues(part.epoch(), part.last());
+        return part.epoch() < record.epoch()
+                && Lineage.sharesEvents(
+                        record.recovery(), part.epoch(), Point.ofRank(part.last()), Point.ofRank(part.committed()));
     }
 
     int node() {

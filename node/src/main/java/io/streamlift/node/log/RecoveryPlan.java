@@ -1,6 +1,7 @@
 package io.streamlift.node.log;
 
 import io.streamlift.protocol.cluster.ForcedRecovery;
+import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.EventBlock;
@@ -190,7 +191,7 @@ public final class RecoveryPlan<T> {
         return shares;
     }
 
-    /** The copies that are left out because they are from before an earlier forced recovery. */
+    /** The copies that are left out because nothing shows that an earlier forced recovery went on with their events. */
     public List<Copy<T>> abandoned() {
         return abandoned;
     }
@@ -274,7 +275,14 @@ public final class RecoveryPlan<T> {
     /** The registry's part, once the node with that name and id has been given the whole copy in that boot. */
     public AdminRequest.Recover request(StreamName stream, String node, int nodeId, int boot) {
         return new AdminRequest.Recover(
-                stream, record.epoch(), node, ForcedRecovery.fingerprint(rank()), firstPosition, nodeId, boot);
+                stream,
+                record.epoch(),
+                node,
+                ForcedRecovery.fingerprint(rank()),
+                firstPosition,
+                nodeId,
+                boot,
+                Rank.of(rank()));
     }
 
     /**
@@ -300,7 +308,8 @@ public final class RecoveryPlan<T> {
 
     /** As much of the copy as the last forced recovery went on with, or null if that went on with another. */
     private @Nullable Copy<T> sinceLastRecovery(Copy<T> copy) {
-        if (copy.last.equals(Point.START) || record.recovery().continues(copy.epoch, copy.last.rank())) {
+        Point shared = Lineage.sharedEnd(record.recovery(), copy.epoch, copy.last, copy.committed);
+        if (shared.equals(copy.last)) {
             return copy;
         }
         return Stream.concat(copy.readable.stream().map(Stretch::end), Stream.of(copy.committed))
@@ -315,7 +324,17 @@ public final class RecoveryPlan<T> {
                         copy.readableUpTo(chosen),
                         copy.hidden,
                         copy.source))
-                .orElse(null);
+                .orElseGet(() -> shared.position() == 0 ? null : cutAt(copy, shared));
+    }
+
+    /**
+     * The part of a copy that a recovery has made the stream's. It is no live copy, since its node's log goes on. Nor does
+     * its floor count, which may follow from events that were given up.
+     */
+    private Copy<T> cutAt(Copy<T> copy, Point end) {
+        long floor = Math.min(copy.floor, record.retention().firstPosition());
+        return new Copy<>(
+                copy.holder, copy.epoch, floor, end, end, copy.readableUpTo(end), copy.hidden, copy.source::read);
     }
 
     /** The best log if it has no hole. Otherwise a worse one may reach further before its first. */

@@ -314,10 +314,10 @@ public final class History {
         }
     }
 
-    /** Whether the replica's committed events are the stream's. A copy that has left will do, unless a recovery passed it over. */
+    /** Whether the replica's committed events are the stream's. A copy that has left will do, unless a recovery may have forked it. */
     public boolean mayMendOthers(Replica replica) {
         return replica.state().hasLeft()
-                ? !replica.state().isAbandoned()
+                ? !replica.state().mayHaveForked()
                 : replica.record().lists(membership.self());
     }
 

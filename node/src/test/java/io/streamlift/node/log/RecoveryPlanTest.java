@@ -6,8 +6,12 @@ import io.streamlift.node.log.RecoveryPlan.Copy;
 import io.streamlift.node.log.RecoveryPlan.Stretch;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -126,6 +130,60 @@ class RecoveryPlanTest {
         Copy<String> broken = withBrokenJournal(copy("broken", 3, 0, seen, seen, new Stretch(0, seen)));
 
         assertThat(RecoveryPlan.of(record, List.of(broken)).isEndHidden()).isTrue();
+    }
+
+    @Test
+    void aLongerCopyThanAnEarlierRecoveryChoseIsUsedAsFarAsThatOneWent() {
+        Copy<String> longer = copy("longer", 3, 0, END, END, new Stretch(0, END));
+
+        RecoveryPlan<String> plan = RecoveryPlan.of(recoveredAt(new Point(LATEST, 60)), List.of(longer));
+
+        assertThat(shares(plan)).containsExactly("longer 0-60");
+        assertThat(plan.isDamaged()).isFalse();
+    }
+
+    @Test
+    void ofAnEarlierBallotThanARecoveryChoseOnlyWhatWasCommittedIsUsed() {
+        Copy<String> stale =
+                copy("stale", 3, 0, new Point(DEPOSED, 60), new Point(DEPOSED, 40), stretch(0, DEPOSED, 60));
+
+        assertThat(shares(RecoveryPlan.of(recoveredAt(END), List.of(stale)))).containsExactly("stale 0-40");
+    }
+
+    @Test
+    void aCopyThatMayHaveReplacedTheTailWhichARecoveryChoseIsNotUsed() {
+        Copy<String> better = copy("better", 3, 0, END, END, new Stretch(0, END));
+
+        assertThat(RecoveryPlan.of(recoveredAt(new Point(DEPOSED, 60)), List.of(better))
+                        .abandoned())
+                .containsExactly(better);
+    }
+
+    @Test
+    void whatOneRecoveryGaveUpDoesNotComeBackAfterTheNext() {
+        Copy<String> old = copy("old", 3, 0, END, END, new Stretch(0, END));
+        Point first = new Point(LATEST, 5);
+        Point[] later = new Point[3];
+        Arrays.setAll(later, i -> new Point(new Ballot(4 + i, false, 1, 4, 1), 200));
+
+        assertThat(shares(RecoveryPlan.of(recoveredAt(first, later[0], later[1]), List.of(old))))
+                .containsExactly("old 0-5");
+        assertThat(RecoveryPlan.of(recoveredAt(first, later[0], later[1], later[2]), List.of(old))
+                        .abandoned())
+                .as("once the first is too long ago to be remembered")
+                .containsExactly(old);
+    }
+
+    /** The record after recoveries that chose these ends, from epoch 4 on, as it is read from a disk. */
+    private static StreamRecord recoveredAt(Point... ends) {
+        ForcedRecovery recovery = ForcedRecovery.NONE;
+        int epoch = RECORD.epoch();
+        for (Point end : ends) {
+            recovery = recovery.then(++epoch, ForcedRecovery.fingerprint(end.rank()), Rank.of(end.rank()));
+        }
+        WireWriter out = new WireWriter();
+        new StreamRecord(epoch, NodeList.of(4), NodeList.EMPTY, Retention.EVERYTHING, recovery).write(out);
+        return StreamRecord.read(new WireReader(out.toByteArray()));
     }
 
     private static Copy<String> withBrokenJournal(Copy<String> copy) {

@@ -1,8 +1,10 @@
 package io.streamlift.protocol.cluster;
 
+import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last forced recovery of a stream, as its record remembers it. A recovery forks the stream: every older copy but
@@ -10,22 +12,72 @@ import java.util.UUID;
  *
  * @param epoch that of the record which the recovery made
  * @param source a fingerprint of the chosen copy's rank
+ * @param end that rank itself, by which a copy can be seen to be a prefix of the chosen one. Earlier versions did not keep it
+ * @param earlier the recovery before this one, if there was one and {@code end} is known
  */
-public record ForcedRecovery(int epoch, long source) {
+public record ForcedRecovery(
+        int epoch, long source, Rank end, @Nullable ForcedRecovery earlier) {
     public static final ForcedRecovery NONE = new ForcedRecovery(0, 0);
+
+    /** How many recoveries are remembered with their ends. */
+    private static final int MAX_ENDS = 3;
+
+    /** Stands where the epoch would, which is never 0, if an end follows. */
+    private static final int HAS_END = 0;
+
+    /** A recovery whose end is not known. */
+    public ForcedRecovery(int epoch, long source) {
+        this(epoch, source, Rank.UNKNOWN, null);
+    }
 
     /** A rank names a whole log, so its fingerprint does too. */
     public static long fingerprint(byte[] rank) {
         return UUID.nameUUIDFromBytes(rank).getLeastSignificantBits();
     }
 
+    /** What the record remembers after a recovery that makes that epoch. A repeat of the last one changes nothing. */
+    public ForcedRecovery then(int newEpoch, long newSource, Rank newEnd) {
+        ForcedRecovery before = newEpoch == epoch ? earlier : this;
+        return new ForcedRecovery(newEpoch, newSource, newEnd, NONE.equals(before) ? null : before).limitedTo(MAX_ENDS);
+    }
+
+    private ForcedRecovery limitedTo(int ends) {
+        return ends == 0 || !end.isKnown()
+                ? new ForcedRecovery(epoch, source)
+                : new ForcedRecovery(epoch, source, end, earlier == null ? null : earlier.limitedTo(ends - 1));
+    }
+
     static ForcedRecovery read(WireReader in) {
-        return new ForcedRecovery(in.varint(), in.fixed64());
+        return read(in, MAX_ENDS);
+    }
+
+    private static ForcedRecovery read(WireReader in, int ends) {
+        int head = in.varint();
+        if (head != HAS_END) {
+            return new ForcedRecovery(head, in.fixed64());
+        }
+        int epoch = in.varint();
+        long source = in.fixed64();
+        Rank end = Rank.read(in);
+        if (ends == 0 || epoch == 0 || !end.isKnown()) {
+            throw new MalformedException("a forced recovery that no registry would record");
+        }
+        return new ForcedRecovery(epoch, source, end, in.bool() ? read(in, ends - 1) : null);
     }
 
     void write(WireWriter out) {
+        if (end.isKnown()) {
+            out.varint(HAS_END);
+        }
         out.varint(epoch);
         out.fixed64(source);
+        if (end.isKnown()) {
+            end.write(out);
+            out.bool(earlier != null);
+            if (earlier != null) {
+                earlier.write(out);
+            }
+        }
     }
 
     /**

@@ -2,6 +2,7 @@ package io.streamlift.protocol.registry;
 
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.cluster.ForcedRecovery;
+import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.UUID;
@@ -112,9 +113,17 @@ public sealed interface AdminRequest extends RegistryRequest {
      * @param firstPosition the events below it are recorded as gone, so that their positions are not used again
      * @param nodeId the id that the node had when its copy was inspected
      * @param boot its boot then. The request is refused unless it is up in that boot; with 0, nothing is checked
+     * @param end the rank of that copy
      */
-    record Recover(StreamName stream, int epoch, String node, long source, long firstPosition, int nodeId, int boot)
+    record Recover(
+            StreamName stream, int epoch, String node, long source, long firstPosition, int nodeId, int boot, Rank end)
             implements AdminRequest {
+        /** A recovery that does not say where its copy ends, as older logs have it. */
+        public Recover(
+                StreamName stream, int epoch, String node, long source, long firstPosition, int nodeId, int boot) {
+            this(stream, epoch, node, source, firstPosition, nodeId, boot, Rank.UNKNOWN);
+        }
+
         /** A recovery onto whatever that node holds, as older logs have it. */
         public Recover(StreamName stream, int epoch, String node, long source, long firstPosition) {
             this(stream, epoch, node, source, firstPosition, 0, 0);

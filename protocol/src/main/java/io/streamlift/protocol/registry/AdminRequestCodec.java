@@ -1,6 +1,7 @@
 package io.streamlift.protocol.registry;
 
 import io.streamlift.protocol.access.Grant;
+import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.registry.AdminRequest.AddMember;
 import io.streamlift.protocol.registry.AdminRequest.CancelWave;
 import io.streamlift.protocol.registry.AdminRequest.CheckRestart;
@@ -39,6 +40,9 @@ import io.streamlift.protocol.wire.WireReader;
 final class AdminRequestCodec {
     /** Set in the epoch of a recovery that names a boot. Those in a log from an earlier version do not. */
     private static final int HAS_BOOT = Integer.MIN_VALUE;
+
+    /** Likewise, set in the boot of one that says where its copy ends. */
+    private static final long HAS_END = 1L << 31;
 
     private static final int FORCE = 1;
     private static final int ACCEPT_DATA_LOSS = 2;
@@ -160,7 +164,8 @@ final class AdminRequestCodec {
             out.fixed64(recover.source());
             out.varint(recover.firstPosition());
             out.varint(recover.nodeId());
-            out.varint(recover.boot());
+            out.varint(recover.boot() | HAS_END);
+            recover.end().write(out);
         });
         codec.add(
                 81,
@@ -209,9 +214,19 @@ final class AdminRequestCodec {
     private static Recover readRecover(WireReader in) {
         StreamName stream = StreamName.read(in);
         int epoch = in.fixed32();
-        return (epoch & HAS_BOOT) == 0
-                ? new Recover(stream, epoch, in.string(), in.fixed64(), in.varlong())
-                : new Recover(
-                        stream, epoch & ~HAS_BOOT, in.string(), in.fixed64(), in.varlong(), in.varint(), in.varint());
+        String node = in.string();
+        long source = in.fixed64();
+        long firstPosition = in.varlong();
+        if ((epoch & HAS_BOOT) == 0) {
+            return new Recover(stream, epoch, node, source, firstPosition);
+        }
+        int nodeId = in.varint();
+        long boot = in.varlong();
+        if (boot < 0 || boot >= 2 * HAS_END) {
+            throw new MalformedException("no boot has the number " + boot);
+        }
+        Rank end = (boot & HAS_END) == 0 ? Rank.UNKNOWN : Rank.read(in);
+        return new Recover(
+                stream, epoch & ~HAS_BOOT, node, source, firstPosition, nodeId, (int) (boot & ~HAS_END), end);
     }
 }

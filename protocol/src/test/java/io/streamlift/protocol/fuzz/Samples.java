@@ -2,7 +2,9 @@ package io.streamlift.protocol.fuzz;
 
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
@@ -52,6 +54,9 @@ final class Samples {
         if (raw.isSealed()) {
             return of(pick(casesOf(raw)));
         }
+        if (raw == ForcedRecovery.class) {
+            return recovery();
+        }
         return raw.isRecord() ? record(raw) : value(raw);
     }
 
@@ -62,6 +67,7 @@ final class Samples {
             case "long", "Long" -> random.nextLong() >>> random.nextInt(1, 64);
             case "String" -> "née " + random.nextInt(100);
             case "byte[]" -> bytes();
+            case "Rank" -> Rank.of(bytes());
             case "UUID" -> uuid();
             case "StreamName" -> StreamName.of("канал/" + random.nextInt(100));
             case "NodeList" ->
@@ -97,6 +103,14 @@ final class Samples {
                 random.nextBoolean() ? Request.END : of(long.class);
             default -> of(component.getGenericType());
         };
+    }
+
+    private ForcedRecovery recovery() {
+        ForcedRecovery recovery = ForcedRecovery.NONE;
+        for (int left = random.nextInt(6); left > 0; left--) {
+            recovery = recovery.then(recovery.epoch() + random.nextInt(1, 1_000), random.nextLong(), Rank.of(bytes()));
+        }
+        return recovery;
     }
 
     private UUID uuid() {

@@ -2,7 +2,6 @@ package io.streamlift.registry.state;
 
 import static io.streamlift.registry.state.Rejection.require;
 
-import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -107,7 +106,7 @@ final class ClusterCommands {
                 NodeList.of(node.id()),
                 NodeList.EMPTY,
                 retention.deleted() ? retention : retention.from(request.firstPosition()),
-                new ForcedRecovery(epoch, request.source()));
+                record.recovery().then(epoch, request.source(), request.end()));
         if (!record.equals(recovered)) {
             require(nodes.isLost(record.quorum()), "stream '" + request.stream() + "' is not lost");
             require(

@@ -74,7 +74,7 @@ final class Autopsy {
 
     /** Whether the replica knows the event to be committed and the stream's, and can read it. */
     boolean canMend(StreamName stream, long position) {
-        return !state(stream).isAbandoned()
+        return !state(stream).mayHaveForked()
                 && floor(stream) <= position
                 && position < committedEnd(stream)
                 && !ids(stream, position, position + 1).isEmpty();

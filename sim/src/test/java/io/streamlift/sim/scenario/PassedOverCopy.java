@@ -3,6 +3,7 @@ package io.streamlift.sim.scenario;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.node.log.RecoveryPlan;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
@@ -11,6 +12,15 @@ import java.util.List;
 /** A stream that is lost for the second time. Node c still has the shorter copy that the first recovery passed over. */
 record PassedOverCopy(SimulatedCluster cluster, SimStream stream) {
     static PassedOverCopy create() {
+        return create(false);
+    }
+
+    /** The first recovery began the stream again, so c's events are not the stream's any more. */
+    static PassedOverCopy forAnEmptyOne() {
+        return create(true);
+    }
+
+    private static PassedOverCopy create(boolean empty) {
         SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c");
         SimNode a = cluster.node("a");
         SimStream stream = cluster.createStreamOn("a");
@@ -24,7 +34,11 @@ record PassedOverCopy(SimulatedCluster cluster, SimStream stream) {
             node.retire();
         }
         cluster.healAndVerify();
-        stream.salvageOnto("a", requireNonNull(stream.oldDisks().getFirst().copyOf(stream, 1)));
+        if (empty) {
+            stream.recover(RecoveryPlan.of(stream.record(), List.of()), a);
+        } else {
+            stream.salvageOnto("a", requireNonNull(stream.oldDisks().getFirst().copyOf(stream, 1)));
+        }
 
         // Before c may free its copy.
         a.wipeDisk();

@@ -123,8 +123,19 @@ class SalvageTest {
     }
 
     @Test
-    void aNodeWhoseCopyAnEarlierRecoveryPassedOverCanBeTheHeir() {
+    void aSecondRecoveryUsesACopyThatWasOnlyShorterThanTheFirstOneChose() {
         PassedOverCopy twiceLost = PassedOverCopy.create();
+        SimStream lost = twiceLost.stream();
+
+        lost.recover(lost.planRecovery(List.of()), twiceLost.cluster().node("b"));
+
+        twiceLost.cluster().healAndVerify();
+        assertThat(lost.readAll()).containsExactly("on all three", "healed");
+    }
+
+    @Test
+    void aNodeWhoseCopyAnEarlierRecoveryPassedOverCanBeTheHeir() {
+        PassedOverCopy twiceLost = PassedOverCopy.forAnEmptyOne();
         assertThat(twiceLost.stream().inspectOn("c").end()).isOne();
 
         twiceLost.stream().salvageOnto("c");

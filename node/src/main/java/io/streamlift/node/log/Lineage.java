@@ -1,0 +1,48 @@
+package io.streamlift.node.log;
+
+import io.streamlift.protocol.cluster.ForcedRecovery;
+import io.streamlift.protocol.wire.MalformedException;
+
+/** Says how much of an old copy the stream still has, after the forced recoveries that have come since. */
+final class Lineage {
+    private Lineage() {}
+
+    /**
+     * The point up to which the copy is known to be a prefix of the stream's present history, or the start.
+     *
+     * @param copyEpoch that of the record which the copy is stored with
+     */
+    static Point sharedEnd(ForcedRecovery recovery, int copyEpoch, Point last, Point committed) {
+        if (recovery.continues(copyEpoch, last.rank())) {
+            return last;
+        }
+        Point chosen = chosenBy(recovery);
+        ForcedRecovery earlier = recovery.earlier();
+        Point prefix;
+        if (last.ballot().equals(chosen.ballot())) {
+            prefix = last;
+        } else if (earlier != null && copyEpoch < earlier.epoch()) {
+            // What this recovery chose is part of what the one before went on with, or continues that.
+            prefix = sharedEnd(earlier, copyEpoch, last, committed);
+        } else {
+            // The leader of the chosen ballot had all that was committed until then, but not what was committed later.
+            prefix = committed.ballot().isAbove(chosen.ballot()) ? Point.START : committed;
+        }
+        Point shared = prefix.position() <= chosen.position() ? prefix : chosen;
+        return shared.position() > 0 ? shared : Point.START;
+    }
+
+    /** Whether any event of the copy is known to be the stream's. */
+    static boolean sharesEvents(ForcedRecovery recovery, int copyEpoch, Point last, Point committed) {
+        return sharedEnd(recovery, copyEpoch, last, committed).position() > 0;
+    }
+
+    private static Point chosenBy(ForcedRecovery recovery) {
+        try {
+            return recovery.end().isKnown() ? Point.ofRank(recovery.end().bytes()) : Point.START;
+        } catch (MalformedException e) {
+            // The registry stores what an admin gave it.
+            return Point.START;
+        }
+    }
+}
