@@ -74,6 +74,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [With no UTF-8 locale, the command line altered names and text](arguments-altered-by-the-locale.md)
 - [`--expect -1` dropped the condition](expect-minus-one.md)
 - [A recovery took a damaged journal for a short one](recovery-stops-at-journal-damage.md)
+- [A recovery did not notice an erased last frame](erased-last-frame.md)
 - [A recovery took a damaged state for no copy](recovery-takes-a-damaged-state-for-no-copy.md)
 - [A recovery gave up the intact events after a hole](recovery-gives-up-events-after-a-hole.md)
 - [A recovery chose a damaged survivor over a sound copy](recovery-chooses-a-damaged-survivor.md)

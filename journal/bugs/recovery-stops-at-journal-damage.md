@@ -14,4 +14,4 @@ because they held its last changes. Now the doubt is dropped only for a disk tha
 **Tests.** `JournalTest.aSalvageReadsPastAnyFlippedBitAndSaysWhereItLostSomething`, the node's `SalvageTest`, and `SalvageTest.damageInAJournalIsReportedAndWhatFollowsItIsKept` on real processes.
 
 **Cost.** Nothing says which streams a broken frame held, so every idle stream of that directory needs `--on-damage keep_events`, also after a power cut that only tore an unacknowledged frame.
-The registry's witnessed position cannot settle that, since a frame may be acknowledged before it is witnessed. A last frame whose whole header is erased still looks like the end of an older disk.
+The registry's witnessed position cannot settle that, since a frame may be acknowledged before it is witnessed.

@@ -1,7 +1,6 @@
 package io.streamlift.sim.known;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -11,10 +10,6 @@ import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.Seal;
 import io.streamlift.storage.file.OpenFile;
-import io.streamlift.storage.journal.Geometry;
-import io.streamlift.storage.journal.Journal;
-import io.streamlift.storage.journal.Recovery;
-import io.streamlift.storage.journal.Remains;
 import io.streamlift.storage.memory.MemoryFolder;
 import io.streamlift.storage.sealed.History;
 import io.streamlift.storage.sealed.SealedStore;
@@ -24,8 +19,6 @@ import io.streamlift.storage.upkeep.Upkeep;
 import io.streamlift.storage.upkeep.UpkeepTimes;
 import java.time.Instant;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.UUID;
@@ -36,33 +29,11 @@ import org.junit.jupiter.api.extension.ExtendWith;
 /** Open bugs of storage, each shown on one of its classes. */
 @ExtendWith(ExpectedToFail.class)
 class StorageIssues {
-    private static final Geometry GEOMETRY = new Geometry(64, 256, 512, 2);
-    private static final int FRAME_HEADER_BYTES = 32;
     private static final long SALT = 1;
     private static final StreamName STREAM = StreamName.of("long");
 
     private final MemoryFolder folder = new MemoryFolder();
     private final Queue<Runnable> tasks = new ArrayDeque<>();
-
-    @Test
-    void aSalvageReportsALastFrameWhoseHeaderIsErased() {
-        Journal.format(folder, GEOMETRY);
-        var journal = new Journal(folder, Recovery.scan(folder, GEOMETRY, SALT, 0), tasks::add, tasks::add, tasks::add);
-        journal.append(new byte[10], _ -> {});
-        runTasks();
-        long lastFrame = journal.durablePosition();
-        journal.append("acknowledged".repeat(10).getBytes(UTF_8), _ -> {});
-        runTasks();
-        assumeTrue(journal.durablePosition() > lastFrame);
-        try (OpenFile segment = folder.open(Collections.min(folder.list()))) {
-            segment.write(lastFrame, new byte[FRAME_HEADER_BYTES], FRAME_HEADER_BYTES);
-        }
-
-        List<String> found = new ArrayList<>();
-        new Remains(folder, GEOMETRY, SALT, _ -> found.add("a batch"), found::add).replay(0, 0);
-
-        assertThat(found).as("two batches, or one and a word of damage").hasSize(2);
-    }
 
     @Test
     void aSoundChunkSurvivesAMergeThatMisreadsItThreeTimes() {

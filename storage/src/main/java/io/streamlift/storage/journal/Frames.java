@@ -12,7 +12,11 @@ import java.util.Arrays;
  * frame   salt 8, position 8, body length 4, body CRC 4, CRC of those 24 bytes 4; body; zeros to the end of the block
  * body    pieces
  * piece   length << 2 | first << 1 | last, in 4 bytes; that much of a batch
+ * end     twice: the salt's complement 8, position 8; zeros to the end of the block
  * </pre>
+ *
+ * <p>Each frame is written together with an end marker in the block after it, which the next frame replaces. Without it,
+ * a journal whose last frame has been erased would look complete.
  *
  * <p>The position tells a frame from what an earlier use of the file left behind. The salt, which is secret to the
  * directory, tells it from events that happen to look like a frame, or were made to.
@@ -25,6 +29,7 @@ final class Frames {
     private static final int BODY_LENGTH = 16;
     private static final int BODY_CRC = 20;
     private static final int HEADER_CRC = 24;
+    private static final int MARKER_BYTES = 16;
     private static final int FIRST = 2;
     private static final int LAST = 1;
 
@@ -48,6 +53,24 @@ final class Frames {
         Bytes.putInt(frame, BODY_LENGTH, size - HEADER_BYTES);
         Bytes.putInt(frame, BODY_CRC, Checksums.of(frame, HEADER_BYTES, size - HEADER_BYTES));
         Bytes.putInt(frame, HEADER_CRC, Checksums.of(frame, 0, HEADER_CRC));
+    }
+
+    /** Says, in a block of zeros, that the journal ends at this position. */
+    static void putEndMarker(byte[] bytes, int offset, long salt, long position) {
+        for (int at = offset; at < offset + 2 * MARKER_BYTES; at += MARKER_BYTES) {
+            Bytes.putLong(bytes, at, ~salt);
+            Bytes.putLong(bytes, at + POSITION, position);
+        }
+    }
+
+    /** Whether either copy of the end marker is here. */
+    static boolean hasEndMarker(byte[] bytes, int offset, long salt, long position) {
+        for (int at = offset; at < offset + 2 * MARKER_BYTES && bytes.length - at >= MARKER_BYTES; at += MARKER_BYTES) {
+            if (Bytes.getLong(bytes, at) == ~salt && Bytes.getLong(bytes, at + POSITION) == position) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Whether a frame was begun here, for this journal and this position. */

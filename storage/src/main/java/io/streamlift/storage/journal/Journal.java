@@ -53,15 +53,14 @@ public final class Journal implements AutoCloseable {
         this.gatherer = gatherer;
         this.writer = writer;
         durablePosition = recovered.end();
-        frame = new byte[geometry.frameBytes()];
+        frame = new byte[geometry.frameBytes() + geometry.blockBytes()];
         segments = new Segments(folder, geometry, recovered.segments(), durablePosition, preparer);
         fileSegment = geometry.segmentOf(durablePosition);
         file = folder.open(Segments.name(fileSegment));
         // Wipes the header of a torn frame, or a second torn write could supply just what the first one lacked, and
         // bring
         // it back. The disk may hold one even if none can be read, since an earlier wipe may have failed to flush.
-        file.write(geometry.offsetOf(durablePosition), frame, geometry.blockBytes());
-        file.flush();
+        markEnd(file, durablePosition);
     }
 
     /** Lays out an empty journal, which ends at position 0. */
@@ -112,16 +111,32 @@ public final class Journal implements AutoCloseable {
         if (room == 0) {
             return;
         }
-        int size = fillFrame(Math.min(room, frame.length));
+        int size = fillFrame(Math.min(room, geometry.frameBytes()));
         Frames.putHeader(frame, size, salt, position);
         int padded = geometry.wholeBlocks(size);
-        Arrays.fill(frame, size, padded, (byte) 0);
+        long end = position + padded;
+        Arrays.fill(frame, size, padded + geometry.blockBytes(), (byte) 0);
         if (geometry.segmentOf(position) != fileSegment) {
             file.close();
             file = segments.open(++fileSegment);
         }
-        file.write(geometry.offsetOf(position), frame, padded);
-        writer.execute(() -> flush(position + padded));
+        if (geometry.segmentOf(end) == fileSegment) {
+            Frames.putEndMarker(frame, padded, salt, end);
+            file.write(geometry.offsetOf(position), frame, padded + geometry.blockBytes());
+        } else {
+            try (OpenFile next = segments.open(fileSegment + 1)) {
+                markEnd(next, end);
+            }
+            file.write(geometry.offsetOf(position), frame, padded);
+        }
+        writer.execute(() -> flush(end));
+    }
+
+    private void markEnd(OpenFile segment, long position) {
+        byte[] block = new byte[geometry.blockBytes()];
+        Frames.putEndMarker(block, 0, salt, position);
+        segment.write(geometry.offsetOf(position), block, block.length);
+        segment.flush();
     }
 
     private int fillFrame(int capacity) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.storage.ShuffledTasks;
 import io.streamlift.storage.file.Folder;
+import io.streamlift.storage.file.OpenFile;
 import io.streamlift.storage.memory.MemoryFolder;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,6 +77,29 @@ class JournalTest {
                 expected.set(found.indexOf(-1), -1);
             }
             assertThat(found).as("bit %d", bit).isEqualTo(expected);
+        }
+    }
+
+    /** The journal passes the ends of segments, and comes to use recycled ones. */
+    @Test
+    void aSalvageReportsALastFrameThatIsErasedInPartOrAltogether() {
+        Journal journal = resume();
+        for (int i = 0; i < 40; i++) {
+            long last = journal.durablePosition();
+            journal.release(last);
+            append(journal, 10);
+            assertThat(salvage(folder, last)).containsExactly(10);
+
+            int offset = GEOMETRY.offsetOf(last);
+            for (int bytes : List.of(Frames.HEADER_BYTES, GEOMETRY.blockBytes(), GEOMETRY.segmentBytes() - offset)) {
+                MemoryFolder erased = folder.copy();
+                try (OpenFile segment = erased.open(Segments.name(GEOMETRY.segmentOf(last)))) {
+                    segment.write(offset, new byte[bytes], bytes);
+                }
+                assertThat(salvage(erased, last))
+                        .as("%d bytes at %d", bytes, last)
+                        .containsExactly(-1);
+            }
         }
     }
 
@@ -170,6 +194,13 @@ class JournalTest {
         journal.append(batch, _ -> {});
         tasks.drain();
         return batch;
+    }
+
+    /** The sizes of the batches, and -1 for each word of damage. */
+    private static List<Integer> salvage(Folder folder, long start) {
+        List<Integer> found = new ArrayList<>();
+        new Remains(folder, GEOMETRY, SALT, batch -> found.add(batch.length), _ -> found.add(-1)).replay(start, 0);
+        return found;
     }
 
     private static List<byte[]> replay(Folder folder, long start) {
