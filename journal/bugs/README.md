@@ -29,6 +29,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A lone owner could forget what it had synced](lone-owner-forgets-its-sync.md)
 - [Streams lost in mid-move counted as moving for ever](lost-streams-count-as-moving.md)
 - [A merge made one wrong read permanent](merge-makes-a-misread-last.md)
+- [A merge destroyed a chunk that it could not read](merge-destroys-what-it-cannot-read.md)
 - [Names with one hash stalled a node](names-with-one-hash.md)
 - [Nine unfinished requests blocked every HTTP append](nine-requests-block-all-appends.md)
 - [A shortage of file descriptors stopped the node](no-descriptor-stops-storage.md)

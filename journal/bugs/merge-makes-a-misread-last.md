@@ -8,7 +8,7 @@ A state was written out with the wrong bit, which cost the node its id. In both 
 **Fix.** Every value that a merge, a scrub or a scan fetches is checked, and is read again before it counts as damaged. So is a state that is loaded, since one wrong read there also had the directory marked as damaged.
 A damaged chunk is left out only if it is covered by entries other than itself and those already left out. A damaged state that is still the newest stops the node, with the merge's inputs untouched.
 
-A chunk that reads wrong every time, say from a bad page of the cache, cannot be told from one that is damaged on the disk. It is carried along as damaged, and reported so that a peer can mend it.
+A chunk that reads wrong every time, say from a bad page of the cache, cannot be told from one that is damaged on the disk. It is reported so that a peer can mend it, and [its table is kept](merge-destroys-what-it-cannot-read.md).
 
 **Tests.** `MisreadTest`, `MisreadStateTest`, and `StorageEngineTest.aStateThatIsMisreadOnceIsNotDamaged`.
 

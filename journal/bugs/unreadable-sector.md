@@ -6,7 +6,7 @@ One in `manifest-a` kept the node from starting, though `manifest-b` was intact.
 **Cause.** Only a failed checksum counted as damage. Any error of the file system stopped storage.
 
 **Fix.** A refused read is treated like a failed checksum wherever there is another copy: the spare manifest or index is used, and a chunk is reported and fetched from a peer. Values that were read together
-are read again one by one, so that their neighbours are spared. Since the disk may only be away, nothing is marked as damaged, and a merge waits up to ten minutes for such a chunk before it carries it along as damaged.
+are read again one by one, so that their neighbours are spared. Since the disk may only be away, nothing is marked as damaged, and [merges go round](merge-destroys-what-it-cannot-read.md) such a chunk.
 
 **Not fixed.** A state, the identity and the journal have no second copy on the node. If one cannot be read the node still stops, and the operator must replace the disk.
 

@@ -1,17 +1,13 @@
 package io.streamlift.sim.known;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.Seal;
-import io.streamlift.storage.file.OpenFile;
 import io.streamlift.storage.memory.MemoryFolder;
-import io.streamlift.storage.sealed.History;
 import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.Tree;
 import io.streamlift.storage.table.StoreSizes;
@@ -34,30 +30,6 @@ class StorageIssues {
 
     private final MemoryFolder folder = new MemoryFolder();
     private final Queue<Runnable> tasks = new ArrayDeque<>();
-
-    @Test
-    void aSoundChunkSurvivesAMergeThatMisreadsItThreeTimes() {
-        SealedStore store = spillALongStream();
-        byte[] victim = chunk(600).events().bytes();
-        for (String name : folder.list()) {
-            try (OpenFile file = folder.open(name)) {
-                int offset =
-                        new String(file.read(0, (int) file.size()), ISO_8859_1).indexOf(new String(victim, ISO_8859_1));
-                if (offset >= 0) {
-                    folder.misread(name, offset + victim.length / 2, 3);
-                }
-            }
-        }
-
-        merge(store, Long.MAX_VALUE);
-
-        assumeTrue(store.runs(Tree.HISTORY).size() == 1);
-        assertThat(new History(store)
-                        .read(STREAM, 0, 1_200, false, Integer.MAX_VALUE)
-                        .size())
-                .as("chunks that can be read")
-                .isEqualTo(1_200);
-    }
 
     @Test
     void aLongStreamIsMergedOnADiskThatIsTwoThirdsFull() {

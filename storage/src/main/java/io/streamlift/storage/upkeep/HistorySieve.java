@@ -10,23 +10,18 @@ import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.MergedCursor;
 import io.streamlift.storage.table.RunWriter;
 import io.streamlift.storage.table.SortedRun;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Leaves out what was cut, second copies, ids that nobody will ask for, and damaged chunks that have been mended. One
- * that has not is carried along as it is, and reported.
+ * Leaves out what was cut, second copies, ids that nobody will ask for, and damaged chunks that have been mended.
  *
- * <p>A chunk that the disk refuses to read is reported too, but waited for. The disk may only be away, and carrying the
- * chunk along as damaged would lose it for good.
+ * <p>A chunk that cannot be read, and has not been mended, is reported and stops the merge. The fault may be the read's
+ * and not the file's, and then the input holds the only true bytes of it.
  */
 final class HistorySieve implements Sieve {
-    /** Ten minutes of {@link Merger#PAUSE_MILLIS}. A merge that waited for ever would in the end stop the spills. */
-    private static final int MAX_WAITS = 600;
-
     private final SealedStore store;
     private final Supplier<NewerCuts> newerCuts;
     private final boolean reachesOldest;
@@ -35,20 +30,18 @@ final class HistorySieve implements Sieve {
     /** For each input, what is deleted of the present stream. */
     private final Cut[] cuts;
 
-    /** The present stream's damaged chunks that others were found to cover. */
-    private final List<Entry> leftOut = new ArrayList<>();
+    private final LeftOut leftOut;
 
     private @Nullable Entry lastIntact;
-
-    /** How often it has waited since the disk last gave it a value. */
-    private int waits;
 
     HistorySieve(
             SealedStore store,
             List<SortedRun> inputs,
             Supplier<NewerCuts> newerCuts,
             long nowMillis,
-            Findings findings) {
+            Findings findings,
+            LeftOut leftOut) {
+        this.leftOut = leftOut;
         this.store = store;
         this.nowMillis = nowMillis;
         this.findings = findings;
@@ -60,7 +53,6 @@ final class HistorySieve implements Sieve {
     @Override
     public void beginStream(byte[] name) {
         Arrays.fill(cuts, newerCuts.get().of(name));
-        leftOut.clear();
         lastIntact = null;
     }
 
@@ -73,17 +65,13 @@ final class HistorySieve implements Sieve {
         if (!cuts[cursor.run()].deletes(entry.end()) && !repeatsLast(entry)) {
             int at = cursor.fetch();
             byte[] buffer = cursor.buffer();
-            waits = cursor.readFailure() == null ? 0 : waits;
             if (cursor.isIntact()
                     && (entry.kind() != Kind.IDS || ChunkIds.isWorthKeeping(entry, buffer, at, nowMillis))) {
                 out.copy(name, entry, buffer, at);
                 lastIntact = entry;
             } else if (entry.kind() == Kind.CHUNK && !leavesOutAsMended(entry)) {
                 findings.add(entry);
-                if (cursor.readFailure() != null && waits++ < MAX_WAITS) {
-                    return false;
-                }
-                out.copy(name, entry, buffer, at);
+                return false;
             }
         }
         cursor.next();
@@ -91,7 +79,7 @@ final class HistorySieve implements Sieve {
     }
 
     private boolean leavesOutAsMended(Entry damaged) {
-        boolean mended = new History(store).isDurablyMended(damaged, leftOut);
+        boolean mended = new History(store).isDurablyMended(damaged, leftOut.ofAllMerges());
         if (mended) {
             leftOut.add(damaged);
         }

@@ -37,7 +37,7 @@ final class Merge {
     private @Nullable NewerCuts newerCuts;
     private byte[] name = {};
     private long passedBytes;
-    private boolean wantsPause;
+    private @Nullable Entry obstacle;
 
     /** If {@code onlyTable} is given, it is the one table of the one input that is to be rewritten. */
     Merge(
@@ -46,7 +46,8 @@ final class Merge {
             List<SortedRun> inputs,
             @Nullable Table onlyTable,
             long nowMillis,
-            Findings findings) {
+            Findings findings,
+            LeftOut leftOut) {
         this.store = store;
         this.tree = tree;
         this.inputs = onlyTable == null
@@ -59,7 +60,7 @@ final class Merge {
         writer = new RunWriter(store.files(tree), sizes, MergePolicy.bytesOf(inputs));
         sieve = tree == Tree.STATES
                 ? new StateSieve(store)
-                : new HistorySieve(store, inputs, this::newerCuts, nowMillis, findings);
+                : new HistorySieve(store, inputs, this::newerCuts, nowMillis, findings, leftOut);
     }
 
     /** The most by which a merge of these runs may add to the disk before it frees any. */
@@ -94,9 +95,10 @@ final class Merge {
         return passedBytes;
     }
 
-    /** Whether the last step ended at a value that could not be read. */
-    boolean wantsPause() {
-        return wantsPause;
+    /** The chunk that could not be read, if the last step ended at one. The merge cannot go on. */
+    @Nullable
+    Entry obstacle() {
+        return obstacle;
     }
 
     /** Does about a piece's worth of work, and returns true if that was the last. */
@@ -117,8 +119,8 @@ final class Merge {
                 sieve.beginStream(name);
             }
             long before = writer.storedBytes();
-            wantsPause = !sieve.sift(name, entry, cursor, writer);
-            if (wantsPause) {
+            if (!sieve.sift(name, entry, cursor, writer)) {
+                obstacle = entry;
                 return false;
             }
             passedBytes += entry.storedBytes();

@@ -2,6 +2,7 @@ package io.streamlift.storage.upkeep;
 
 import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.Tree;
+import io.streamlift.storage.table.Entry;
 import io.streamlift.storage.table.SortedRun;
 import io.streamlift.storage.table.Table;
 import io.streamlift.storage.task.Lane;
@@ -23,10 +24,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Merges can be {@link #holdBack held back}, until there are so many runs that reads would suffer.
  *
  * <p>The merges under way may need at most half of the spare room. If that runs out all the same, they are abandoned.
+ * So is one that meets a chunk which it cannot read: see {@link Obstacles}.
  */
 final class Merger {
-    /** How long a merge waits before it tries again to read what the disk has refused. */
-    static final long PAUSE_MILLIS = 1_000;
+    /** How long a crowded tree waits before it looks for room again. */
+    private static final long PAUSE_MILLIS = 1_000;
 
     private static final long REST_MILLIS = 16;
     private static final double LEAD = 1.25;
@@ -45,26 +47,18 @@ final class Merger {
     private final class Job {
         final Merge merge;
         final long roomBytes;
+        final LeftOut leftOut;
         final long cutsAtStart = store.spillsWithCuts();
         private double sealedAtStart = store.bytesSealed(tree);
-        private boolean paused;
 
-        Job(Merge merge, long roomBytes) {
+        Job(Merge merge, long roomBytes, LeftOut leftOut) {
+            this.leftOut = leftOut;
             this.merge = merge;
             this.roomBytes = roomBytes;
         }
 
         boolean mayStep() {
-            return !paused && (merge.isRewrite() || !isHeldBack());
-        }
-
-        void pause() {
-            paused = true;
-            lane.after(PAUSE_MILLIS, () -> {
-                paused = false;
-                forgiveDelay();
-                consider();
-            });
+            return merge.isRewrite() || !isHeldBack();
         }
 
         boolean isBehind() {
@@ -90,6 +84,7 @@ final class Merger {
     private final Findings findings;
     private final LongSupplier spareBytes;
     private final Listener listener;
+    private final Obstacles obstacles;
     private final List<Job> jobs = new ArrayList<>();
     private final Set<Table> toRewrite = new LinkedHashSet<>();
     private boolean wantsOneRun;
@@ -112,6 +107,7 @@ final class Merger {
         this.findings = findings;
         this.spareBytes = spareBytes;
         this.listener = listener;
+        obstacles = new Obstacles(store, lane, this::rewrite);
     }
 
     /** Callable from any thread. A crowded tree always has a merge running, or about to, or waiting for room. */
@@ -121,6 +117,7 @@ final class Merger {
 
     /** Starts whatever is due. */
     void consider() {
+        obstacles.lookSoon();
         if (isHeldBack()) {
             jobs.forEach(Job::forgiveDelay);
         }
@@ -169,17 +166,23 @@ final class Merger {
             if (job.merge.step(job.isBehind() && hasRuns(BEHIND))) {
                 plan();
                 listener.merged(store.spillsWithCuts() != job.cutsAtStart);
+            } else if (job.merge.obstacle() instanceof Entry chunk) {
+                goRound(job.merge, chunk);
             } else if (job.merge.uncommittedBytes() > store.sizes().pieceBytes() && spareBytes.getAsLong() < 0) {
                 job.merge.abandon();
                 plan();
             } else {
                 jobs.add(job);
-                if (job.merge.wantsPause()) {
-                    job.pause();
-                }
             }
         }
         lane.after(jobs.stream().anyMatch(job -> job.mayStep() && job.isBehind()) ? 0 : REST_MILLIS, this::step);
+    }
+
+    private void goRound(Merge stopped, Entry unreadable) {
+        stopped.abandon();
+        obstacles.add(unreadable);
+        plan();
+        listener.merged(false);
     }
 
     /** Nothing is spilled into a crowded tree, so nothing else would have it planned again. */
@@ -202,8 +205,10 @@ final class Merger {
         return holds > 0 && !hasRuns(OVERDUE);
     }
 
+    /** An obstacle's run, and one beside it, cannot be merged away. They do not count, or damage would stop the spills. */
     private boolean hasRuns(int timesGrowth) {
-        return store.runs(tree).size() >= timesGrowth * store.sizes().growth();
+        return store.runs(tree).size() - 2 * obstacles.count()
+                >= timesGrowth * store.sizes().growth();
     }
 
     private void plan() {
@@ -227,9 +232,12 @@ final class Merger {
     private List<SortedRun> choose() {
         List<SortedRun> runs = store.runs(tree);
         for (int start = 0, end = 0; end <= runs.size(); end++) {
-            if (end == runs.size() || isInUse(runs.get(end))) {
+            if (end == runs.size() || isInUse(runs.get(end)) || obstacles.isAnyIn(runs.get(end))) {
                 boolean replacesOldest = tree == Tree.STATES && end == runs.size();
                 List<SortedRun> chosen = chooseWithinRoom(runs.subList(start, end), replacesOldest);
+                if (chosen.isEmpty() && start > 0 && obstacles.isAnyIn(runs.get(start - 1))) {
+                    chosen = chooseBehindObstacle(runs.subList(start, end));
+                }
                 if (!chosen.isEmpty()) {
                     return chosen;
                 }
@@ -237,6 +245,15 @@ final class Merger {
             }
         }
         return List.of();
+    }
+
+    /** No new run will ever join these, so the policy would leave them as they are. */
+    private List<SortedRun> chooseBehindObstacle(List<SortedRun> runs) {
+        int end = hasRuns(BEHIND) ? runs.size() : 0;
+        while (end > 1 && !hasRoomFor(runs.subList(0, end))) {
+            end--;
+        }
+        return end > 1 ? runs.subList(0, end) : List.of();
     }
 
     /** Leaves out the oldest runs, which are the largest, until there is room. */
@@ -251,7 +268,7 @@ final class Merger {
     private void planRewrite() {
         for (SortedRun run : store.runs(tree)) {
             for (Table table : isInUse(run) ? List.<Table>of() : run.tables()) {
-                if (toRewrite.remove(table)) {
+                if (!obstacles.includes(table) && toRewrite.remove(table)) {
                     start(List.of(run), table);
                     return;
                 }
@@ -266,6 +283,8 @@ final class Merger {
     private void start(List<SortedRun> inputs, @Nullable Table onlyTable) {
         // A rewrite is always tried: it gives room back, and needs none if all of its table is deleted.
         long roomBytes = onlyTable == null ? Merge.roomFor(inputs, store.sizes()) : 0;
-        jobs.add(new Job(new Merge(store, tree, inputs, onlyTable, clock.millis(), findings), roomBytes));
+        var leftOut = new LeftOut(() -> jobs.stream().map(job -> job.leftOut));
+        jobs.add(new Job(
+                new Merge(store, tree, inputs, onlyTable, clock.millis(), findings, leftOut), roomBytes, leftOut));
     }
 }

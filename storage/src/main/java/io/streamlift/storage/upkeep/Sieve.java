@@ -11,7 +11,7 @@ interface Sieve {
     /**
      * Writes the cursor's entry if it is still needed, and moves the cursor past it.
      *
-     * @return false if it has done neither, and wants to be shown the entry again a while later
+     * @return false if it has done neither, because the entry is needed and cannot be read. The merge must then be abandoned
      */
     boolean sift(byte[] name, Entry entry, MergedCursor cursor, RunWriter out);
 }

@@ -19,11 +19,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** One read of a chunk, a merge's, comes back with a wrong bit. The file itself is sound. In the controls no read is wrong. */
+/** A merge's reads of a chunk come back with a wrong bit. The file itself is sound. In the controls no read is wrong. */
 class MisreadTest {
     private static final StreamName STREAM = StreamName.of("m");
     private static final int CHUNKS = 40;
@@ -31,10 +31,10 @@ class MisreadTest {
     private final MemoryFolder folder = new MemoryFolder();
     private final List<DamagedRange> reports = new ArrayList<>();
 
-    @Test
-    void aChunkThatIsMisreadThroughoutAMergeDoesNotPassForItsOwnMend() {
-        assertThat(readAfterMerging(1, 3)).hasSize(1);
-        assertThat(reports).containsOnly(new DamagedRange(STREAM, 1, 2));
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5, 6, 10, 20})
+    void aChunkThatIsMisreadThroughoutAMergeIsKept(int misreads) {
+        assertThat(readAfterMerging(1, misreads)).hasSize(CHUNKS);
     }
 
     @ParameterizedTest

@@ -223,13 +223,37 @@ class UpkeepTest {
     }
 
     @Test
-    void aMergeInTheEndGoesOnPastASectorThatStaysBad() {
+    void mergesGoRoundASectorThatStaysBadAndKeepItsBytes() {
         seal(Samples.adding(STREAM, chunks(0, 3)));
-        refuseReadsOf(stored(Kind.CHUNK).get(1));
+        Entry bad = stored(Kind.CHUNK).get(1);
+        refuseReadsOf(bad);
         mergeWithOtherStreams();
+        tasks.runFor(86_400_000);
 
-        assertThat(stored(Kind.CHUNK).stream().map(entry -> entry.value() != null))
-                .containsExactly(true, false, true);
+        assertThat(store.runs(Tree.HISTORY)).hasSizeLessThan(8);
+        assertThat(readFrom(0)).hasSize(1);
+        assertThat(readFrom(2)).hasSize(1);
+        folder.refuseReads(bad.table().toString(), -1);
+        assertThat(readFrom(0)).hasSize(3);
+    }
+
+    @Test
+    void damageInManyRunsDoesNotStopTheSpills() {
+        for (int round = 0; round < 60; round++) {
+            StreamName stream = StreamName.of("damaged" + round);
+            seal(Samples.adding(stream, List.of(Samples.chunk(stream, 0, 1, DATA_BYTES))));
+            Stored.damage(
+                    folder,
+                    Stored.entries(store.runs(Tree.HISTORY).subList(0, 1)).stream()
+                            .filter(entry -> entry.kind() == Kind.CHUNK)
+                            .findFirst()
+                            .orElseThrow());
+            for (int i = 0; i < 3; i++) {
+                addToTenStreams(3 * round + i);
+            }
+            tasks.runFor(5_000);
+            assertThat(upkeep.isCrowded()).isFalse();
+        }
     }
 
     @Test
