@@ -20,5 +20,5 @@ When a node restarts after the registry has, the first append to each of its str
 **The first version lost events to one machine's clock in two ways.** A node that shares that clock with the registry's leader gets no agreement in a cluster of three. It went by the last answer alone, and so by the wrong clock once the other nodes fell silent.
 Its interval now only widens until there is an agreement. And a change of retention made final what such a node hid. That change is now refused until the clocks have agreed once, which takes three of them. `AgreedTimeTest` has both.
 
-**What remains.** If most of the clocks are wrong together, as when every process runs on one machine, nothing can tell. The same goes for a node that boots alone on the machine of the registry's leader, until another starts. An event can still expire late: see the [limits](../../docs/retention.md#limits).
+**What remains.** If most of the clocks are wrong together, as when every process runs on one machine, nothing can tell. A node that boots alone on the machine of the registry's leader has [its own entry](lone-node-trusts-one-clock.md). An event can still expire late: see the [limits](../../docs/retention.md#limits).
 A peer's stamping time is passed on for one hop only. So a retry could be stored twice if most clocks step forward for good, a leader misses that for over 240 s, and its event reaches the next leader only through a third node.

@@ -46,6 +46,25 @@ final class Keeper {
         clockSetbacks = shard.steadyClock.setbacks();
     }
 
+    /** Refuses the call, and says so, if it depends on an age limit while this machine's clock is all there is to go by. */
+    static boolean refusesForWantOfClocks(ShardContext shard, Replica replica, Call call) {
+        if (shard.steadyClock.isCorroborated()) {
+            return false;
+        }
+        boolean refused = hasAge(replica.record().retention())
+                || (call.request() instanceof Request.Retain retain && hasAge(retain.wanted()));
+        if (refused) {
+            call.fail(
+                    ErrorCode.REFUSED,
+                    "an age limit needs the time, and only one machine's clock has been heard; start another node");
+        }
+        return refused;
+    }
+
+    private static boolean hasAge(Retention retention) {
+        return !retention.deleted() && retention.maxAgeMillis() != Retention.UNLIMITED;
+    }
+
     /** What one age limit was found to hide, the next may keep. Another leader would show it, so this one must too. */
     void recordChanged(Retention retention) {
         if (!retention.equals(searchedUnder)) {

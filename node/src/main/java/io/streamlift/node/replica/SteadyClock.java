@@ -48,6 +48,7 @@ public final class SteadyClock {
     private long comparedOffset;
 
     private boolean agreed;
+    private boolean corroborated;
     private long agreedForMillis;
     private long agreedAtMillis;
     private long setbacks;
@@ -76,6 +77,7 @@ public final class SteadyClock {
         long low =
                 isClose(own, time.earliestMillis(), reading) ? own : time.earliestMillis() - reading.answeredMillis();
         long high = isClose(own, time.latestMillis(), reading) ? own : time.latestMillis() - reading.askedMillis();
+        corroborated |= time.corroborated();
         if (time.agreed() && reading.isPrompt()) {
             agreedForMillis += agreed ? Math.min(now - agreedAtMillis, MAX_COUNTED_MILLIS) : 0;
             agreedAtMillis = now;
@@ -151,6 +153,11 @@ public final class SteadyClock {
     /** Until the clocks have agreed once, the only one that has been heard from may be this machine's. */
     public boolean hasAgreed() {
         return agreed;
+    }
+
+    /** Whether some clock other than this machine's has had a say. Until then nothing may be stamped or judged for an age limit. */
+    public boolean isCorroborated() {
+        return corroborated;
     }
 
     /** Whether the clocks have agreed for long enough that events may be freed by their age, which cannot be undone. */

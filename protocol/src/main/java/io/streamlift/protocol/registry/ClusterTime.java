@@ -9,10 +9,12 @@ import io.streamlift.protocol.wire.WireWriter;
  * @param registryMillis the clock of the registry's leader, against which nodes measure theirs
  * @param agreed whether more than half of all clocks stand behind each bound, and the bounds are close. If not, the
  *     interval spans every clock that has been heard from
+ * @param corroborated whether the interval rests on more than what may be one machine's clock. An agreed one does
  */
-public record ClusterTime(long registryMillis, long earliestMillis, long latestMillis, boolean agreed) {
+public record ClusterTime(
+        long registryMillis, long earliestMillis, long latestMillis, boolean agreed, boolean corroborated) {
     static ClusterTime read(WireReader in) {
-        return new ClusterTime(in.fixed64(), in.fixed64(), in.fixed64(), in.bool());
+        return new ClusterTime(in.fixed64(), in.fixed64(), in.fixed64(), in.bool(), in.bool());
     }
 
     void write(WireWriter out) {
@@ -20,5 +22,6 @@ public record ClusterTime(long registryMillis, long earliestMillis, long latestM
         out.fixed64(earliestMillis);
         out.fixed64(latestMillis);
         out.bool(agreed);
+        out.bool(corroborated);
     }
 }

@@ -34,6 +34,9 @@ final class Clocks {
     private final Map<Integer, Long> retriesSince = new HashMap<>();
     private long leaderMillis;
 
+    /** Whether the leader's clock has been seen to tell the agreed time, and has run on without a jump or a gap since. */
+    private boolean leaderIsRight;
+
     Clocks(NodeTable nodes) {
         this.nodes = nodes;
     }
@@ -42,6 +45,7 @@ final class Clocks {
     void tick(long wallMillis) {
         if (Math.abs(wallMillis - leaderMillis) > MAX_DELAY_MILLIS) {
             votes.clear();
+            leaderIsRight = false;
         }
         leaderMillis = wallMillis;
     }
@@ -51,7 +55,12 @@ final class Clocks {
             votes.put(report.node(), new Vote(report.wallMillis() - report.registryMillis(), leaderMillis));
             retriesSince.put(report.node(), report.retriesSinceMillis());
         }
-        return time();
+        ClusterTime time = time();
+        if (time.agreed()) {
+            long right = Math.clamp(leaderMillis, time.earliestMillis(), time.latestMillis());
+            leaderIsRight = Math.abs(leaderMillis - right) <= MAX_DELAY_MILLIS;
+        }
+        return time;
     }
 
     /** What the node last reported as {@link CompareClocks#retriesSinceMillis}, or 0 if this member does not know. */
@@ -77,10 +86,15 @@ final class Clocks {
             long earliest = times[times.length - majority];
             long latest = times[majority - 1];
             if (latest - earliest <= Limits.MAX_CLOCK_SKEW_MILLIS) {
-                return new ClusterTime(leaderMillis, earliest, latest, true);
+                return new ClusterTime(leaderMillis, earliest, latest, true, true);
             }
         }
-        return new ClusterTime(leaderMillis, times[0], times[times.length - 1], false);
+        long first = times[0];
+        long last = times[times.length - 1];
+        // Two clocks that are far apart are not those of one machine.
+        boolean corroborated =
+                leaderIsRight || times.length >= LEAST_MAJORITY || last - first > Limits.MAX_CLOCK_SKEW_MILLIS;
+        return new ClusterTime(leaderMillis, first, last, false, corroborated);
     }
 
     /** Whether the node's clock is far from that time or, if that is not agreed, from the leader's clock. */

@@ -12,6 +12,7 @@ import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.sim.check.Append;
+import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
@@ -110,6 +111,41 @@ class AgreedTimeTest {
         cluster.runFor(ofSeconds(10));
 
         assertThat(stream.readAll()).containsExactly("before");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {365, -365})
+    void norDoesItStampOrHideByIt(int days) {
+        keepFor(ofDays(90));
+        stream.appendAndAwaitAck("before");
+        cluster.nodes().forEach(SimNode::kill);
+        a.skewClock(ofDays(days));
+        cluster.registry().skewClock(ofDays(days));
+        cluster.runFor(ofMinutes(1));
+        a.start();
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(cluster.await(stream.append("alone"))).isNotEqualTo(SimClient.Outcome.STORED);
+        assertThat(stream.tryReadAll()).as("a read").isEmpty();
+
+        cluster.node("b").start();
+        stream.appendAndAwaitAck("beside another");
+        cluster.heal();
+        cluster.runFor(ofMinutes(10));
+        assertThat(stream.readAll()).containsExactly("before", "beside another");
+    }
+
+    @Test
+    void aNodeThatBootsAloneGoesByARegistryThatHasKeptTheAgreedTime() {
+        keepFor(ofDays(90));
+        cluster.runFor(ofSeconds(5));
+        cluster.nodes().forEach(SimNode::kill);
+        cluster.runFor(ofMinutes(1));
+        a.start();
+
+        stream.appendAndAwaitAck("alone");
+
+        assertThat(stream.readAll()).containsExactly("alone");
     }
 
     @ParameterizedTest

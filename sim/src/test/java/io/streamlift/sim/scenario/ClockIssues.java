@@ -36,11 +36,9 @@ class ClockIssues {
     }
 
     @Test
-    void aNodeThatBootsAloneBesideTheRegistryStoresNothingThatExpiresEarly() {
+    void whatANodeStoresAloneBesideTheRegistryDoesNotExpireEarlyUnderALaterLimit() {
         var cluster = SimulatedCluster.of(1, "a", "b", "c");
         SimStream stream = cluster.createStreamOn("a");
-        stream.retainAndAwait(
-                new RetentionChange(0, new RetentionChange.Limits(ofDays(90).toMillis(), Retention.UNLIMITED), false));
         cluster.nodes().forEach(node -> node.kill());
         cluster.registry().skewClock(ofDays(-365));
         cluster.node("a").skewClock(ofDays(-365));
@@ -50,6 +48,8 @@ class ClockIssues {
 
         cluster.heal();
         cluster.runFor(ofMinutes(1));
+        stream.retainAndAwait(
+                new RetentionChange(0, new RetentionChange.Limits(ofDays(90).toMillis(), Retention.UNLIMITED), false));
 
         assertThat(stream.tryReadAll().orElse(List.of()))
                 .as("events that are kept for 90 days")
