@@ -116,8 +116,7 @@ final class Jobs {
     private final ShardContext home;
     private final Map<Long, Puller> pullers = new LinkedHashMap<>();
     private NodeList avoided = NodeList.EMPTY;
-    private long capBytesPerSecond;
-    private boolean paced = true;
+    private List<Job> limits = List.of();
     private boolean hurried;
 
     Jobs(Shards shards) {
@@ -174,20 +173,18 @@ final class Jobs {
         }
     }
 
-    /** Waves, and the moves that stopped ones left under way, share one budget. So the strictest limits apply to all. */
+    /** Each wave has its own cap, and the moves that stopped ones left under way share one. Feedback applies to all or none. */
     private void limit(List<Job> jobs) {
-        List<Job> waves =
-                jobs.stream().filter(job -> job.kind() == Job.Kind.WAVE).toList();
-        long cap = jobs.stream()
-                .mapToLong(Job::capBytesPerSecond)
-                .filter(each -> each > 0)
-                .min()
-                .orElse(0);
-        boolean byFeedback = waves.isEmpty() || waves.stream().anyMatch(Job::paced);
-        if (cap != capBytesPerSecond || byFeedback != paced) {
-            capBytesPerSecond = cap;
-            paced = byFeedback;
-            shards.tell(shard -> shard.context().pacer.limit(Math.ceilDiv(cap, shards.count()), byFeedback));
+        List<Job> present = jobs.stream()
+                .filter(job -> job.kind() == Job.Kind.WAVE || job.kind() == Job.Kind.FINISH)
+                .map(job -> new Job(job.id(), job.kind(), job.capBytesPerSecond(), job.paced()))
+                .toList();
+        if (!present.equals(limits)) {
+            limits = present;
+            List<Job> waves =
+                    jobs.stream().filter(job -> job.kind() == Job.Kind.WAVE).toList();
+            boolean byFeedback = waves.isEmpty() || waves.stream().anyMatch(Job::paced);
+            shards.tell(shard -> shard.context().pacer.limit(present, shards.count(), byFeedback));
         }
     }
 }

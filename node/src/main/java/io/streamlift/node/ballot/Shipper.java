@@ -108,7 +108,7 @@ final class Shipper {
             } else if (grantedBytes > 0) {
                 fetch(true);
             } else {
-                shard.pacer.admitCopy(copy(), bytes -> {
+                shard.pacer.admitCopy(this::copy, bytes -> {
                     grantedBytes = bytes;
                     fetch(true);
                 });
@@ -164,7 +164,8 @@ final class Shipper {
                 totalBytes,
                 (long) (totalBytes * Math.min(1, left)),
                 term.isUrgent(member.node),
-                replica.moveHasDeadline());
+                replica.moveHasDeadline(),
+                replica.moveJob());
     }
 
     void probe() {

@@ -290,6 +290,11 @@ public final class Term {
         pumpSoon();
     }
 
+    /** Says whether the copies to the sync nodes restore a replica. */
+    public void setSyncUrgent(boolean urgent) {
+        syncIsUrgent = urgent;
+    }
+
     /** Ships the log from its start to the members that are new under this joint ballot, as no sync has gone before. */
     public void sendWholeLog() {
         for (Shipper shipper : members.shippers) {

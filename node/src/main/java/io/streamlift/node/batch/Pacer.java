@@ -7,13 +7,17 @@ import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Fitness;
+import io.streamlift.protocol.registry.Job;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,18 +67,19 @@ public final class Pacer {
         SHORT
     }
 
-    /** A copy of {@code totalBytes} in all, of which about {@code leftBytes} remain. Urgent ones restore a replica, and due ones have a deadline. */
-    public record Copy(int node, long totalBytes, long leftBytes, boolean urgent, boolean due) {
+    /** A copy of {@code totalBytes} in all, of which about {@code leftBytes} remain. Urgent ones restore a replica, and due ones have a deadline.
+     * The job is the one whose {@link Caps cap} applies. */
+    public record Copy(int node, long totalBytes, long leftBytes, boolean urgent, boolean due, long job) {
         private Kind kind() {
             return urgent ? Kind.URGENT : totalBytes >= LONG_BYTES ? Kind.LONG : Kind.SHORT;
         }
     }
 
-    private record Grant(Copy copy, IntConsumer step) {}
+    private record Grant(Copy copy, Supplier<Copy> latest, IntConsumer step) {}
 
     private record Start(long order, Runnable step) {}
 
-    private record Route(NodeList nodes, boolean due) {}
+    private record Route(NodeList nodes, boolean due, long job) {}
 
     /** The budget for one other node, and the copies that wait for it. */
     private static final class Lane {
@@ -89,6 +94,7 @@ public final class Pacer {
     }
 
     public final Pace pace = new Pace();
+    public final Caps caps = new Caps();
 
     private final Host host;
     private final Turn turn;
@@ -96,7 +102,6 @@ public final class Pacer {
     private final NodeLoad load;
     private final Deadline deadline = new Deadline();
     private final Budget own = new Budget();
-    private final Budget cap = new Budget();
     private final Budget deadlineFloor = new Budget();
     private final Budget urgentFloor = new Budget();
 
@@ -108,7 +113,6 @@ public final class Pacer {
     private final int[] waitingCopies = new int[Kind.values().length];
 
     private int waitingStarts;
-    private long capBytesPerSecond;
     private boolean paced = true;
     private double deadlineRate;
     private double spent;
@@ -128,16 +132,21 @@ public final class Pacer {
     }
 
     /** Grants the copy some bytes when there is budget, and charges them. Each copy asks again when it has used them, and goes to the back. */
-    public void admitCopy(Copy copy, IntConsumer granted) {
-        lane(copy.node()).copies(copy.kind()).add(new Grant(copy, granted));
-        waitingCopies[copy.kind().ordinal()]++;
+    public void admitCopy(Supplier<Copy> copy, IntConsumer granted) {
+        enqueue(new Grant(copy.get(), copy, granted));
+    }
+
+    private void enqueue(Grant grant) {
+        lane(grant.copy().node()).copies(grant.copy().kind()).add(grant);
+        waitingCopies[grant.copy().kind().ordinal()]++;
         schedule();
     }
 
     /** Runs a step that sets off elections for one stream on those other nodes. Of those with budget, the lowest order goes first.
      * Only one that is {@code due} may draw on a deadline's floor. */
-    public void admitStart(NodeList nodes, boolean due, long order, Runnable step) {
-        starts.computeIfAbsent(new Route(nodes, due), _ -> new ArrayDeque<>()).add(new Start(order, step));
+    public void admitStart(NodeList nodes, boolean due, long job, long order, Runnable step) {
+        starts.computeIfAbsent(new Route(nodes, due, job), _ -> new ArrayDeque<>())
+                .add(new Start(order, step));
         waitingStarts++;
         schedule();
     }
@@ -161,7 +170,7 @@ public final class Pacer {
             urgentFloor.spend((double) bytes * (lane.slow ? URGENT_SURCHARGE : 1));
             return;
         }
-        cap.spend((double) bytes);
+        caps.spend(copy.job(), (double) bytes);
         if (copy.due()) {
             deadlineFloor.spend((double) bytes);
             deadline.spent(copy.totalBytes() < Deadline.GIANT_BYTES ? (double) bytes : 0);
@@ -173,10 +182,10 @@ public final class Pacer {
         return paced && !nodes.all(node -> rateOf(lane(node)) >= LAGGARD_SHARE * ownRate() / 2);
     }
 
-    /** Takes the operator's limits. A cap of 0 is none. */
-    public void limit(long bytesPerSecond, boolean byFeedback) {
+    /** Takes the operators' limits: the jobs that caps apply to, each of which is shared among that many shards. */
+    public void limit(List<Job> jobs, int shards, boolean byFeedback) {
         refill();
-        capBytesPerSecond = bytesPerSecond;
+        caps.set(jobs, shards);
         paced = byFeedback;
     }
 
@@ -203,7 +212,31 @@ public final class Pacer {
         spent = 0;
         deadlineRate = deadline.rate(giantBytesLeft());
         double rate = Math.max(ownRate(), deadlineRate);
-        stats.set(Stat.COPY_BUDGET_BYTES_PER_SECOND, (long) Math.min(rate, capRate()));
+        stats.set(Stat.COPY_BUDGET_BYTES_PER_SECOND, (long) Math.min(rate, caps.totalRate()));
+        if (caps.isAnySet()) {
+            reviewCapped();
+        }
+    }
+
+    /** A copy may wait for its cap for hours. Meanwhile it may become a repair, or be claimed by another job. */
+    private void reviewCapped() {
+        List<Grant> changed = new ArrayList<>();
+        for (Lane lane : lanes.values()) {
+            for (Kind kind : List.of(Kind.LONG, Kind.SHORT)) {
+                for (Iterator<Grant> each = lane.copies(kind).iterator(); each.hasNext(); ) {
+                    Grant grant = each.next();
+                    Copy now = caps.isOpen(grant.copy().job())
+                            ? grant.copy()
+                            : grant.latest().get();
+                    if (now.urgent() || now.job() != grant.copy().job()) {
+                        each.remove();
+                        waitingCopies[kind.ordinal()]--;
+                        changed.add(new Grant(now, grant.latest(), grant.step()));
+                    }
+                }
+            }
+        }
+        changed.forEach(this::enqueue);
     }
 
     private double giantBytesLeft() {
@@ -242,7 +275,7 @@ public final class Pacer {
         long elapsedNanos = host.nanoTime() - refilledNanos;
         refilledNanos += elapsedNanos;
         own.refill(ownRate(), elapsedNanos);
-        cap.refill(capRate(), elapsedNanos);
+        caps.refill(elapsedNanos);
         deadlineFloor.refill(deadlineRate, elapsedNanos);
         urgentFloor.refill(URGENT_FLOOR, elapsedNanos);
         lanes.values().forEach(lane -> lane.budget.refill(rateOf(lane), elapsedNanos));
@@ -253,11 +286,10 @@ public final class Pacer {
         boolean longFirst = longLead <= 0 || waitingCopies[Kind.LONG.ordinal()] >= MANY_LONG_COPIES;
         return runUrgentStart()
                 || runCopy(Kind.URGENT)
-                || (cap.isOpen()
-                        && ((longFirst && runCopy(Kind.LONG))
-                                || runCopy(Kind.SHORT)
-                                || runStart()
-                                || runCopy(Kind.LONG)));
+                || (longFirst && runCopy(Kind.LONG))
+                || runCopy(Kind.SHORT)
+                || runStart()
+                || runCopy(Kind.LONG);
     }
 
     private boolean runUrgentStart() {
@@ -282,7 +314,9 @@ public final class Pacer {
                 waitingCopies[kind.ordinal()]--;
                 lanes.putLast(grant.copy().node(), lane);
                 double rate = Math.min(
-                        Math.max(Math.min(ownRate(), rateOf(lane)), grant.copy().due() ? deadlineRate : 0), capRate());
+                        Math.max(Math.min(ownRate(), rateOf(lane)), grant.copy().due() ? deadlineRate : 0),
+                        caps.rateOf(
+                                kind == Kind.URGENT ? Caps.EXEMPT : grant.copy().job()));
                 int bytes = (int) Math.min(
                         (double) grant.copy().leftBytes(),
                         Math.clamp(rate * GRANT_SECONDS, LEAST_GRANT, LARGEST_GRANT));
@@ -296,13 +330,12 @@ public final class Pacer {
 
     private @Nullable Grant takeCopy(Lane lane, Kind kind) {
         ArrayDeque<Grant> waiting = lane.copies(kind);
-        if (hasRoom(lane, false) || (kind == Kind.URGENT && urgentFloor.isOpen())) {
-            return waiting.poll();
-        }
-        if (hasRoom(lane, true)) {
+        boolean roomForAll = hasRoom(lane, false) || (kind == Kind.URGENT && urgentFloor.isOpen());
+        if (roomForAll || hasRoom(lane, true)) {
             for (Iterator<Grant> each = waiting.iterator(); each.hasNext(); ) {
                 Grant grant = each.next();
-                if (grant.copy().due()) {
+                Copy copy = grant.copy();
+                if ((roomForAll || copy.due()) && (copy.urgent() || caps.isOpen(copy.job()))) {
                     each.remove();
                     return grant;
                 }
@@ -321,6 +354,7 @@ public final class Pacer {
             Route route = each.getKey();
             long order = each.getValue().element().order();
             if (order < bestOrder
+                    && caps.isOpen(route.job())
                     && (own.isOpen() || route.due())
                     && route.nodes().all(node -> hasRoom(lane(node), route.due()))) {
                 best = route;
@@ -338,7 +372,7 @@ public final class Pacer {
         waitingStarts--;
         best.nodes().stream().forEach(node -> lane(node).budget.spend(START_COST / 2.0));
         spend(START_COST, false);
-        cap.spend(START_BYTES);
+        caps.spend(best.job(), START_BYTES);
         if (best.due()) {
             deadlineFloor.spend(START_COST);
             deadline.started();
@@ -378,9 +412,5 @@ public final class Pacer {
 
     private double rateOf(Lane lane) {
         return paced ? lane.rate : UNPACED;
-    }
-
-    private double capRate() {
-        return capBytesPerSecond > 0 ? (double) capBytesPerSecond : UNPACED;
     }
 }

@@ -1,5 +1,6 @@
 package io.streamlift.node.leader;
 
+import io.streamlift.node.batch.Caps;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.cluster.NodeList;
 
@@ -25,7 +26,7 @@ final class HandBack {
         if (!awaitingPacer) {
             // A node that returns is owed a third of its peers' streams, and is at its slowest.
             awaitingPacer = true;
-            shard.pacer.admitStart(NodeList.of(preferred()), false, 0, this::handOver);
+            shard.pacer.admitStart(NodeList.of(preferred()), false, Caps.EXEMPT, 0, this::handOver);
         }
         return false;
     }

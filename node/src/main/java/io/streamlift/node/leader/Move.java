@@ -172,6 +172,8 @@ final class Move {
     void tick(@Nullable Term term, long clientWaitMillis) {
         long jointMillis = phase == Phase.JOINT ? shard.nowMillis() - jointSinceMillis : 0;
         if (phase == Phase.SYNCING && term != null) {
+            // A member may die after the move has begun.
+            term.setSyncUrgent(isRepair());
             askToVerify(term);
             dismiss(node -> term.members().stalledMillis(node) >= SYNC_STALL_MILLIS, " took nothing for a long time");
             dismiss(node -> isFallingBehind(node, term), " could not keep up with its appends");

@@ -2,6 +2,7 @@ package io.streamlift.node.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.node.batch.Caps;
 import io.streamlift.node.leader.Leaders;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
@@ -46,13 +47,18 @@ public final class Mover {
             return job.kind() == Job.Kind.WAVE ? job.id() : 0;
         }
 
+        /** The job whose cap applies. */
+        long cappedBy() {
+            return urgent() ? Caps.EXEMPT : job.id();
+        }
+
         boolean due() {
             return job.millisLeft() > 0;
         }
     }
 
     /** The streams that wait for the same other nodes. Those that are left for the next pass still take their turn, which bounds a pass's pace. */
-    private record Route(NodeList nodes, boolean urgent, boolean due, boolean leftForLater) {}
+    private record Route(NodeList nodes, boolean urgent, boolean due, long cappedBy, boolean leftForLater) {}
 
     private record Open(Task task, long sinceMillis) {}
 
@@ -111,14 +117,14 @@ public final class Mover {
 
     private void enqueue(Task task, boolean ahead) {
         NodeList nodes = task.item().target().filter(node -> node != shard.self() && !task.urgent());
-        Route route = new Route(nodes, task.urgent(), task.due(), false);
+        Route route = new Route(nodes, task.urgent(), task.due(), task.cappedBy(), false);
         ArrayDeque<Task> same = queues.get(route);
         if (!ahead
                 && !task.due()
                 && same != null
                 && same.size() >= MAX_BEHIND_LAGGARD
                 && shard.pacer.hasLaggard(nodes)) {
-            route = new Route(NodeList.EMPTY, false, false, true);
+            route = new Route(NodeList.EMPTY, false, false, task.cappedBy(), true);
         }
         ArrayDeque<Task> queue = queues.computeIfAbsent(route, _ -> new ArrayDeque<>());
         if (ahead) {
@@ -173,7 +179,12 @@ public final class Mover {
         if (route.urgent()) {
             shard.pacer.admitUrgentStart(() -> startNext(route));
         } else {
-            shard.pacer.admitStart(route.nodes(), route.due(), queue.element().order(), () -> startNext(route));
+            shard.pacer.admitStart(
+                    route.nodes(),
+                    route.due(),
+                    route.cappedBy(),
+                    queue.element().order(),
+                    () -> startNext(route));
         }
     }
 
@@ -252,6 +263,8 @@ public final class Mover {
         }
         shard.cache.with(task.item().stream(), replica -> {
             replica.setMoveHasDeadline(task.due());
+            boolean begins = !task.item().record().isMoving();
+            replica.setMoveJob(begins ? task.cappedBy() : shard.pacer.caps.looser(replica.moveJob(), task.cappedBy()));
             shard.replicas.learn(replica, record);
             leaders.attend(replica, false);
             if (!replica.record().isMoving()) {

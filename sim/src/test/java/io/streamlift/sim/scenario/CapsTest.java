@@ -1,0 +1,75 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** A wave's cap binds only that wave. */
+class CapsTest {
+    @Test
+    void aCappedWaveHoldsBackItsOwnStreamsAndNoOthers() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream capped = cluster.createStreamOn("a");
+        SimStream other = cluster.createStreamOn("a");
+        Traffic.fill(capped, 1_024);
+        Traffic.fill(other, 1_024);
+        cluster.startWave(waveOf(capped).withCap(1_000));
+        cluster.runFor(ofSeconds(10));
+
+        cluster.startWave(waveOf(other));
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(other.quorum()).hasSize(3);
+        assertThat(capped.quorum()).hasSize(1);
+    }
+
+    @Test
+    void aDrainTakesOverAMoveFromACappedWave() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c", "d");
+        SimStream stream = cluster.createStreamOn("a");
+        Traffic.fill(stream, 1_024);
+        cluster.startWave(waveOf(stream).withCap(1_000));
+        cluster.runFor(ofSeconds(10));
+        assertThat(stream.record().isMoving()).isTrue();
+
+        var _ = cluster.registry().administer(new AdminRequest.Drain(new UUID(1, 1), "a", 0));
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(stream.quorum()).doesNotContain("a");
+    }
+
+    /** Repairs get at least 16 MiB/s, so 4 MiB should be back on three disks within seconds. */
+    @Test
+    void aRepairIsNotHeldToTheCapOfAWave() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c", "d", "e", "f");
+        SimStream stream = cluster.createStreamOn("a");
+        stream.moveAndAwaitSettled("a", "b", "c");
+        Traffic.fill(stream, 4_096);
+        cluster.runFor(ofSeconds(3));
+        cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 3)
+                .withOnto(List.of("a", "b", "d"))
+                .withCap(10_000));
+        cluster.runFor(ofSeconds(5));
+
+        cluster.node("c").crash();
+        cluster.node("c").retire();
+        cluster.runFor(ofSeconds(60));
+
+        assertThat(stream.quorum())
+                .as("a minute after c was retired")
+                .hasSize(3)
+                .doesNotContain("c");
+    }
+
+    private static WaveSpec waveOf(SimStream stream) {
+        return WaveSpec.of(Selection.ofPrefix(stream.name().toString()), 3);
+    }
+}
