@@ -12,6 +12,7 @@ import java.util.List;
  * @param capBytesPerSecond the most that each node may copy for it, or 0 for no cap
  * @param paced false to copy with no regard for foreground latency
  * @param finishInMillis how long after its start it should end, even if appends notice that, or 0 to leave it to the pacing
+ * @param delegate the id of the token that started it, or 0 if that was an admin of the whole cluster. A node sets it
  */
 public record WaveSpec(
         Selection selection,
@@ -19,9 +20,21 @@ public record WaveSpec(
         List<String> onto,
         long capBytesPerSecond,
         boolean paced,
-        long finishInMillis) {
+        long finishInMillis,
+        long delegate) {
     private static final int PACED = 1;
     private static final int HAS_DEADLINE = 2;
+    private static final int HAS_DELEGATE = 4;
+
+    public WaveSpec(
+            Selection selection,
+            int factor,
+            List<String> onto,
+            long capBytesPerSecond,
+            boolean paced,
+            long finishInMillis) {
+        this(selection, factor, onto, capBytesPerSecond, paced, finishInMillis, 0);
+    }
 
     public WaveSpec(Selection selection, int factor, List<String> onto, long capBytesPerSecond, boolean paced) {
         this(selection, factor, onto, capBytesPerSecond, paced, 0);
@@ -33,15 +46,23 @@ public record WaveSpec(
     }
 
     public WaveSpec withOnto(List<String> nodes) {
-        return new WaveSpec(selection, factor, List.copyOf(nodes), capBytesPerSecond, paced, finishInMillis);
+        return new WaveSpec(selection, factor, List.copyOf(nodes), capBytesPerSecond, paced, finishInMillis, delegate);
     }
 
     public WaveSpec withCap(long bytesPerSecond) {
-        return new WaveSpec(selection, factor, onto, bytesPerSecond, paced, finishInMillis);
+        return new WaveSpec(selection, factor, onto, bytesPerSecond, paced, finishInMillis, delegate);
     }
 
     public WaveSpec withFinishIn(long millis) {
-        return new WaveSpec(selection, factor, onto, capBytesPerSecond, paced, millis);
+        return new WaveSpec(selection, factor, onto, capBytesPerSecond, paced, millis, delegate);
+    }
+
+    public WaveSpec withDelegate(long token) {
+        return new WaveSpec(selection, factor, onto, capBytesPerSecond, paced, finishInMillis, token);
+    }
+
+    public boolean isDelegated() {
+        return delegate != 0;
     }
 
     // An operator's numbers travel at fixed width, so that a negative one reaches the registry and gets its sentence.
@@ -52,7 +73,13 @@ public record WaveSpec(
         long cap = in.fixed64();
         int flags = in.u8();
         return new WaveSpec(
-                selection, factor, onto, cap, (flags & PACED) != 0, (flags & HAS_DEADLINE) != 0 ? in.fixed64() : 0);
+                selection,
+                factor,
+                onto,
+                cap,
+                (flags & PACED) != 0,
+                (flags & HAS_DEADLINE) != 0 ? in.fixed64() : 0,
+                (flags & HAS_DELEGATE) != 0 ? in.fixed64() : 0);
     }
 
     public void write(WireWriter out) {
@@ -60,9 +87,12 @@ public record WaveSpec(
         out.fixed32(factor);
         out.list(onto, (name, to) -> to.string(name));
         out.fixed64(capBytesPerSecond);
-        out.u8((paced ? PACED : 0) | (finishInMillis != 0 ? HAS_DEADLINE : 0));
+        out.u8((paced ? PACED : 0) | (finishInMillis != 0 ? HAS_DEADLINE : 0) | (isDelegated() ? HAS_DELEGATE : 0));
         if (finishInMillis != 0) {
             out.fixed64(finishInMillis);
+        }
+        if (isDelegated()) {
+            out.fixed64(delegate);
         }
     }
 }

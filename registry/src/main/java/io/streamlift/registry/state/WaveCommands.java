@@ -51,7 +51,7 @@ final class WaveCommands {
     }
 
     RegistryReply start(StartWave request) {
-        return once(request.token(), Kind.UPGRADE, () -> {
+        return once(request.token(), Kind.UPGRADE, request.spec().delegate(), () -> {
             WaveSpec spec = request.spec();
             validate(spec);
             if (!spec.onto().isEmpty()) {
@@ -63,7 +63,7 @@ final class WaveCommands {
     }
 
     RegistryReply drain(Drain request) {
-        return once(request.token(), Kind.DRAIN, () -> {
+        return once(request.token(), Kind.DRAIN, 0, () -> {
             requireCap(request.capBytesPerSecond());
             NodeEntry node = Rejection.requireUnretiredNode(nodes, request.node());
             requireNoActive(
@@ -84,11 +84,13 @@ final class WaveCommands {
                             == 0,
                     "some of the streams to move have, or are getting, a higher factor than the " + others
                             + " nodes that would be left; add a node first");
+            Predicate<Wave> starved = wave -> wave.kind() == Kind.UPGRADE
+                    && wave.allows(node.id())
+                    && nodesLeft(wave, node) < wave.spec().factor();
             requireNoActive(
-                    wave -> wave.kind() == Kind.UPGRADE
-                            && wave.allows(node.id())
-                            && nodesLeft(wave, node) < wave.spec().factor(),
-                    "would have fewer nodes left than its factor");
+                    starved.and(wave -> !wave.spec().isDelegated()), "would have fewer nodes left than its factor");
+            // The admin of a prefix must not be able to forbid a drain.
+            waves.active().stream().filter(starved).forEach(wave -> waves.setState(wave, State.CANCELLED));
             roster.setDraining(node.id(), true);
             WaveSpec spec = WaveSpec.of(Selection.ofNode(node.name()), 0).withCap(request.capBytesPerSecond());
             return waves.start(request.token(), Kind.DRAIN, spec, node.id());
@@ -96,7 +98,7 @@ final class WaveCommands {
     }
 
     RegistryReply rebalance(Rebalance request) {
-        return once(request.token(), Kind.REBALANCE, () -> {
+        return once(request.token(), Kind.REBALANCE, 0, () -> {
             requireCap(request.capBytesPerSecond());
             requireNoActive(wave -> wave.kind() == Kind.REBALANCE, "is already rebalancing");
             requireNoActive(
@@ -160,11 +162,11 @@ final class WaveCommands {
         return reports.estimate(request.spec(), request.after());
     }
 
-    private RegistryReply once(UUID token, Kind kind, Supplier<Wave> start) {
+    private RegistryReply once(UUID token, Kind kind, long delegate, Supplier<Wave> start) {
         Wave wave = waves.withToken(token);
         if (wave == null) {
             require(
-                    waves.hasRoom(kind),
+                    waves.hasRoom(kind, delegate),
                     "there are too many waves at once; let the oldest end or cancel it, and try again in half a minute");
             wave = start.get();
         }

@@ -36,10 +36,17 @@ public final class Waves {
     private static final int MAX_CONTENDERS = 256;
 
     private static final int MAX_ACTIVE = 64;
+
+    /** The admins of prefixes together have as many again, and each of them this many. */
+    private static final int MAX_ACTIVE_OF_DELEGATE = 16;
+
     private static final int MAX_REMEMBERED = 1000;
 
     /** Ended waves are forgotten one a tick, and can be started faster. The list of this many fits in one frame. */
     private static final int MAX_KEPT = 1400;
+
+    /** The rest is for the cluster's admin. */
+    private static final int MAX_KEPT_FOR_DELEGATES = 1200;
 
     /** How long after an upgrade has ended a plan for one that it overruled may still be on its way. */
     private static final long STALE_PLAN_MILLIS = 30_000;
@@ -96,11 +103,24 @@ public final class Waves {
                 .orElse(null);
     }
 
-    /** Each kind has its own room, so the upgrades of one prefix's admin cannot keep an operator from draining a node. */
-    public boolean hasRoom(Kind kind) {
+    /** Each kind has its own room, and nothing that the admin of a prefix does takes that of the cluster's admin. */
+    public boolean hasRoom(Kind kind, long delegate) {
+        if (delegate != 0) {
+            return all.size() < MAX_KEPT_FOR_DELEGATES
+                    && countActive(wave -> wave.spec.delegate() == delegate) < MAX_ACTIVE_OF_DELEGATE
+                    && countActive(wave -> wave.spec.isDelegated()) < MAX_ACTIVE
+                    && contenders.size() < MAX_CONTENDERS / 2;
+        }
+        // A delegate's wave can keep any number of later ones contending. Then only MAX_KEPT bounds them.
         return all.size() < MAX_KEPT
-                && active.stream().filter(wave -> wave.kind == kind).count() < MAX_ACTIVE
-                && (kind != Kind.UPGRADE || contenders.size() < MAX_CONTENDERS);
+                && countActive(wave -> wave.kind == kind && !wave.spec.isDelegated()) < MAX_ACTIVE
+                && (kind != Kind.UPGRADE
+                        || contenders.size() < MAX_CONTENDERS
+                        || contenders.getLast().spec.isDelegated());
+    }
+
+    private long countActive(Predicate<Wave> test) {
+        return active.stream().filter(test).count();
     }
 
     public boolean isCounting() {

@@ -62,6 +62,41 @@ class WavesTest {
     }
 
     @Test
+    void theAdminOfAPrefixLeavesRoomForOthersAndAllOfThemForTheOperator() {
+        for (int delegate = 1; delegate <= 4; delegate++) {
+            for (int i = 0; i < 16; i++) {
+                scene.startWave(to(delegate + "/" + i, 3).withDelegate(delegate));
+            }
+            assertThat(scene.rejection(
+                            new StartWave(scene.token(), to("more", 3).withDelegate(delegate))))
+                    .contains("too many waves");
+        }
+
+        assertThat(scene.startWave(to("chat/", 3))).isEqualTo(65);
+    }
+
+    @Test
+    void anOldWaveOfAPrefixesAdminDoesNotLimitHowManyTheOperatorStarts() {
+        scene.createAtHome("a", 1);
+        scene.startWave(to("a", 3).withDelegate(1));
+        for (int i = 1; i < 300; i++) {
+            scene.ask(new AdminRequest.CancelWave(scene.startWave(to("p" + i, 3))));
+        }
+
+        assertThat(scene.startWave(to("more", 3))).isEqualTo(301);
+    }
+
+    @Test
+    void aDrainCancelsTheWaveOfAPrefixesAdminThatItMakesImpossible() {
+        scene.createAtHome("a", 1);
+        long wave =
+                scene.startWave(to("a", 3).withOnto(List.of("n1", "n2", "n3")).withDelegate(1));
+
+        assertThat(scene.idOf(new AdminRequest.Drain(scene.token(), "n1", 0))).isEqualTo(wave + 1);
+        assertThat(scene.wave(wave).state()).isEqualTo(State.CANCELLED);
+    }
+
+    @Test
     void onlySoManyUpgradesMayBeStartedWhileAnOlderOneRuns() {
         scene.createAtHome("a", 1);
         scene.startWave(to("a", 3));

@@ -3,6 +3,7 @@ package io.streamlift.server.access;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.protocol.stream.StreamName;
 import java.net.InetSocketAddress;
@@ -20,6 +21,7 @@ public final class Caller {
     /** The holder of an operator's or a node's certificate, or anyone at all if the node is not secured. */
     public static final Caller UNLIMITED = new Caller("the operator", List.of(Grant.EVERYTHING));
 
+    private final long tokenId;
     private final String name;
     private final List<Grant> grants;
 
@@ -30,6 +32,11 @@ public final class Caller {
     private volatile boolean revoked;
 
     Caller(String name, List<Grant> grants) {
+        this(0, name, grants);
+    }
+
+    Caller(long tokenId, String name, List<Grant> grants) {
+        this.tokenId = tokenId;
         this.name = name;
         this.grants = List.copyOf(grants);
         prefixes = grants.stream().map(grant -> utf8(grant.prefix())).toArray(byte[][]::new);
@@ -51,6 +58,11 @@ public final class Caller {
 
     public boolean isClusterAdmin() {
         return may(Right.ADMIN, "");
+    }
+
+    /** The wave as this caller's, so that the registry counts it against the caller's share. */
+    public WaveSpec own(WaveSpec wave) {
+        return wave.withDelegate(isClusterAdmin() ? 0 : tokenId);
     }
 
     public boolean mayAdminister(WaveStatus wave) {

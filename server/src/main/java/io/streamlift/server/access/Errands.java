@@ -63,6 +63,14 @@ final class Errands {
             case AdminRequest.CancelWave(long id) -> askOfWave(caller, id, request);
             case AdminRequest.SetWaveCap cap -> askOfWave(caller, cap.id(), request);
             case AdminRequest.ListPending list -> askOfWave(caller, list.wave(), request);
+            case AdminRequest.StartWave start -> {
+                caller.require(request);
+                var own = new AdminRequest.StartWave(start.token(), caller.own(start.spec()));
+                yield registry.apply(
+                        request instanceof AdminRequest.Ordered ordered
+                                ? new AdminRequest.Ordered(ordered.ticket(), own)
+                                : own);
+            }
             default -> {
                 caller.require(request);
                 yield registry.apply(request);

@@ -101,7 +101,9 @@ final class KnownTokens {
             if (!token.revoked()) {
                 Entry kept = left.remove(token.id());
                 String name = "token " + token.id() + " (" + token.name() + ")";
-                byId.put(token.id(), kept != null ? kept : new Entry(token.digest(), new Caller(name, token.grants())));
+                byId.put(
+                        token.id(),
+                        kept != null ? kept : new Entry(token.digest(), new Caller(token.id(), name, token.grants())));
             }
         }
         table = new Table(newer.version(), byId);

@@ -32,7 +32,7 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
     CompletableFuture<Reply> startWave() {
         WaveSpec spec = Json.parse(request.body(), ClusterRoutes::readSpec);
         caller.require(Right.ADMIN, spec.selection().prefix());
-        return admin().startWave(spec).thenApply(ClusterRoutes::toReply);
+        return admin().startWave(caller.own(spec)).thenApply(ClusterRoutes::toReply);
     }
 
     CompletableFuture<Reply> onWave(String id, BiFunction<Admin, Long, CompletableFuture<WaveStatus>> action) {

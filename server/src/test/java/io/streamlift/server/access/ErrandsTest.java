@@ -2,9 +2,16 @@ package io.streamlift.server.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.access.Grant;
+import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.WaveSpec;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -33,5 +40,21 @@ class ErrandsTest {
 
         assertThat(errands.run(greedy, status)).as("refused at once").isCompleted();
         assertThat(errands.run(new Caller("other", List.of()), status)).isNotDone();
+    }
+
+    @Test
+    void aWaveIsItsCallersWhateverItClaims() {
+        List<RegistryRequest> asked = new ArrayList<>();
+        Errands recording = new Errands(request -> {
+            asked.add(request);
+            return new CompletableFuture<>();
+        });
+        Caller guest = new Caller(7, "guest", List.of(new Grant(Right.ADMIN, "guest/")));
+        WaveSpec spec = WaveSpec.of(Selection.ofPrefix("guest/"), 3);
+        UUID token = new UUID(1, 1);
+
+        var _ = recording.run(guest, new Request.Administer(1, new AdminRequest.StartWave(token, spec)));
+
+        assertThat(asked).containsExactly(new AdminRequest.StartWave(token, spec.withDelegate(7)));
     }
 }
