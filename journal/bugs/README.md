@@ -29,11 +29,14 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A lone owner could forget what it had synced](lone-owner-forgets-its-sync.md)
 - [Streams lost in mid-move counted as moving for ever](lost-streams-count-as-moving.md)
 - [A merge made one wrong read permanent](merge-makes-a-misread-last.md)
+- [A merge destroyed a chunk that it could not read](merge-destroys-what-it-cannot-read.md)
 - [Names with one hash stalled a node](names-with-one-hash.md)
 - [Nine unfinished requests blocked every HTTP append](nine-requests-block-all-appends.md)
 - [A shortage of file descriptors stopped the node](no-descriptor-stops-storage.md)
 - [One client could run a node out of memory by reading](one-reader-exhausts-the-heap.md)
 - [Pausing a capped wave made it copy faster](pause-lifts-the-cap.md)
+- [One wave's cap held up all other waves, drains and repairs](one-cap-holds-every-move.md)
+- [The admin of a prefix could keep the operator from starting a wave](prefix-admin-takes-every-wave.md)
 - [A node was reported proven, and some of its streams then could not lose a peer](proven-before-every-replica-is.md)
 - [A forward read of a busy stream went on until it had its limit](read-chases-the-tail.md)
 - [A forced recovery could keep half of an append](recovery-inside-an-append.md)
@@ -74,6 +77,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [With no UTF-8 locale, the command line altered names and text](arguments-altered-by-the-locale.md)
 - [`--expect -1` dropped the condition](expect-minus-one.md)
 - [A recovery took a damaged journal for a short one](recovery-stops-at-journal-damage.md)
+- [A recovery did not notice an erased last frame](erased-last-frame.md)
 - [A recovery took a damaged state for no copy](recovery-takes-a-damaged-state-for-no-copy.md)
 - [A recovery gave up the intact events after a hole](recovery-gives-up-events-after-a-hole.md)
 - [A recovery chose a damaged survivor over a sound copy](recovery-chooses-a-damaged-survivor.md)
@@ -86,7 +90,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [`read` printed a gap, and exited 0](read-prints-a-gap.md)
 - [A node was retired without force though its disk had the only copy of an event](retiring-a-disk-that-is-needed.md)
 - [A node was called safe to wipe while new streams were given one copy on it](safe-while-new-streams-get-one-copy.md)
-- [A second recovery passes over a copy that was only shorter (open)](second-recovery-passes-over-a-prefix.md)
+- [A second recovery passed over a copy that was only shorter](second-recovery-passes-over-a-prefix.md)
 - [A clone or a namesake displaced a node that was running](newcomer-displaces-a-running-node.md)
 - [A paused node woke and replayed an old admin request](stale-admin-request.md)
 - [A wave was done while its streams had one copy or two](wave-done-too-soon.md)
@@ -96,6 +100,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A wave never ended while streams were being created](wave-never-ends-while-streams-are-created.md)
 - [Two of three copies stayed in one zone for good, in a healthy cluster](two-copies-in-one-zone.md)
 - [One wrong clock deleted unexpired events, or had a retry stored twice](one-wrong-clock.md)
+- [A node that booted alone trusted one machine's clock (partly open)](lone-node-trusts-one-clock.md)
 - [A retry that began within two minutes outlasted the memory of ids](retry-outlasts-the-ids.md)
 - [A paused leader made a tail skip events that were kept](paused-leader-skips-a-tail.md)
 - [A limit that had been lifted, with an answer, landed afterwards](lifted-limit-lands-later.md)

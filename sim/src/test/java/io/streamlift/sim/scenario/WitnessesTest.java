@@ -1,5 +1,8 @@
 package io.streamlift.sim.scenario;
 
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.ErrorCode;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -215,7 +218,8 @@ class WitnessesTest {
         cluster.isolate("a");
 
         assertThat(cluster.await(stream.append("written"))).isEqualTo(SimClient.Outcome.UNKNOWN);
-        assertThat(cluster.await(stream.append("turned away"))).isEqualTo(SimClient.Outcome.REFUSED);
+        assertThat(cluster.await(a.door().append(stream, stream.prepare(Request.ANY_POSITION, "turned away"), false)))
+  .isInstanceOfSatisfying(Response.Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.REFUSED));
         assertThat(stream.tryReadAll()).isEmpty();
 
         cluster.network().heal();
