@@ -149,12 +149,22 @@ public final class StreamliftClient implements AutoCloseable {
 
     /** The same, but with {@code create} false the subscription waits for the stream whatever the client's rights. */
     public Subscription subscribe(String stream, long from, boolean create, SubscriptionListener listener) {
+        return subscribe(stream, from, false, create, listener);
+    }
+
+    /** The same, for a caller that has had the events before {@code from}. It ends as lost if the stream is now shorter. */
+    public Subscription resume(String stream, long from, boolean create, SubscriptionListener listener) {
+        return subscribe(stream, from, true, create, listener);
+    }
+
+    private Subscription subscribe(
+            String stream, long from, boolean resumes, boolean create, SubscriptionListener listener) {
         StreamName name = nameOf(stream);
         if (from < END) {
             throw new StreamliftException(ErrorCode.INVALID, "a subscription cannot start at " + from);
         }
         Subscription subscription = new Subscription(laneOf(name).loop, listener);
-        subscription.start(name, from, create, options.subscriptionWindowBytes(), timeoutMillis);
+        subscription.start(name, from, resumes, create, options.subscriptionWindowBytes(), timeoutMillis);
         return subscription;
     }
 

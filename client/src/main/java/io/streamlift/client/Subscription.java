@@ -33,8 +33,9 @@ public final class Subscription implements AutoCloseable {
         withTail(Tail::cancel);
     }
 
-    void start(StreamName stream, long from, boolean create, int windowBytes, long timeoutMillis) {
-        loop.execute(core -> tail = core.subscribe(stream, from, create, windowBytes, timeoutMillis, this::hear));
+    void start(StreamName stream, long from, boolean resumes, boolean create, int windowBytes, long timeoutMillis) {
+        loop.execute(
+                core -> tail = core.subscribe(stream, from, resumes, create, windowBytes, timeoutMillis, this::hear));
     }
 
     void release(int bytes) {

@@ -114,6 +114,17 @@ class HttpTest {
     }
 
     @Test
+    void aTailThatResumesAfterAnEventWhichTheStreamLacksIsToldThatItIsLost() throws Exception {
+        post(node(0), "/v1/streams/shorter/events", appendAt(0)).expect(200);
+
+        Answer answer = untilCertain(request(node(0), "/v1/streams/shorter/events")
+                .headers("Accept", "text/event-stream", "Last-Event-ID", "1")
+                .timeout(TestCluster.PATIENCE));
+
+        assertThat(answer.expect(410).required("error").asString()).isEqualTo("lost");
+    }
+
+    @Test
     void aReaderThatStallsWhileMoreThanItsBuffersIsWrittenMissesNothing() throws Exception {
         try (Stream<String> lines = tail(node(0), "/v1/streams/slow/events?from=end")) {
             for (int i = 0; i < 60; i++) {

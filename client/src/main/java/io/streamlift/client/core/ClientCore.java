@@ -90,7 +90,19 @@ public final class ClientCore {
      */
     public Tail subscribe(
             StreamName stream, long from, boolean create, int windowBytes, long timeoutMillis, Consumer<Response> to) {
-        Tail tail = new Tail(stream, from, create, windowBytes, deadline(timeoutMillis), timeoutMillis, to);
+        return subscribe(stream, from, false, create, windowBytes, timeoutMillis, to);
+    }
+
+    /** The same. If it {@code resumes} an earlier tail, the stream has reached that position, and a shorter one has lost events. */
+    public Tail subscribe(
+            StreamName stream,
+            long from,
+            boolean resumes,
+            boolean create,
+            int windowBytes,
+            long timeoutMillis,
+            Consumer<Response> to) {
+        Tail tail = new Tail(stream, from, resumes, create, windowBytes, deadline(timeoutMillis), timeoutMillis, to);
         dispatcher.dispatch(tail);
         return tail;
     }

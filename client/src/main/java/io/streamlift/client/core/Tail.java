@@ -1,7 +1,10 @@
 package io.streamlift.client.core;
 
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.LastEvent;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,15 @@ public final class Tail extends StreamCall {
     private long nextPosition;
     private boolean announced;
 
+    /** Whether the stream is known to have reached {@link #nextPosition}. A caller may also start beyond the end. */
+    private boolean reached;
+
+    /** The event just before {@link #nextPosition}, if it was delivered. */
+    private @Nullable LastEvent lastEvent;
+
+    /** The stream's last forced recovery when the tail was last opened. */
+    private ForcedRecovery recovery = ForcedRecovery.NONE;
+
     private @Nullable Link link;
     private long id;
     private boolean open;
@@ -47,6 +59,7 @@ public final class Tail extends StreamCall {
     Tail(
             StreamName stream,
             long from,
+            boolean resumes,
             boolean create,
             int mostWindowBytes,
             long deadlineMillis,
@@ -54,6 +67,7 @@ public final class Tail extends StreamCall {
             Consumer<Response> caller) {
         super(stream, deadlineMillis, caller);
         this.nextPosition = from;
+        this.reached = resumes;
         this.create = create;
         this.mostWindowBytes = mostWindowBytes;
         this.windowBytes = Math.min(mostWindowBytes, FIRST_WINDOW_BYTES);
@@ -81,14 +95,26 @@ public final class Tail extends StreamCall {
         id = attemptId;
         creditBytes = Math.max(0, windowBytes - heldBytes);
         return new Request.Subscribe(
-                id, stream, route.epoch(), insist, nextPosition, (int) creditBytes, create, isLazy());
+                id, stream, route.epoch(), insist, nextPosition, (int) creditBytes, create, isLazy(), lastEvent);
     }
 
     @Override
     void answered(Response response, Link on, Dispatcher dispatcher) {
         if (open && response instanceof Response.Delivery delivery && delivery.firstPosition() == nextPosition) {
             deliver(delivery);
-        } else if (response instanceof Response.Subscribed subscribed && subscribed.from() >= nextPosition) {
+        } else if (!open && response instanceof Response.Subscribed subscribed && mayHaveLostItsPlace(subscribed)) {
+            detached(true);
+            fail(
+                    ErrorCode.LOST,
+                    subscribed.end() < nextPosition
+                            ? "the stream " + stream + " has lost events: it ends at " + subscribed.end()
+                                    + ", and this tail had reached " + nextPosition
+                            : "the stream " + stream
+                                    + " was recovered by force, and may have lost events before position "
+                                    + nextPosition);
+        } else if (response instanceof Response.Subscribed subscribed
+                && subscribed.from() >= nextPosition
+                && (!open || subscribed.record().recovery().equals(recovery))) {
             opened(subscribed, on);
         } else {
             dispatcher.counters().count(Counters.Of.MISPLACED_DELIVERIES);
@@ -152,8 +178,22 @@ public final class Tail extends StreamCall {
         return setbacks < SETBACKS_OF_A_LONG_OUTAGE ? super.maxPauseMillis() : LONG_OUTAGE_PAUSE_MILLIS;
     }
 
+    /** The node has compared the last event, if there is one. Without it, any recovery may have put others before this position. */
+    private boolean mayHaveLostItsPlace(Response.Subscribed subscribed) {
+        if (!reached || nextPosition <= 0 || subscribed.from() > nextPosition) {
+            return false;
+        }
+        return subscribed.end() < nextPosition
+                || (announced
+                        && lastEvent == null
+                        && !subscribed.record().recovery().equals(recovery));
+    }
+
     private void opened(Response.Subscribed subscribed, Link on) {
         boolean skips = subscribed.from() > nextPosition;
+        reached |= skips || subscribed.from() <= subscribed.end();
+        lastEvent = skips ? null : lastEvent;
+        recovery = subscribed.record().recovery();
         nextPosition = subscribed.from();
         if (!open) {
             open = true;
@@ -173,6 +213,8 @@ public final class Tail extends StreamCall {
         heldBytes += delivery.events().sizeBytes();
         creditBytes -= delivery.events().sizeBytes();
         if (delivery.events().count() > 0) {
+            reached = true;
+            lastEvent = LastEvent.of(delivery.events());
             report(delivery);
         }
     }

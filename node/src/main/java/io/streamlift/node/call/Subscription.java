@@ -1,6 +1,7 @@
 package io.streamlift.node.call;
 
 import io.streamlift.node.stats.Stat;
+import io.streamlift.protocol.client.LastEvent;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -21,6 +22,8 @@ public final class Subscription extends Call {
     private final long from;
     private @Nullable Source source;
     private long next;
+    private long openedAtEnd;
+    private boolean opened;
     private long creditBytes;
     private boolean ended;
     private boolean reading;
@@ -40,14 +43,16 @@ public final class Subscription extends Call {
     public void open(Source by, long firstKept, long committedEnd, StreamRecord record) {
         leaveQueue();
         source = by;
+        opened = true;
+        openedAtEnd = committedEnd;
         next = from == Request.END ? committedEnd : Math.max(from, firstKept);
         announce(record);
     }
 
     /** Tells the client where the tail goes on, and which nodes hold the stream. */
     public void announce(StreamRecord record) {
-        if (!ended) {
-            caller.send(new Response.Subscribed(id(), next, record));
+        if (opened && !ended) {
+            caller.send(new Response.Subscribed(id(), next, record, openedAtEnd));
         }
     }
 
@@ -62,6 +67,22 @@ public final class Subscription extends Call {
         defer(true);
     }
 
+    /** Holds it unopened while the event before its start is read. */
+    public void awaitLastEvent(Source by) {
+        leaveQueue();
+        source = by;
+    }
+
+    /** The position of the event that its client was last given, or -1. */
+    public long lastEventPosition() {
+        return ((Request.Subscribe) request()).after() == null || from <= 0 ? -1 : from - 1;
+    }
+
+    /** Whether that is the last of these events. */
+    public boolean follows(EventBlock events) {
+        return LastEvent.of(events).equals(((Request.Subscribe) request()).after());
+    }
+
     public boolean isLazy() {
         return ((Request.Subscribe) request()).lazy();
     }
@@ -74,7 +95,15 @@ public final class Subscription extends Call {
     public Request.Subscribe resumption() {
         Request.Subscribe asked = (Request.Subscribe) request();
         return new Request.Subscribe(
-                id(), asked.stream(), asked.epoch(), asked.insist(), from, asked.creditBytes(), asked.create());
+                id(),
+                asked.stream(),
+                asked.epoch(),
+                asked.insist(),
+                from,
+                asked.creditBytes(),
+                asked.create(),
+                false,
+                asked.after());
     }
 
     /** The request that would continue this open subscription, under the same id and with the credit that it has. */
@@ -110,9 +139,9 @@ public final class Subscription extends Call {
         return ended;
     }
 
-    /** How much may be delivered now: nothing while it is ended, out of credit, or waiting for a read. */
+    /** How much may be delivered now: nothing while it is unopened, ended, out of credit, or waiting for a read. */
     public long roomBytes() {
-        return ended || reading ? 0 : Math.max(0, creditBytes);
+        return !opened || ended || reading ? 0 : Math.max(0, creditBytes);
     }
 
     public void setReading(boolean reading) {

@@ -4,9 +4,13 @@ import io.streamlift.node.ballot.Term;
 import io.streamlift.node.call.Subscription;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.EventBlock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** P7: a stream's subscriptions. Each is sent committed events in order, from history or memory, as its credit allows. */
 final class Tails implements Subscription.Source {
@@ -32,14 +36,61 @@ final class Tails implements Subscription.Source {
     }
 
     void add(Subscription subscription) {
-        if (!subscription.isEnded()) {
-            subscriptions.add(subscription);
-            subscription.open(
-                    this, keeper.firstKept(), replica.log().committed().position(), replica.record());
-            pump(subscription);
-        } else {
+        if (subscription.isEnded()) {
             subscription.discard();
+            return;
         }
+        subscriptions.add(subscription);
+        long last = subscription.lastEventPosition();
+        if (last >= keeper.firstKept() && last < replica.log().committed().position()) {
+            openIfItFollows(subscription, last);
+        } else {
+            open(subscription);
+        }
+    }
+
+    /** A forced recovery or an old disk may have given the positions that the subscriber has seen to other events. */
+    private void openIfItFollows(Subscription subscription, long last) {
+        subscription.awaitLastEvent(this);
+        read(subscription, last, last + 1, 1, () -> isStillOpening(subscription), events -> {
+            if (last < keeper.firstKept() || (events.count() > 0 && subscription.follows(events))) {
+                open(subscription);
+            } else if (events.count() == 0) {
+                subscription.failToRead(replica.record(), shard.self());
+            } else {
+                subscription.fail(
+                        ErrorCode.LOST,
+                        "the stream " + replica.stream() + " has lost events that this tail was given: position " + last
+                                + " now holds another");
+            }
+        });
+    }
+
+    private static boolean isStillOpening(Subscription subscription) {
+        subscription.setReading(!subscription.isEnded());
+        return !subscription.isEnded();
+    }
+
+    private void open(Subscription subscription) {
+        subscription.open(this, keeper.firstKept(), replica.log().committed().position(), replica.record());
+        pump(subscription);
+    }
+
+    /** Reads events for a subscription, and hands them over unless it has ended meanwhile. */
+    private void read(
+            Subscription subscription,
+            long from,
+            long toExclusive,
+            int maxBytes,
+            BooleanSupplier stillWanted,
+            Consumer<EventBlock> done) {
+        subscription.setReading(true);
+        shard.history.events(replica, from, toExclusive, false, maxBytes, stillWanted, events -> {
+            subscription.setReading(false);
+            if (!subscription.isEnded()) {
+                done.accept(events);
+            }
+        });
     }
 
     /** Delivers what has been committed since the last call. */
@@ -147,26 +198,20 @@ final class Tails implements Subscription.Source {
             return;
         }
         int maxBytes = (int) Math.min(mostBytes, subscription.roomBytes());
-        subscription.setReading(true);
-        shard.history.events(
-                replica, subscription.next(), committed, false, maxBytes, () -> canTake(subscription), events -> {
-                    subscription.setReading(false);
-                    if (subscription.isEnded()) {
-                        return;
-                    }
-                    if (subscription.next() >= replica.log().floor()) {
-                        if (events.count() == 0) {
-                            subscription.failToRead(replica.record(), shard.self());
-                            return;
-                        }
-                        if (keeper.mayShow(subscription, subscription.next(), events)) {
-                            subscription.deliver(events);
-                        }
-                    }
-                    if (subscription.next() < replica.log().committed().position()) {
-                        // In a later turn, by when the connection has had its say about what it was just given.
-                        shard.host.execute(() -> pump(subscription));
-                    }
-                });
+        read(subscription, subscription.next(), committed, maxBytes, () -> canTake(subscription), events -> {
+            if (subscription.next() >= replica.log().floor()) {
+                if (events.count() == 0) {
+                    subscription.failToRead(replica.record(), shard.self());
+                    return;
+                }
+                if (keeper.mayShow(subscription, subscription.next(), events)) {
+                    subscription.deliver(events);
+                }
+            }
+            if (subscription.next() < replica.log().committed().position()) {
+                // In a later turn, by when the connection has had its say about what it was just given.
+                shard.host.execute(() -> pump(subscription));
+            }
+        });
     }
 }

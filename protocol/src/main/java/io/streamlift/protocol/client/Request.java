@@ -5,6 +5,7 @@ import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
+import org.jspecify.annotations.Nullable;
 
 /** A client's message to a node. Its id, unique on the connection, comes back in every answer. */
 public sealed interface Request {
@@ -63,6 +64,8 @@ public sealed interface Request {
      * @param create whether a stream that does not exist is created; if not, the tail opens all the same, and waits for it
      * @param lazy whether it resumes a tail, and nobody waits for it to open. The node may then put off an election
      *     for it while there is nothing to deliver
+     * @param after the event that the subscriber was given just before {@code from}, if any. The tail fails as lost if
+     *     the stream keeps another event there
      */
     record Subscribe(
             long id,
@@ -72,15 +75,28 @@ public sealed interface Request {
             long from,
             int creditBytes,
             boolean create,
-            boolean lazy)
+            boolean lazy,
+            @Nullable LastEvent after)
             implements Routed {
+        public Subscribe(
+                long id,
+                StreamName stream,
+                int epoch,
+                boolean insist,
+                long from,
+                int creditBytes,
+                boolean create,
+                boolean lazy) {
+            this(id, stream, epoch, insist, from, creditBytes, create, lazy, null);
+        }
+
         public Subscribe(
                 long id, StreamName stream, int epoch, boolean insist, long from, int creditBytes, boolean create) {
             this(id, stream, epoch, insist, from, creditBytes, create, false);
         }
 
         public Subscribe withoutCreating() {
-            return new Subscribe(id, stream, epoch, insist, from, creditBytes, false, lazy);
+            return new Subscribe(id, stream, epoch, insist, from, creditBytes, false, lazy, after);
         }
     }
 

@@ -32,6 +32,7 @@ final class RequestCodec {
     private static final int BACKWARD = 4;
     private static final int NO_CREATE = 8;
     private static final int LAZY = 16;
+    private static final int HAS_LAST_EVENT = 128;
 
     /** A request was read to its end, and breaks a rule. */
     static final class Rejection extends RuntimeException {
@@ -59,13 +60,21 @@ final class RequestCodec {
             writeRouted(READ, read, read.backward() ? BACKWARD : 0, read.from(), out);
             out.varint(read.limit());
         } else if (request instanceof Request.Subscribe subscribe) {
+            LastEvent after = subscribe.after();
             writeRouted(
                     SUBSCRIBE,
                     subscribe,
-                    (subscribe.create() ? 0 : NO_CREATE) | (subscribe.lazy() ? LAZY : 0),
+                    (subscribe.create() ? 0 : NO_CREATE)
+                            | (subscribe.lazy() ? LAZY : 0)
+                            | (after == null ? 0 : HAS_LAST_EVENT),
                     subscribe.from(),
                     out);
             out.varint(subscribe.creditBytes());
+            if (after != null) {
+                out.fixed64(after.idHigh());
+                out.fixed64(after.idLow());
+                out.fixed64(after.timeMillis());
+            }
         } else if (request instanceof Request.Retain retain) {
             writeRouted(RETAIN, retain, 0, retain.expected(), out);
             out.varint(retain.ifEpoch());
@@ -170,8 +179,18 @@ final class RequestCodec {
             return new Request.Retain(id, name(id, name), epoch, insist, amount, position, wanted);
         }
         if (kind == SUBSCRIBE) {
+            LastEvent after =
+                    (flags & HAS_LAST_EVENT) == 0 ? null : new LastEvent(in.fixed64(), in.fixed64(), in.fixed64());
             return new Request.Subscribe(
-                    id, name(id, name), epoch, insist, position, amount, (flags & NO_CREATE) == 0, (flags & LAZY) != 0);
+                    id,
+                    name(id, name),
+                    epoch,
+                    insist,
+                    position,
+                    amount,
+                    (flags & NO_CREATE) == 0,
+                    (flags & LAZY) != 0,
+                    after);
         }
         boolean backward = (flags & BACKWARD) != 0;
         if (amount < 1 || amount > Limits.MAX_READ_EVENTS) {

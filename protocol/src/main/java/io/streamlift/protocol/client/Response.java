@@ -27,8 +27,14 @@ public sealed interface Response {
      *
      * @param record tells the client where else the stream is, should this node fail. So the response is also sent
      *     again whenever the record changes.
+     * @param end the stream's committed end when the tail opened
      */
-    record Subscribed(long id, long from, StreamRecord record) implements Response {}
+    record Subscribed(long id, long from, StreamRecord record, long end) implements Response {
+        /** A tail that opens at the end. */
+        public Subscribed(long id, long from, StreamRecord record) {
+            this(id, from, record, from);
+        }
+    }
 
     record Delivery(long id, long firstPosition, EventBlock events) implements Response {}
 

@@ -52,6 +52,7 @@ final class ResponseCodec {
             writeHead(SUBSCRIBED, response, out);
             out.varint(subscribed.from());
             subscribed.record().write(out);
+            out.varint(subscribed.end());
         } else if (response instanceof Response.Redirect redirect) {
             writeHead(REDIRECT, response, out);
             redirect.record().write(out);
@@ -112,7 +113,7 @@ final class ResponseCodec {
             case APPENDED -> new Response.Appended(id, in.varlong(), in.varlong());
             case WRONG_POSITION -> new Response.WrongPosition(id, in.varlong());
             case PAGE -> new Response.Page(id, in.varlong(), EventBlock.read(in));
-            case SUBSCRIBED -> new Response.Subscribed(id, in.varlong(), StreamRecord.read(in));
+            case SUBSCRIBED -> new Response.Subscribed(id, in.varlong(), StreamRecord.read(in), in.varlong());
             case DELIVERY -> new Response.Delivery(id, in.varlong(), EventBlock.read(in));
             case REDIRECT -> new Response.Redirect(id, StreamRecord.read(in), in.varint(), in.bool());
             case FAILURE -> new Response.Failure(id, in.oneOf(CODES), in.string());

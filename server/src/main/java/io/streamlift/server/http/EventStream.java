@@ -72,7 +72,9 @@ final class EventStream implements SubscriptionListener {
         fromEnd = tail.from() == StreamliftClient.END;
         try {
             boolean create = tail.caller().may(Right.APPEND, tail.stream());
-            Subscription subscription = tail.client().subscribe(tail.stream(), tail.from(), create, this);
+            Subscription subscription = tail.resumes()
+                    ? tail.client().resume(tail.stream(), tail.from(), create, this)
+                    : tail.client().subscribe(tail.stream(), tail.from(), create, this);
             Runnable forget = tail.caller().onRevoked(() -> channel.eventLoop().execute(() -> revoked(tail.caller())));
             ChannelFutureListener unsubscribe = _ -> {
                 subscription.close();

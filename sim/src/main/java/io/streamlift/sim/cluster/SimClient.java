@@ -174,6 +174,13 @@ public final class SimClient {
         return tail;
     }
 
+    /** Collects all that a subscription is told. No checker sees it, and it is neither closed nor opened again. */
+    public List<Response> listen(SimStream stream, long from) {
+        List<Response> heard = new ArrayList<>();
+        execute(() -> openTail(stream, from, true, 1 << 20, heard::add));
+        return heard;
+    }
+
     @Override
     public String toString() {
         return name;

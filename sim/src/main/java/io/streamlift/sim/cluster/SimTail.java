@@ -101,6 +101,9 @@ public final class SimTail {
                 next += delivery.events().count();
                 consume(requireNonNull(tail), delivery.events().sizeBytes());
             }
+            // An old disk has lost events that it had passed, as was permitted.
+            case Response.Failure failure
+            when failure.code() == ErrorCode.LOST && !stream.history().isChecked(next - 1) -> close();
             default -> {
                 ErrorCode code = client.requireExcusable(stream, response);
                 if (code == ErrorCode.DELETED) {

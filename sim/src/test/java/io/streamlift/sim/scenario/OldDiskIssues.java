@@ -7,7 +7,6 @@ import io.streamlift.sim.cluster.Backup;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
-import io.streamlift.sim.cluster.SimTail;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.known.ExpectedToFail;
 import io.streamlift.sim.world.Wire;
@@ -40,22 +39,6 @@ class OldDiskIssues {
         assertThat(stream.tryReadAll().orElse(acknowledged))
                 .as("what a read shows")
                 .hasSameSizeAs(acknowledged);
-    }
-
-    @Test
-    void aTailThatResumesBeyondTheEndIsToldSo() {
-        Backup backup = cutOffAndBackUp();
-        SimTail tail = cluster.addPatientClient().subscribe(stream, 0);
-        stream.appendAndAwaitAck("old 1", "old 2", "old 3", "old 4", "old 5");
-        cluster.runUntil(() -> tail.nextPosition() == 6);
-
-        comeBackOn(backup);
-        cluster.await(stream.append("new 1", "new 2", "new 3", "new 4", "new 5", "new 6"));
-        cluster.runFor(ofSeconds(30));
-
-        assertThat(tail.errors())
-                .as("errors of a tail that missed five new events, and now stands at %d", tail.nextPosition())
-                .isPositive();
     }
 
     private Backup cutOffAndBackUp() {

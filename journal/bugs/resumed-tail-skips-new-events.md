@@ -1,0 +1,15 @@
+# A resumed tail skipped events after its stream got shorter
+
+**What.** A subscriber had been given positions 0 to 5. The stream then lost some of them, to an old disk or a forced recovery, and gave their positions to new events. The tail resumed at 6 with no error, and never saw the new ones.
+
+**Cause.** A resumed tail named only a position, and one beyond the end simply waited.
+
+**Fix.** The client sends the id and time of its last event, and the leader compares them with the event that it keeps there before it opens the tail. The leader also says where the stream ends, and the client ends a tail that had reached a later position.
+A tail that has been given nothing, such as one from the end, has no event to compare, so it ends if the record shows a new forced recovery. All of these end with "lost". An event that has been deleted or has expired is not compared, since all before it have gone too.
+The HTTP and gRPC tails resume through the same client. A `Last-Event-ID` beyond the end is answered "lost" as well.
+
+A new subscription knows only its position. It cannot tell that a stream has shrunk and grown past that position again, and one that is asked to start beyond the end still waits, as stock KurrentDB clients expect.
+
+**Test.** `ResumedTailTest`, and `HttpTest` for `Last-Event-ID`.
+
+**Cost.** `Subscribe` and `Subscribed` changed on the wire. Each resumed tail reads one event, from the disk if the stream is idle. If that event is damaged in every copy, the tail ends with an error, where it used to go on.

@@ -1,0 +1,15 @@
+package io.streamlift.protocol.client;
+
+import io.streamlift.protocol.stream.EventBlock;
+
+/** Identifies the last event that a subscriber was given. The time tells it from the same event appended anew. */
+public record LastEvent(long idHigh, long idLow, long timeMillis) {
+    /** The last event of a block that is not empty. */
+    public static LastEvent of(EventBlock events) {
+        int offset = 0;
+        for (int left = events.count(); left > 1; left--) {
+            offset = events.after(offset);
+        }
+        return new LastEvent(events.idHigh(offset), events.idLow(offset), events.timeMillis(offset));
+    }
+}

@@ -1,0 +1,106 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.sim.cluster.SimClient;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** P7: a tail that was away while its stream lost events must not go on as if nothing had happened. */
+class ResumedTailTest {
+    private final SimulatedCluster cluster = SimulatedCluster.of(6, "a", "b", "c");
+    private final SimStream stream = cluster.createStreamOn("a");
+    private final SimClient subscriber = cluster.addPatientClient();
+
+    @Test
+    void oneThatIsBeyondTheEndIsTold() {
+        List<Response> heard = listenAndLeave(0);
+        loseAndRecover();
+        stream.appendAndAwaitAck("new 0");
+
+        assertThat(comeBack(heard)).containsExactly("open at 0", "0+2", "LOST");
+    }
+
+    @Test
+    void oneWhoseLastEventWasReplacedIsTold() {
+        List<Response> heard = listenAndLeave(0);
+        loseAndRecover();
+        stream.appendAndAwaitAck("new 0", "new 1", "new 2");
+
+        assertThat(comeBack(heard)).containsExactly("open at 0", "0+2", "LOST");
+    }
+
+    @Test
+    void oneFromTheEndThatWasGivenNothingIsTold() {
+        List<Response> heard = listenAndLeave(Request.END);
+        loseAndRecover();
+        stream.appendAndAwaitAck("new 0", "new 1", "new 2");
+
+        assertThat(comeBack(heard)).containsExactly("open at 2", "LOST");
+    }
+
+    @Test
+    void oneGoesOnAfterARecoveryThatKeptItsLastEvent() {
+        stream.moveAndAwaitSettled("a", "b");
+        List<Response> heard = listenAndLeave(0);
+        loseAndRecover();
+        stream.appendAndAwaitAck("new 2");
+
+        assertThat(comeBack(heard)).containsExactly("open at 0", "0+2", "2+1");
+    }
+
+    @Test
+    void oneGoesOnAfterItsLastEventWasTruncated() {
+        List<Response> heard = listenAndLeave(0);
+        stream.appendAndAwaitAck("new 2");
+        stream.retainAndAwait(new RetentionChange(2, null, false));
+
+        assertThat(comeBack(heard)).containsExactly("open at 0", "0+2", "2+1");
+    }
+
+    @Test
+    void oneThatWasAskedToStartBeyondTheEndGoesOnWaiting() {
+        List<Response> heard = listenAndLeave(3);
+        assertThat(comeBack(heard)).containsExactly("open at 3");
+
+        stream.appendAndAwaitAck("new 2", "new 3");
+
+        assertThat(comeBack(heard)).containsExactly("open at 3", "3+1");
+    }
+
+    private List<Response> listenAndLeave(long from) {
+        stream.appendAndAwaitAck("old 0", "old 1");
+        List<Response> heard = subscriber.listen(stream, from);
+        cluster.runFor(ofSeconds(1));
+        cluster.nodes().forEach(node -> cluster.cut(subscriber.endpoint(), node.endpoint()));
+        cluster.node("a").resetConnections();
+        return heard;
+    }
+
+    /** Loses the first node's disk, and recovers from what the second has. */
+    private void loseAndRecover() {
+        cluster.node("a").wipeDisk();
+        cluster.node("a").retire();
+        cluster.runFor(ofSeconds(3));
+        stream.recoverOn("b");
+    }
+
+    private List<String> comeBack(List<Response> heard) {
+        cluster.network().heal();
+        cluster.runFor(ofSeconds(20));
+        return heard.stream()
+                .map(response -> switch (response) {
+                    case Response.Subscribed opened -> "open at " + opened.from();
+                    case Response.Delivery delivery ->
+                        delivery.firstPosition() + "+" + delivery.events().count();
+                    default -> ((Response.Failure) response).code().name();
+                })
+                .toList();
+    }
+}
