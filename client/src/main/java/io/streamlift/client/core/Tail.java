@@ -45,6 +45,9 @@ public final class Tail extends StreamCall {
     private long id;
     private boolean open;
 
+    /** Whether the node that has opened it owes it events and has yet to deliver any, while the caller holds none. */
+    private boolean starved;
+
     /** Whether a node has put off opening it since it was last open, and whether that is what it now waits for. */
     private boolean wasDeferred;
 
@@ -146,9 +149,9 @@ public final class Tail extends StreamCall {
         return timeoutMillis >= millis;
     }
 
-    /** If the tail was open, the time to find it another node starts now. */
+    /** If the tail was being served, the time to find it another node starts now. An opening alone is no service. */
     void interrupted(long nowMillis) {
-        if (open) {
+        if (open && !starved) {
             deadlineMillis = nowMillis + timeoutMillis;
             setbacks = nowMillis - sentMillis >= STEADY_MILLIS ? 0 : setbacks;
         }
@@ -197,9 +200,12 @@ public final class Tail extends StreamCall {
         nextPosition = subscribed.from();
         if (!open) {
             open = true;
+            starved = nextPosition < subscribed.end() && heldBytes == 0;
             wasDeferred = false;
             on.keep(id, this);
             grantCredit();
+        } else if (skips) {
+            starved = false;
         }
         if (!announced || skips) {
             announced = true;
@@ -209,6 +215,7 @@ public final class Tail extends StreamCall {
 
     private void deliver(Response.Delivery delivery) {
         setbacks = 0;
+        starved = false;
         nextPosition += delivery.events().count();
         heldBytes += delivery.events().sizeBytes();
         creditBytes -= delivery.events().sizeBytes();

@@ -1,9 +1,7 @@
 package io.streamlift.sim.scenario;
 
-import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.StreamName;
@@ -21,27 +19,6 @@ import org.junit.jupiter.api.extension.ExtendWith;
 /** P7: tails that get neither their events nor an error. */
 @ExtendWith(ExpectedToFail.class)
 class TailIssues {
-    @Test
-    void aTailThatNoCopyCanServeEndsWithAnError() {
-        SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c");
-        SimStream stream = cluster.createStreamOn("a");
-        stream.moveAndAwaitSettled("a", "b", "c");
-        Traffic.fill(stream, 512);
-        cluster.runFor(ofSeconds(90));
-        for (int flips = 0; flips < 40; flips++) {
-            cluster.nodes().forEach(SimNode::rotHistory);
-        }
-        assumeTrue(stream.tryReadAll().isEmpty(), "a read fails");
-
-        // This client's deadline is 20 s.
-        SimTail tail = cluster.addPatientClient().subscribe(stream, 0);
-        cluster.runFor(ofMinutes(5));
-
-        assertThat(tail.nextPosition() == 512 || tail.errors() > 0)
-                .as("after five minutes the tail has been given every event, or an error")
-                .isTrue();
-    }
-
     @Test
     void oneOfManyIdleTailsGetsItsEventSoonAfterTheLeaderDies() {
         var cluster = SimulatedCluster.of(3, "a", "b", "c");

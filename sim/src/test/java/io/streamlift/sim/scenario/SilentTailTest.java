@@ -1,0 +1,38 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimTail;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import org.junit.jupiter.api.Test;
+
+/** P7: a tail is served, moved or ended with an error. A patient client's deadline is 20 s. */
+class SilentTailTest {
+    private static final int EVENTS = 512;
+
+    private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c");
+    private final SimStream stream = cluster.createStreamOn("a");
+
+    @Test
+    void oneThatNoCopyCanServeEndsWithAnError() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        fillAndSeal();
+        for (int flips = 0; flips < 40; flips++) {
+            cluster.nodes().forEach(SimNode::rotHistory);
+        }
+        assertThat(stream.tryReadAll()).isEmpty();
+
+        SimTail tail = cluster.addPatientClient().subscribe(stream, 0);
+        cluster.runFor(ofSeconds(25));
+
+        assertThat(tail.errors()).isPositive();
+    }
+
+    private void fillAndSeal() {
+        Traffic.fill(stream, EVENTS);
+        cluster.runFor(ofSeconds(90));
+    }
+}
