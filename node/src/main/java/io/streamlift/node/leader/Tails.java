@@ -5,10 +5,13 @@ import io.streamlift.node.call.Subscription;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -19,11 +22,18 @@ final class Tails implements Subscription.Source {
     /** A tail has one read out at a time, and each takes a few turns of the loop. So one that is far behind needs large ones. */
     private static final int CATCH_UP_BYTES = 512 << 10;
 
+    /** As long as a client waits for a page. */
+    private static final long READ_PATIENCE_MILLIS = 3_000;
+
     private final ShardContext shard;
     private final Replica replica;
     private final Keeper keeper;
     private final Runnable needsTicks;
     private final List<Subscription> subscriptions = new ArrayList<>(1);
+
+    /** The subscriptions that wait for the disk, and since when. */
+    private final Map<Subscription, Long> waitingForDisk = new LinkedHashMap<>(0);
+
     private int ended;
     private long announcedEnd;
     private boolean blocked;
@@ -85,7 +95,19 @@ final class Tails implements Subscription.Source {
             BooleanSupplier stillWanted,
             Consumer<EventBlock> done) {
         subscription.setReading(true);
-        shard.history.events(replica, from, toExclusive, false, maxBytes, stillWanted, events -> {
+        if (from < replica.log().memoryStart()) {
+            waitingForDisk.put(subscription, shard.nowMillis());
+            needsTicks.run();
+        }
+        BooleanSupplier goesAhead = () -> {
+            boolean wanted = stillWanted.getAsBoolean();
+            if (!wanted) {
+                waitingForDisk.remove(subscription);
+            }
+            return wanted;
+        };
+        shard.history.events(replica, from, toExclusive, false, maxBytes, goesAhead, events -> {
+            waitingForDisk.remove(subscription);
             subscription.setReading(false);
             if (!subscription.isEnded()) {
                 done.accept(events);
@@ -104,13 +126,33 @@ final class Tails implements Subscription.Source {
         }
     }
 
-    /** Tries again for clients that were not taking what they were sent, and says whether any still is not. */
+    /** Tries again for clients that were not taking what they were sent, and says whether to be called again. */
     boolean tick() {
         if (blocked) {
             blocked = false;
             pumpAll();
         }
-        return blocked;
+        if (shard.history.openReads.stuckMillis() >= READ_PATIENCE_MILLIS) {
+            long now = shard.nowMillis();
+            waitingForDisk.entrySet().stream()
+                    .filter(waiting -> now - waiting.getValue() >= READ_PATIENCE_MILLIS)
+                    .map(Map.Entry::getKey)
+                    .toList()
+                    .forEach(this::giveUpReading);
+        }
+        return blocked || isWaitingForDisk();
+    }
+
+    boolean isWaitingForDisk() {
+        return !waitingForDisk.isEmpty();
+    }
+
+    private void giveUpReading(Subscription subscription) {
+        if (replica.record().factor() == 1) {
+            subscription.fail(ErrorCode.REFUSED, "the disk that holds " + replica.stream() + " does not answer");
+        } else {
+            subscription.redirect(replica.record(), NodeList.NOBODY);
+        }
     }
 
     /** A client that knows the stream's nodes can fail over without the registry, and ahead of streams that cannot. */
@@ -141,6 +183,7 @@ final class Tails implements Subscription.Source {
 
     @Override
     public void ended(Subscription subscription) {
+        waitingForDisk.remove(subscription);
         // Removed in bulk and outside any loop over them, so that a mass disconnect is not quadratic.
         if (++ended == subscriptions.size() / 2 + 1) {
             shard.turn.defer(() -> {

@@ -47,6 +47,9 @@ public final class History {
 
     private record Copied(StreamLog log, long from, long toExclusive, EventBlock events) {}
 
+    /** Leaves out reads in the background, which the disk may put off. */
+    public final OpenReads openReads = new OpenReads();
+
     private final ShardStorage storage;
     private final Membership membership;
     private final Peers peers;
@@ -361,7 +364,9 @@ public final class History {
             Consumer<List<Run>> done) {
         StreamLog log = replica.log();
         replica.pins++;
+        long read = background ? 0 : openReads.begin();
         storage.readHistory(replica.stream(), from, toExclusive, backward, maxBytes, background, chunks -> {
+            openReads.end(read);
             replica.pins--;
             List<Run> runs = new ArrayList<>(chunks.size());
             if (log == replica.log()) {

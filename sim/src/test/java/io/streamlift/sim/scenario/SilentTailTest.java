@@ -3,6 +3,8 @@ package io.streamlift.sim.scenario;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.client.Request;
+import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimTail;
@@ -29,6 +31,50 @@ class SilentTailTest {
         cluster.runFor(ofSeconds(25));
 
         assertThat(tail.errors()).isPositive();
+    }
+
+    @Test
+    void oneLeavesALeaderWhoseDiskHangs() {
+        SimClient subscriber = hangTheLeadersDisk("a", "b", "c");
+
+        SimTail tail = subscriber.subscribe(stream, 0);
+        cluster.runFor(ofSeconds(4));
+
+        assertThat(tail.nextPosition()).isGreaterThanOrEqualTo(EVENTS);
+        assertThat(tail.errors()).isZero();
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void soDoesARead() {
+        hangTheLeadersDisk("a", "b", "c");
+
+        assertThat(stream.readAll()).hasSize(EVENTS);
+    }
+
+    @Test
+    void oneWhoseOnlyDiskHangsEndsWithAnError() {
+        SimClient subscriber = hangTheLeadersDisk("a");
+
+        SimTail tail = subscriber.subscribe(stream, 0);
+        cluster.runFor(ofSeconds(25));
+
+        assertThat(tail.errors()).isPositive();
+        cluster.healAndVerify();
+    }
+
+    /** Returns a client whose idle tail keeps the replica in memory, so that nothing but history needs that disk. */
+    private SimClient hangTheLeadersDisk(String... nodes) {
+        if (nodes.length > 1) {
+            stream.moveAndAwaitSettled(nodes);
+        }
+        SimClient subscriber = cluster.addPatientClient();
+        fillAndSeal();
+        subscriber.subscribe(stream, Request.END);
+        cluster.runFor(ofSeconds(15));
+        assertThat(stream.inspectOn("a").leading()).isTrue();
+        cluster.node("a").disk().stall();
+        return subscriber;
     }
 
     private void fillAndSeal() {
