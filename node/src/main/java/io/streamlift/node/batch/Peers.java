@@ -49,6 +49,7 @@ public final class Peers {
         long unansweredSince = -1;
         long echoedMillis = Long.MIN_VALUE;
         long changedAt = -WATCH_MILLIS;
+        long missedUsAt = -WATCH_MILLIS;
 
         /** The value of {@link #returns} when it last came back. */
         long lastReturn;
@@ -175,6 +176,16 @@ public final class Peers {
         return isAlive(node) && awakeMillis - peer(node).changedAt >= millis;
     }
 
+    /** Notes that the peer has taken this node for down. A node that was paused, or whose disk stalled, sees no break itself. */
+    public void missedBy(int node) {
+        peer(node).missedUsAt = awakeMillis;
+    }
+
+    /** Whether each of the two nodes has seen the other alive, with no break, for that long. */
+    public boolean isSteadyBothWays(int node, long millis) {
+        return isSteady(node, millis) && awakeMillis - peer(node).missedUsAt >= millis;
+    }
+
     /** Whether the node, which is not alive, was so less than that long ago and may be again. */
     public boolean isLatelyLost(int node, long millis) {
         return awakeMillis - peer(node).changedAt < millis && !membership.view().isRetired(node);
@@ -245,6 +256,8 @@ public final class Peers {
             peer.down = false;
             peer.changedAt = awakeMillis;
             peer.lastReturn = ++returns;
+            // The pings that told it that it was missed may have been lost.
+            peer.watchedUntil = Math.max(peer.watchedUntil, awakeMillis + STEADY_MILLIS);
         }
     }
 
@@ -283,7 +296,8 @@ public final class Peers {
             if (peer.unansweredSince < 0) {
                 peer.unansweredSince = awakeMillis;
             }
-            send(peer.id, new PeerMessage.Ping(shard, turn.nowMillis()));
+            boolean missed = peer.down || peer.shunned || awakeMillis - peer.changedAt < STEADY_MILLIS;
+            send(peer.id, new PeerMessage.Ping(shard, turn.nowMillis(), missed));
         }
     }
 

@@ -11,9 +11,9 @@ import java.util.Map;
  * P7: a leader that was deposed without hearing of it would leave its tails silent, so those with tails confirm their
  * ballots now and then.
  *
- * <p>Whoever votes for another leader tells the last one. So a leader that has been in touch with a majority all along
- * has heard, and only the others confirm often. They are kept by quorum, so that one dead peer costs no work for each
- * stream.
+ * <p>Whoever votes for another leader tells the last one, unless it takes that for down, and then its pings say so. So a
+ * leader that has been in touch with a majority all along, as both ends see it, has heard, and only the others confirm
+ * often. They are kept by quorum, so that one dead peer costs no work for each stream.
  */
 final class Patrol {
     private static final long CONFIRM_MILLIS = 60_000;
@@ -53,7 +53,7 @@ final class Patrol {
             NodeList quorum = entry.getKey();
             Beat beat = entry.getValue();
             boolean steady =
-                    quorum.majority(node -> node == shard.self() || shard.peers.isSteady(node, TROUBLE_MILLIS));
+                    quorum.majority(node -> node == shard.self() || shard.peers.isSteadyBothWays(node, TROUBLE_MILLIS));
             beat.visitsDue += (double) beat.leaders.size() / (steady ? ROUND_TICKS : TROUBLED_ROUND_TICKS);
             for (; beat.visitsDue >= 1 && !beat.leaders.isEmpty(); beat.visitsDue--) {
                 visit(beat, quorum, steady);

@@ -4,11 +4,13 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimTail;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import io.streamlift.sim.world.Wire;
 import org.junit.jupiter.api.Test;
 
 /** P7: a tail is served, moved or ended with an error. A patient client's deadline is 20 s. */
@@ -60,6 +62,42 @@ class SilentTailTest {
         cluster.runFor(ofSeconds(25));
 
         assertThat(tail.errors()).isPositive();
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void oneLeavesALeaderThatWasReplacedDuringAPause() {
+        SimNode a = cluster.node("a");
+        replaceTheLeaderUnheard(a::pause, a::resume);
+    }
+
+    @Test
+    void oneLeavesALeaderThatWasReplacedWhileAPeerHadLostItsLink() {
+        SimNode a = cluster.node("a");
+        SimNode c = cluster.node("c");
+        replaceTheLeaderUnheard(
+                () -> c.endpoint().to(a.endpoint()).cut(Wire.Cut.DROPS),
+                () -> c.endpoint().to(a.endpoint()).mend());
+    }
+
+    /** The new leader cannot reach the old one, and the voter takes it for down. The old one sees no break with the voter. */
+    private void replaceTheLeaderUnheard(Runnable fault, Runnable mend) {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        stream.appendAndAwaitAck("first");
+        cluster.runFor(ofSeconds(15));
+        SimTail tail = stream.subscribe(0);
+        cluster.runFor(ofSeconds(1));
+        cluster.cut(cluster.node("a").endpoint(), cluster.node("b").endpoint());
+        cluster.runFor(ofSeconds(1));
+
+        fault.run();
+        cluster.node("c").loseLinkTo(cluster.node("a"));
+        Response answer = cluster.await(cluster.node("b").door().append(stream, stream.prepare(1, "second"), true));
+        assertThat(answer).isInstanceOf(Response.Appended.class);
+        mend.run();
+        cluster.runFor(ofSeconds(4));
+
+        assertThat(tail.nextPosition()).isEqualTo(2);
         cluster.healAndVerify();
     }
 
