@@ -1,24 +1,31 @@
 package io.streamlift.node.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.node.call.Caller;
 import io.streamlift.node.call.Subscription;
+import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * Resumed subscriptions that have nothing to deliver, and whose streams have lost their leaders. Opening one takes an election.
  * After a failover there are tens of thousands, and the few whose streams are in use must not queue behind the rest.
  *
  * <p>So they are held here. Any sign of life from a stream opens its tails at once, since a new leader needs a majority and so
- * speaks to this member. The others are opened in the background, and all within seconds: this member may lack the last events
- * that the old leader committed (P7).
+ * speaks to this member. This member may lack the last events that the old leader committed, so it soon asks the other members
+ * whether they have more, which needs no flush. The rest are opened in the background, and all within seconds, in case that
+ * question or its answer was lost (P7).
  */
 final class IdleTails implements Subscription.Source {
     /** The rest of the time that the client allows is for the election. */
@@ -29,7 +36,12 @@ final class IdleTails implements Subscription.Source {
 
     private static final int LEAST_PER_TICK = 16;
 
-    private record Held(long sinceMillis, Set<Subscription> tails) {}
+    /** By then the other members have been asked. */
+    private static final long ASKED_MILLIS = 2_000;
+
+    private static final int LEAST_QUESTIONS_PER_TICK = 256;
+
+    private record Held(long sinceMillis, StreamRecord record, long position, Set<Subscription> tails) {}
 
     private final ShardContext shard;
     private final BiConsumer<Caller, Request.Subscribe> open;
@@ -37,28 +49,39 @@ final class IdleTails implements Subscription.Source {
     /** The longest waiting first. */
     private final LinkedHashMap<StreamName, Held> held = new LinkedHashMap<>();
 
+    /** Those of them that the other members have yet to be asked about. */
+    private final LinkedHashMap<StreamName, Held> unasked = new LinkedHashMap<>();
+
     /** {@code open} takes a request as if its client had just sent it, and ahead of other subscriptions. */
     IdleTails(ShardContext shard, BiConsumer<Caller, Request.Subscribe> open) {
         this.shard = shard;
         this.open = open;
     }
 
-    void add(Subscription tail) {
+    void add(Subscription tail, Replica replica) {
         if (tail.isEnded()) {
             tail.discard();
             return;
         }
         shard.stats.count(Stat.TAILS_DEFERRED);
-        held.computeIfAbsent(
-                        tail.request().stream(), _ -> new Held(shard.nowMillis(), LinkedHashSet.newLinkedHashSet(1)))
-                .tails()
-                .add(tail);
+        Held same = held.get(replica.stream());
+        if (same == null) {
+            same = new Held(
+                    shard.nowMillis(),
+                    replica.record(),
+                    replica.log().last().position(),
+                    LinkedHashSet.newLinkedHashSet(1));
+            held.put(replica.stream(), same);
+            unasked.put(replica.stream(), same);
+        }
+        same.tails().add(tail);
         tail.hold(this);
     }
 
     void wake(StreamName stream) {
         Held woken = held.isEmpty() ? null : held.remove(stream);
         if (woken != null) {
+            unasked.remove(stream);
             // Later, because whoever woke them is still acting on the stream.
             shard.host.execute(() -> {
                 for (Subscription tail : woken.tails()) {
@@ -70,21 +93,36 @@ final class IdleTails implements Subscription.Source {
         }
     }
 
-    /** Spreads what is held over the time that the youngest has left, and opens all that are due. */
     void tick() {
-        if (held.isEmpty()) {
+        spread(unasked, ASKED_MILLIS, LEAST_QUESTIONS_PER_TICK, this::ask);
+        spread(held, MOST_WAIT_MILLIS, LEAST_PER_TICK, this::wake);
+    }
+
+    /** Spreads a queue over the time that its youngest has left, and takes all that are due. {@code take} must remove the stream. */
+    private void spread(
+            LinkedHashMap<StreamName, Held> queue, long dueMillis, int leastPerTick, Consumer<StreamName> take) {
+        if (queue.isEmpty()) {
             return;
         }
         long now = shard.nowMillis();
-        long leftMillis = held.lastEntry().getValue().sinceMillis() + MOST_WAIT_MILLIS - now;
-        long share = Math.max(LEAST_PER_TICK, held.size() * Shard.TICK_MILLIS / Math.max(1, leftMillis));
-        for (int opened = 0; !held.isEmpty(); opened++) {
-            long waitedMillis = now - held.firstEntry().getValue().sinceMillis();
-            if (waitedMillis < (opened < share ? LEAST_WAIT_MILLIS : MOST_WAIT_MILLIS)) {
+        long leftMillis = queue.lastEntry().getValue().sinceMillis() + dueMillis - now;
+        long share = Math.max(leastPerTick, queue.size() * Shard.TICK_MILLIS / Math.max(1, leftMillis));
+        for (int taken = 0; !queue.isEmpty(); taken++) {
+            long waitedMillis = now - queue.firstEntry().getValue().sinceMillis();
+            if (waitedMillis < (taken < share ? LEAST_WAIT_MILLIS : dueMillis)) {
                 return;
             }
-            wake(held.firstEntry().getKey());
+            take.accept(queue.firstEntry().getKey());
         }
+    }
+
+    private void ask(StreamName stream) {
+        Held about = requireNonNull(unasked.remove(stream));
+        StreamMessage question =
+                new StreamMessage(stream, about.record(), new StreamMessage.AskBeyond(about.position()));
+        about.record().quorum().stream()
+                .filter(node -> node != shard.self() && shard.peers.isAlive(node))
+                .forEach(node -> shard.peers.send(node, question));
     }
 
     @Override
@@ -96,6 +134,7 @@ final class IdleTails implements Subscription.Source {
         Held same = held.get(stream);
         if (same != null && same.tails().remove(tail) && same.tails().isEmpty()) {
             held.remove(stream);
+            unasked.remove(stream);
         }
     }
 }

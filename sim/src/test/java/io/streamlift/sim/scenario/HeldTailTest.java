@@ -9,16 +9,13 @@ import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimTail;
 import io.streamlift.sim.cluster.SimulatedCluster;
-import io.streamlift.sim.known.ExpectedToFail;
 import io.streamlift.sim.world.Wire;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
 
-/** P7: tails that get neither their events nor an error. */
-@ExtendWith(ExpectedToFail.class)
-class TailIssues {
+/** P7: the member that holds an idle tail after a failover may lack the last event of its stream. */
+class HeldTailTest {
     @Test
     void oneOfManyIdleTailsGetsItsEventSoonAfterTheLeaderDies() {
         var cluster = SimulatedCluster.of(3, "a", "b", "c");
