@@ -141,3 +141,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A tail was silent while its leader's disk hung](tail-silent-on-a-hung-disk.md)
 - [A tail was silent on a leader that had been replaced](tail-silent-on-a-deposed-leader.md)
 - [After a failover, an idle tail got an event up to 10 s late](held-tail-is-late.md)
+- [Without the registry, a client never found a stream that had moved](moved-stream-is-never-found.md)

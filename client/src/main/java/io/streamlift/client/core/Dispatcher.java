@@ -188,7 +188,9 @@ final class Dispatcher {
     }
 
     void retryAfterPause(Call call, String problem) {
-        pause(call, problem, (call.setbacks + 1) % ATTEMPTS_IN_A_ROUND == 0);
+        // Until it has asked every node, it is not known to share the fate of the calls that wait for their ration.
+        boolean walking = call instanceof StreamCall about && router.isInFirstWalk(about);
+        pause(call, problem, !walking && (call.setbacks + 1) % ATTEMPTS_IN_A_ROUND == 0);
     }
 
     private void pause(Call call, String problem, boolean rationed) {
@@ -378,6 +380,7 @@ final class Dispatcher {
         call.inDoubt |= redirect.maybeStored();
         if (Router.isStale(call, redirect)) {
             counters.count(Counters.Of.STALE_REDIRECTS);
+            call.unlocated = true;
             Router.passOver(call, from);
             noteAvailability(call);
             retry(call, links.nameOf(from) + " knows only an old epoch");
@@ -391,6 +394,7 @@ final class Dispatcher {
             links.heardOfByPeer(redirect.leader());
         }
         boolean onward = router.follow(call, from, redirect);
+        call.unlocated = !redirect.record().exists() && redirect.leader() == NodeList.NOBODY && !call.awaitsCreation;
         noteAvailability(call);
         if (onward) {
             dispatch(call);

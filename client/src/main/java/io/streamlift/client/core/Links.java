@@ -86,7 +86,7 @@ final class Links {
 
     /** Some usable node that passes the test, with an open connection if possible. {@code turn} varies the pick. */
     int anyUsable(int turn, IntPredicate test) {
-        int count = view == null ? 0 : view.nodes().size();
+        int count = nodeCount();
         int unconnected = NodeList.NOBODY;
         for (int i = 0; i < count; i++) {
             int node = 1 + Math.floorMod(turn + i, count);
@@ -99,6 +99,10 @@ final class Links {
             }
         }
         return unconnected;
+    }
+
+    int nodeCount() {
+        return view == null ? 0 : view.nodes().size();
     }
 
     /** For messages: people know nodes by name, and node 1 need not be the one named "node-1". */

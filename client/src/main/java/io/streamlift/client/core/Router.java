@@ -9,7 +9,7 @@ import io.streamlift.protocol.stream.StreamName;
 /**
  * Decides which node a stream's call goes to next. In order: the leader last heard of, or else the slot's home; the
  * other members of the quorum, or else of the slot; one node from outside, which will ask the registry unless the stream
- * has moved there; and round again. Any choice but the first insists. A leader that was passed over is asked again
+ * has moved there; and round again. While nobody can say where the stream is, the first round takes in every node. Any choice but the first insists. A leader that was passed over is asked again
  * whenever another member names it.
  */
 final class Router {
@@ -74,22 +74,45 @@ final class Router {
         call.insist = !call.awaitsCreation;
         NodeList members = bySlot ? view.slotOf(call.stream) : route.quorum();
         int member = members.first(node -> !call.tried.contains(node) && links.isUsable(node));
-        if (member != NodeList.NOBODY || !call.tried.all(members::contains)) {
+        if (member != NodeList.NOBODY || (!call.tried.all(members::contains) && !isInFirstWalk(call))) {
             return member;
         }
         // A stream that has moved is most likely where it was going, or else on its slot. Those nodes need no registry.
         NodeList likely = route.next()
                 .union(view.slotOf(call.stream))
                 .filter(node -> !members.contains(node) && links.isUsable(node));
-        int outsider = call.detours < likely.size()
-                ? likely.get(call.detours)
-                : links.anyUsable(call.stream.slot() + call.detours, node -> !members.contains(node));
+        int outsider;
+        if (call.detours < likely.size()) {
+            outsider = likely.get(call.detours);
+        } else if (call.unlocated) {
+            outsider = walk(call, members);
+        } else {
+            outsider = links.anyUsable(call.stream.slot() + call.detours, node -> !members.contains(node));
+        }
         call.detours++;
         if (outsider != NodeList.NOBODY) {
             // It gets one attempt, whatever it answers: an outsider can do nothing without the registry.
+            call.tried = call.tried.filter(members::contains);
             passOver(call, outsider);
         }
         return outsider;
+    }
+
+    /** Whether nobody has said where the stream is, and some nodes have yet to be asked. Any of them may be serving it. */
+    boolean isInFirstWalk(StreamCall call) {
+        return call.unlocated && call.walked < links.nodeCount();
+    }
+
+    /** The next usable outsider, connected or not: streams move to new nodes, which have no slots and so few clients. */
+    private int walk(StreamCall call, NodeList members) {
+        int count = links.nodeCount();
+        for (int left = count; left > 0; left--) {
+            int node = 1 + Math.floorMod(call.stream.slot() + call.walked++, count);
+            if (!members.contains(node) && links.isUsable(node)) {
+                return node;
+            }
+        }
+        return NodeList.NOBODY;
     }
 
     /** Takes in a redirect that is not {@link #isStale}. Returns whether it names a leader in a newer epoch. */
@@ -133,9 +156,11 @@ final class Router {
     /** Notes where a tail's stream is, and who served a call that had to insist, so that the next goes straight there. */
     void served(StreamCall call, int node, Response response) {
         call.foundUnavailable = false;
+        call.unlocated = false;
         if (response instanceof Response.Subscribed subscribed) {
             call.route = Route.of(subscribed.record(), node);
             call.detours = 0;
+            call.walked = 0;
         }
         if (call.insist) {
             call.insist = false;

@@ -36,6 +36,12 @@ abstract class StreamCall extends Call {
     /** How many outsiders have been asked, so that each time it is another. */
     int detours;
 
+    /** Whether the last node to answer could not say where the stream is, as when the registry is down. */
+    boolean unlocated;
+
+    /** How far it has got in asking every node in turn, which it does while it is {@link #unlocated}. */
+    int walked;
+
     StreamCall(StreamName stream, long deadlineMillis, Consumer<Response> caller) {
         super(deadlineMillis, caller);
         this.stream = stream;
