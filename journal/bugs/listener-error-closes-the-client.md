@@ -7,3 +7,6 @@
 **Fix.** It catches every `Throwable`, and ends only that subscription.
 
 **Test.** `SocketsTest.aListenerThatThrowsAnErrorEndsOnlyItsOwnSubscription`. **Cost.** None.
+
+**A second way.** The handler put the exception into a message, which runs the application's `getMessage`. If that threw too, the thread died as before. Describing it is now guarded.
+A listener that set the thread's interrupt flag made the selector spin for ever, so the loop clears it. Test: `SocketsTest.soDoesOneWhoseExceptionCannotBeDescribed`.

@@ -74,7 +74,7 @@ public final class Subscription implements AutoCloseable {
         } catch (Throwable e) {
             // An Error too, or a checked exception from another language: this thread serves every other call.
             close();
-            StreamliftException error = new StreamliftException(ErrorCode.INVALID, "the listener threw " + e);
+            StreamliftException error = new StreamliftException(ErrorCode.INVALID, "the listener threw " + describe(e));
             error.initCause(e);
             end(error);
         }
@@ -85,7 +85,16 @@ public final class Subscription implements AutoCloseable {
             listener.onError(error);
         } catch (Throwable e) {
             System.getLogger(Subscription.class.getName())
-                    .log(System.Logger.Level.WARNING, "a listener threw while being told of an error", e);
+                    .log(System.Logger.Level.WARNING, "a listener threw while being told of an error: " + describe(e));
+        }
+    }
+
+    /** An exception's message is the application's code too, and may throw. */
+    private static String describe(Throwable thrown) {
+        try {
+            return thrown.toString();
+        } catch (Throwable e) {
+            return thrown.getClass().getName();
         }
     }
 }

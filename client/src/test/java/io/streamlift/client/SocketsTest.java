@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -215,6 +216,42 @@ class SocketsTest {
             try (EventCursor other = client.blocking().subscribe("s", 3)) {
                 assertThat(other.poll(Duration.ofSeconds(30)).get(0).position()).isEqualTo(3);
             }
+        }
+    }
+
+    @Test
+    void soDoesOneWhoseExceptionCannotBeDescribed() throws Exception {
+        class Indescribable extends RuntimeException {
+            @Override
+            public String getMessage() {
+                throw new AssertionError("a message that is built on demand may fail too");
+            }
+        }
+        try (FakeNode node = new FakeNode(() -> new EndlessStream(new AtomicLong()));
+                StreamliftClient client = StreamliftClient.connect(node.address())) {
+            CompletableFuture<ErrorCode> ended = new CompletableFuture<>();
+            client.subscribe("s", 0, new SubscriptionListener() {
+                @Override
+                public void onEvents(EventBatch batch) {
+                    Thread.currentThread().interrupt();
+                    throw new Indescribable();
+                }
+
+                @Override
+                public void onError(StreamliftException error) {
+                    ended.complete(error.code());
+                    throw new Indescribable();
+                }
+            });
+
+            assertThat(ended.get(30, TimeUnit.SECONDS)).isEqualTo(ErrorCode.INVALID);
+            try (EventCursor other = client.blocking().subscribe("s", 3)) {
+                assertThat(other.poll(Duration.ofSeconds(30)).get(0).position()).isEqualTo(3);
+            }
+            // An interrupted thread would never sleep in its selector again.
+            client.batch(() ->
+                            assertThat(Thread.currentThread().isInterrupted()).isFalse())
+                    .get();
         }
     }
 

@@ -134,6 +134,8 @@ public final class IoLoop {
         runTasks(TASKS_PER_TURN);
         sockets.keepAliveIfDue();
         long waitMillis = core.poll() - sockets.nowMillis();
+        // A callback may have set the flag, and the selector would then never wait again.
+        Thread.interrupted();
         // Set before looking at the queue: whoever adds a task after that look will see it, and wake us.
         asleep.set(true);
         if (tasks.isEmpty() && waitMillis > 0) {
