@@ -11,4 +11,7 @@ on that connection, and a late acknowledgement counts. Calls stay in their queue
 
 **Cost.** A link that is too slow for its load now looks like overload, so calls are refused unsent where they used to end "unknown".
 
+**Two more ways.** A call remembered only the last attempt that it had left behind, so when every link was slow it was sent twice on the first. Each link now remembers its own.
+And a read whose page took over 3 s to arrive was given up and sent again, until its deadline. Patience now stands still while a long message is passing. `SlowLinkTest` has both.
+
 **What is left.** The few megabytes that the socket already has still leave after their deadline. On a link so slow that this takes minutes, they could outlast the ids.

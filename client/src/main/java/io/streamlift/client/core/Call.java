@@ -26,9 +26,6 @@ abstract class Call {
     @Nullable
     SendQueue sentFrom;
 
-    /** The id of the attempt that it last left behind on a suspect or slow link. */
-    long abandonedId;
-
     /** Whether it has waited out an outage or a refusal, and so draws on the retry budget. */
     boolean hasWaited;
 

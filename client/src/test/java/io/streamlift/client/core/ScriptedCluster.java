@@ -93,6 +93,11 @@ final class ScriptedCluster implements Transport {
             wires.get(wires.size() - 1).deliver(List.of(response));
         }
 
+        /** Some more of a long answer arrives. */
+        void trickles() {
+            wires.forEach(wire -> later(wire.inbound::progressed));
+        }
+
         void grants(int requests, boolean slow) {
             window = new Response.Window(requests, window.subscriptions(), slow);
             wires.forEach(wire -> wire.deliver(List.of(window)));

@@ -52,6 +52,42 @@ class SlowLinkTest {
     }
 
     @Test
+    void norIsOneThatHasSinceBeenLeftOnOtherSlowLinks() {
+        for (int node = 1; node <= 3; node++) {
+            cluster.node(node).millisPerAppend = 20_000;
+        }
+        startAppends(1, 1);
+        for (int i = 0; i < 1_000; i++) {
+            for (int node = 1; node <= 3; node++) {
+                cluster.node(node).grants(Response.Window.MOST, false);
+            }
+            cluster.run(100);
+        }
+
+        assertThat(answers).singleElement().isInstanceOf(Response.Appended.class);
+        assertThat(cluster.seen).filteredOn(seen -> seen.node() == 1).hasSize(1);
+    }
+
+    @Test
+    void aReadWaitsForAPageThatIsStillArriving() {
+        far.millisPerAppend = 0;
+        far.saysNothing();
+        cluster.client.read(STREAM, 0, 1, false, Integer.MAX_VALUE, TIMEOUT_MILLIS, answers::add);
+        cluster.run(200);
+        // From now on the pongs stand behind the page.
+        far.paused = true;
+        for (int i = 0; i < 80; i++) {
+            far.trickles();
+            cluster.run(100);
+        }
+        far.push(new Response.Page(cluster.requests(Request.Read.class).get(0).id(), 0, ScriptedCluster.events(1)));
+        cluster.run(10);
+
+        assertThat(answers).singleElement().isInstanceOf(Response.Page.class);
+        assertThat(cluster.requests(Request.Read.class)).hasSize(1);
+    }
+
+    @Test
     void whatCannotBeSentInTimeIsNotSentLater() {
         startAppends(2_000, 2_000);
         cluster.run(TIMEOUT_MILLIS + 5_000);
