@@ -8,4 +8,7 @@
 
 **Test.** `ChangeInDoubtTest.aChangeThatWouldHoldAppendsIsRefusedWhileTheRegistryIsSilent`.
 
-**Cost.** Such changes are refused, and retried, for up to one heartbeat after the registry is back. A call whose deadline falls within an attempt's round trip still ends "unknown".
+**Cost.** Such changes are refused, and retried, for up to one heartbeat after the registry is back.
+
+**A second way.** One call in eight still ended "unknown". After many refusals the client asks other nodes, which wait a tenth of a second for the registry, and the deadline often fell in that wait.
+A change of retention that has been refused now begins no attempt in its last 300 ms, and so ends that much sooner. Test: `RefusedDeletionTest`.

@@ -40,6 +40,9 @@ abstract class Call {
     /** Whether some attempt may have taken effect, or may yet. */
     boolean inDoubt;
 
+    /** Whether a node has refused some attempt. */
+    boolean wasRefused;
+
     String lastProblem = "no node was reached";
 
     private final Consumer<Response> caller;
@@ -90,6 +93,11 @@ abstract class Call {
 
     long maxPauseMillis() {
         return MAX_PAUSE_MILLIS;
+    }
+
+    /** Whether it had better end now than begin another attempt. */
+    boolean isTooLateToTry(long nowMillis) {
+        return false;
     }
 
     /** Whether its time has run out, or whoever it was made for has gone. */

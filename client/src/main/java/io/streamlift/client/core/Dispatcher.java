@@ -99,7 +99,7 @@ final class Dispatcher {
             call.fail(ErrorCode.REFUSED, "the client is closed");
             return;
         }
-        if (call.isOverdue(nowMillis)) {
+        if (call.isOverdue(nowMillis) || call.isTooLateToTry(nowMillis)) {
             missDeadline(call);
             return;
         }
@@ -423,6 +423,7 @@ final class Dispatcher {
         }
         counters.count(unknown ? Counters.Of.UNKNOWN_ANSWERS : Counters.Of.REFUSALS);
         call.inDoubt |= unknown;
+        call.wasRefused |= !unknown;
         if (unknown || call.setbacks >= SETBACKS_BEFORE_DETOUR) {
             passOver(call, node);
         }

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class RetainCall extends StreamCall {
     private static final Response.Retained ABSENT = new Response.Retained(0, StreamRecord.NONE, 0, 0);
 
+    /** A node that is out of touch with the registry takes up to 150 ms to turn an attempt down. */
+    private static final long LAST_ATTEMPT_MILLIS = 300;
+
     private final long expected;
     private RetentionChange change;
 
@@ -47,6 +50,12 @@ final class RetainCall extends StreamCall {
     @Override
     boolean hasEffect() {
         return basis != null;
+    }
+
+    /** An attempt that the deadline caught on its way would turn a plain refusal into "unknown". */
+    @Override
+    boolean isTooLateToTry(long nowMillis) {
+        return wasRefused && !inDoubt && deadlineMillis - nowMillis < LAST_ATTEMPT_MILLIS;
     }
 
     @Override
