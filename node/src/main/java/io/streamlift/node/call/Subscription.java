@@ -135,6 +135,10 @@ public final class Subscription extends Call {
         return next;
     }
 
+    public boolean isOpened() {
+        return opened;
+    }
+
     public boolean isEnded() {
         return ended;
     }

@@ -132,8 +132,13 @@ final class Tails implements Subscription.Source {
             blocked = false;
             pumpAll();
         }
+        long now = shard.nowMillis();
+        // P4: one that has yet to be opened is a request like any other.
+        waitingForDisk.keySet().stream()
+                .filter(subscription -> !subscription.isOpened())
+                .toList()
+                .forEach(subscription -> subscription.timeOutIfOverdue(now, replica.record()));
         if (shard.history.openReads.stuckMillis() >= READ_PATIENCE_MILLIS) {
-            long now = shard.nowMillis();
             waitingForDisk.entrySet().stream()
                     .filter(waiting -> now - waiting.getValue() >= READ_PATIENCE_MILLIS)
                     .map(Map.Entry::getKey)

@@ -3,6 +3,7 @@ package io.streamlift.sim.scenario;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.client.LastEvent;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.sim.cluster.SimClient;
@@ -11,6 +12,8 @@ import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimTail;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Wire;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** P7: a tail is served, moved or ended with an error. A patient client's deadline is 20 s. */
@@ -63,6 +66,21 @@ class SilentTailTest {
 
         assertThat(tail.errors()).isPositive();
         cluster.healAndVerify();
+    }
+
+    @Test
+    void oneThatResumesIsAnsweredInTimeThoughItsLastEventCannotBeRead() {
+        hangTheLeadersDisk("a");
+        List<Response> answers = new ArrayList<>();
+
+        cluster.node("a")
+                .door()
+                .connect(answers::add)
+                .accept(List.of(new Request.Subscribe(
+                        1, stream.name(), 0, false, EVENTS, 1, false, false, new LastEvent(0, 0, 0))));
+        cluster.runFor(ofSeconds(2));
+
+        assertThat(answers).singleElement().isInstanceOf(Response.Redirect.class);
     }
 
     @Test
