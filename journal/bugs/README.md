@@ -147,3 +147,9 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A lagging member ran out of memory in its own election](candidate-fetches-without-bound.md)
 - [On a slow link the client stored an append twice](slow-link-stores-twice.md)
 - [Suspicions of lost data, and what became of each](suspicions-of-lost-data.md)
+- [A resumed tail skipped events after its stream got shorter](resumed-tail-skips-new-events.md)
+- [A tail on history that no copy could serve retried for ever](tail-retries-for-ever.md)
+- [A tail was silent while its leader's disk hung](tail-silent-on-a-hung-disk.md)
+- [A tail was silent on a leader that had been replaced](tail-silent-on-a-deposed-leader.md)
+- [After a failover, an idle tail got an event up to 10 s late](held-tail-is-late.md)
+- [Without the registry, a client never found a stream that had moved](moved-stream-is-never-found.md)

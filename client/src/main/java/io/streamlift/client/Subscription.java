@@ -33,8 +33,9 @@ public final class Subscription implements AutoCloseable {
         withTail(Tail::cancel);
     }
 
-    void start(StreamName stream, long from, boolean create, int windowBytes, long timeoutMillis) {
-        loop.execute(core -> tail = core.subscribe(stream, from, create, windowBytes, timeoutMillis, this::hear));
+    void start(StreamName stream, long from, boolean resumes, boolean create, int windowBytes, long timeoutMillis) {
+        loop.execute(
+                core -> tail = core.subscribe(stream, from, resumes, create, windowBytes, timeoutMillis, this::hear));
     }
 
     void release(int bytes) {
@@ -73,7 +74,7 @@ public final class Subscription implements AutoCloseable {
         } catch (Throwable e) {
             // An Error too, or a checked exception from another language: this thread serves every other call.
             close();
-            StreamliftException error = new StreamliftException(ErrorCode.INVALID, "the listener threw " + e);
+            StreamliftException error = new StreamliftException(ErrorCode.INVALID, "the listener threw " + describe(e));
             error.initCause(e);
             end(error);
         }
@@ -84,7 +85,16 @@ public final class Subscription implements AutoCloseable {
             listener.onError(error);
         } catch (Throwable e) {
             System.getLogger(Subscription.class.getName())
-                    .log(System.Logger.Level.WARNING, "a listener threw while being told of an error", e);
+                    .log(System.Logger.Level.WARNING, "a listener threw while being told of an error: " + describe(e));
+        }
+    }
+
+    /** An exception's message is the application's code too, and may throw. */
+    private static String describe(Throwable thrown) {
+        try {
+            return thrown.toString();
+        } catch (Throwable e) {
+            return thrown.getClass().getName();
         }
     }
 }

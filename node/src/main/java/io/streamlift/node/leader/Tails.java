@@ -4,9 +4,16 @@ import io.streamlift.node.ballot.Term;
 import io.streamlift.node.call.Subscription;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.EventBlock;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** P7: a stream's subscriptions. Each is sent committed events in order, from history or memory, as its credit allows. */
 final class Tails implements Subscription.Source {
@@ -15,11 +22,18 @@ final class Tails implements Subscription.Source {
     /** A tail has one read out at a time, and each takes a few turns of the loop. So one that is far behind needs large ones. */
     private static final int CATCH_UP_BYTES = 512 << 10;
 
+    /** As long as a client waits for a page. */
+    private static final long READ_PATIENCE_MILLIS = 3_000;
+
     private final ShardContext shard;
     private final Replica replica;
     private final Keeper keeper;
     private final Runnable needsTicks;
     private final List<Subscription> subscriptions = new ArrayList<>(1);
+
+    /** The subscriptions that wait for the disk, and since when. */
+    private final Map<Subscription, Long> waitingForDisk = new LinkedHashMap<>(0);
+
     private int ended;
     private long announcedEnd;
     private boolean blocked;
@@ -32,14 +46,73 @@ final class Tails implements Subscription.Source {
     }
 
     void add(Subscription subscription) {
-        if (!subscription.isEnded()) {
-            subscriptions.add(subscription);
-            subscription.open(
-                    this, keeper.firstKept(), replica.log().committed().position(), replica.record());
-            pump(subscription);
-        } else {
+        if (subscription.isEnded()) {
             subscription.discard();
+            return;
         }
+        subscriptions.add(subscription);
+        long last = subscription.lastEventPosition();
+        if (last >= keeper.firstKept() && last < replica.log().committed().position()) {
+            openIfItFollows(subscription, last);
+        } else {
+            open(subscription);
+        }
+    }
+
+    /** A forced recovery or an old disk may have given the positions that the subscriber has seen to other events. */
+    private void openIfItFollows(Subscription subscription, long last) {
+        subscription.awaitLastEvent(this);
+        read(subscription, last, last + 1, 1, () -> isStillOpening(subscription), events -> {
+            if (last < keeper.firstKept() || (events.count() > 0 && subscription.follows(events))) {
+                open(subscription);
+            } else if (events.count() == 0) {
+                subscription.failToRead(replica.record(), shard.self());
+            } else {
+                subscription.fail(
+                        ErrorCode.LOST,
+                        "the stream " + replica.stream() + " has lost events that this tail was given: position " + last
+                                + " now holds another");
+            }
+        });
+    }
+
+    private static boolean isStillOpening(Subscription subscription) {
+        subscription.setReading(!subscription.isEnded());
+        return !subscription.isEnded();
+    }
+
+    private void open(Subscription subscription) {
+        subscription.open(this, keeper.firstKept(), replica.log().committed().position(), replica.record());
+        pump(subscription);
+    }
+
+    /** Reads events for a subscription, and hands them over unless it has ended meanwhile. */
+    private void read(
+            Subscription subscription,
+            long from,
+            long toExclusive,
+            int maxBytes,
+            BooleanSupplier stillWanted,
+            Consumer<EventBlock> done) {
+        subscription.setReading(true);
+        if (from < replica.log().memoryStart()) {
+            waitingForDisk.put(subscription, shard.nowMillis());
+            needsTicks.run();
+        }
+        BooleanSupplier goesAhead = () -> {
+            boolean wanted = stillWanted.getAsBoolean();
+            if (!wanted) {
+                waitingForDisk.remove(subscription);
+            }
+            return wanted;
+        };
+        shard.history.events(replica, from, toExclusive, false, maxBytes, goesAhead, events -> {
+            waitingForDisk.remove(subscription);
+            subscription.setReading(false);
+            if (!subscription.isEnded()) {
+                done.accept(events);
+            }
+        });
     }
 
     /** Delivers what has been committed since the last call. */
@@ -53,13 +126,38 @@ final class Tails implements Subscription.Source {
         }
     }
 
-    /** Tries again for clients that were not taking what they were sent, and says whether any still is not. */
+    /** Tries again for clients that were not taking what they were sent, and says whether to be called again. */
     boolean tick() {
         if (blocked) {
             blocked = false;
             pumpAll();
         }
-        return blocked;
+        long now = shard.nowMillis();
+        // P4: one that has yet to be opened is a request like any other.
+        waitingForDisk.keySet().stream()
+                .filter(subscription -> !subscription.isOpened())
+                .toList()
+                .forEach(subscription -> subscription.timeOutIfOverdue(now, replica.record()));
+        if (shard.history.openReads.stuckMillis() >= READ_PATIENCE_MILLIS) {
+            waitingForDisk.entrySet().stream()
+                    .filter(waiting -> now - waiting.getValue() >= READ_PATIENCE_MILLIS)
+                    .map(Map.Entry::getKey)
+                    .toList()
+                    .forEach(this::giveUpReading);
+        }
+        return blocked || isWaitingForDisk();
+    }
+
+    boolean isWaitingForDisk() {
+        return !waitingForDisk.isEmpty();
+    }
+
+    private void giveUpReading(Subscription subscription) {
+        if (replica.record().factor() == 1) {
+            subscription.fail(ErrorCode.REFUSED, "the disk that holds " + replica.stream() + " does not answer");
+        } else {
+            subscription.redirect(replica.record(), NodeList.NOBODY);
+        }
     }
 
     /** A client that knows the stream's nodes can fail over without the registry, and ahead of streams that cannot. */
@@ -90,6 +188,7 @@ final class Tails implements Subscription.Source {
 
     @Override
     public void ended(Subscription subscription) {
+        waitingForDisk.remove(subscription);
         // Removed in bulk and outside any loop over them, so that a mass disconnect is not quadratic.
         if (++ended == subscriptions.size() / 2 + 1) {
             shard.turn.defer(() -> {
@@ -147,26 +246,20 @@ final class Tails implements Subscription.Source {
             return;
         }
         int maxBytes = (int) Math.min(mostBytes, subscription.roomBytes());
-        subscription.setReading(true);
-        shard.history.events(
-                replica, subscription.next(), committed, false, maxBytes, () -> canTake(subscription), events -> {
-                    subscription.setReading(false);
-                    if (subscription.isEnded()) {
-                        return;
-                    }
-                    if (subscription.next() >= replica.log().floor()) {
-                        if (events.count() == 0) {
-                            subscription.failToRead(replica.record(), shard.self());
-                            return;
-                        }
-                        if (keeper.mayShow(subscription, subscription.next(), events)) {
-                            subscription.deliver(events);
-                        }
-                    }
-                    if (subscription.next() < replica.log().committed().position()) {
-                        // In a later turn, by when the connection has had its say about what it was just given.
-                        shard.host.execute(() -> pump(subscription));
-                    }
-                });
+        read(subscription, subscription.next(), committed, maxBytes, () -> canTake(subscription), events -> {
+            if (subscription.next() >= replica.log().floor()) {
+                if (events.count() == 0) {
+                    subscription.failToRead(replica.record(), shard.self());
+                    return;
+                }
+                if (keeper.mayShow(subscription, subscription.next(), events)) {
+                    subscription.deliver(events);
+                }
+            }
+            if (subscription.next() < replica.log().committed().position()) {
+                // In a later turn, by when the connection has had its say about what it was just given.
+                shard.host.execute(() -> pump(subscription));
+            }
+        });
     }
 }
