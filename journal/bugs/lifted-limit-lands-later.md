@@ -11,4 +11,4 @@
 **Cost.** A change that changes nothing now needs the registry, costs it a write, and restarts a move that is under way. On a stream that does not exist, it makes a record.
 
 **A hole in the first fix.** Deleting all of an empty stream counted as a mere question, and was answered without a new epoch, so an earlier change could still land after it. Seed 9208566 found it, and
-`ChangeInDoubtTest.deletingAllOfAnEmptyStreamTakesANewEpochToo` shows it. Deleting from a stream that has no record still makes none, so a first change to it that ended "unknown" can land afterwards.
+`ChangeInDoubtTest.deletingAllOfAnEmptyStreamTakesANewEpochToo` shows it. The [same hole](first-limit-lands-after-a-deletion.md) was left for a stream with no record.

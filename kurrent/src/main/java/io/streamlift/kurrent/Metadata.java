@@ -61,7 +61,12 @@ record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
         String home = stream + MARK;
         return home.getBytes(StandardCharsets.UTF_8).length > Limits.MAX_NAME_BYTES
                 ? completedFuture(new Kept(0, 0, Retention.EVERYTHING))
-                : client.retention(home).delete();
+                : client.retention(home)
+                        .get()
+                        // Deleting what never was would give it a record.
+                        .thenCompose(kept -> kept.nextPosition() == 0
+                                ? completedFuture(kept)
+                                : client.retention(home).delete());
     }
 
     /** Token by token, since a tree of small values would take forty times their text. */
@@ -146,7 +151,8 @@ record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
                 .thenCompose(latest -> latest
                         ? keeper.truncateAndLimit(truncateBefore, maxAgeMillis, maxCount)
                                 .thenCompose(_ -> isLatest.get())
-                        : keeper.truncateBefore(truncateBefore).thenCompose(kept -> isSettledIn(streams, stream, kept)))
+                        : (truncateBefore == 0 ? keeper.get() : keeper.truncateBefore(truncateBefore))
+                                .thenCompose(kept -> isSettledIn(streams, stream, kept)))
                 .handle((settled, failure) -> {
                     if (failure != null) {
                         // Any other error would say that the call had no effect.

@@ -78,9 +78,8 @@ record Streams(StreamliftClient client, Pass pass) {
         require(Right.ADMIN, stream);
         if (expected.nextPosition() == StreamliftClient.ANY_POSITION && !forGood) {
             // A plain deletion spares the appends that race with it, and one of those may expect the stream to exist.
-            // If the stream does not exist, there is nothing to delete.
             return deleteAt(stream, StreamliftClient.STREAM_EXISTS, false)
-                    .thenApply(outcome -> new Outcome(true, outcome.nextPosition()));
+                    .thenCompose(outcome -> outcome.accepted() ? completedFuture(outcome) : deleteNothing(stream));
         }
         // The leader checks the condition again. "No stream" goes as the end that was seen: only an append could undo
         // it.
@@ -121,6 +120,16 @@ record Streams(StreamliftClient client, Pass pass) {
                     }
                     throw Problem.about(stream, failure);
                 });
+    }
+
+    /** The stream does not exist, but a deletion that is answered must still shut out earlier changes. */
+    private CompletableFuture<Outcome> deleteNothing(String stream) {
+        return client.retention(stream).truncateBefore(0).handle((_, failure) -> {
+            if (failure != null) {
+                throw Problem.about(stream, failure);
+            }
+            return new Outcome(true, 0);
+        });
     }
 
     private CompletableFuture<Outcome> write(String stream, long expected, List<Event> events) {

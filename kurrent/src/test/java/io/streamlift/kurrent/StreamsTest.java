@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.client.Events;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StreamRecord;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class StreamsTest {
@@ -24,6 +27,23 @@ class StreamsTest {
                     .join();
 
             assertThat(outcome).isEqualTo(new Streams.Outcome(true, 2));
+        }
+    }
+
+    @Test
+    void deletingAStreamThatDoesNotExistTakesANewEpoch() throws IOException {
+        AtomicInteger epoch = new AtomicInteger(1);
+        try (ScriptedNode node = new ScriptedNode(request -> {
+            epoch.addAndGet(((Request.Retain) request).onlyAsks() ? 0 : 1);
+            var record = new StreamRecord(epoch.get(), NodeList.of(1), NodeList.EMPTY);
+            return new Response.Retained(request.id(), record, 0, 0);
+        })) {
+            Streams.Outcome outcome = node.streams()
+                    .delete("s", new Expectation(Request.ANY_POSITION), false)
+                    .join();
+
+            assertThat(outcome).isEqualTo(new Streams.Outcome(true, 0));
+            assertThat(epoch).hasValue(2);
         }
     }
 }

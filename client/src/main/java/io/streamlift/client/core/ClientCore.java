@@ -76,7 +76,7 @@ public final class ClientCore {
     public void retain(
             StreamName stream, long expected, RetentionChange change, long timeoutMillis, Consumer<Response> to) {
         Call call = new RetainCall(stream, expected, change, deadline(timeoutMillis), to);
-        call.consent = change.equals(RetentionChange.NONE) ? Consent.ALWAYS : consent;
+        call.consent = change.onlyAsks() ? Consent.ALWAYS : consent;
         dispatcher.dispatch(call);
     }
 

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * no later events, and an attempt that lingers cannot undo a later change.
  *
  * <p>It is answered only from a later epoch than it first saw, even if the stream already stood as wanted. An earlier
- * call that ended unknown may still have an attempt on its way, and only a new epoch shuts that out.
+ * call that ended unknown may still have an attempt on its way, and only a new epoch shuts that out. A stream
+ * that has no record is given one for this, since such an attempt would otherwise create it.
  */
 final class RetainCall extends StreamCall {
     private static final Response.Retained ABSENT = new Response.Retained(0, StreamRecord.NONE, 0, 0);
@@ -38,7 +39,7 @@ final class RetainCall extends StreamCall {
 
     @Override
     Request attempt(Link link, long id) {
-        int ask = change.equals(RetentionChange.NONE) ? Request.Retain.ONLY_ASK : Request.Retain.ASK_BEFORE_CHANGING;
+        int ask = change.onlyAsks() ? Request.Retain.ONLY_ASK : Request.Retain.ASK_BEFORE_CHANGING;
         return basis == null
                 ? new Request.Retain(id, stream, route.epoch(), insist, ask, expected, Retention.EVERYTHING)
                 : new Request.Retain(id, stream, route.epoch(), insist, epochOf(basis), expected, wanted(basis));
@@ -104,8 +105,6 @@ final class RetainCall extends StreamCall {
         if (!holds(now)) {
             return;
         }
-        // Deleting all of an empty stream changes nothing either, but must still shut out earlier attempts.
-        boolean mustFence = change.before() == Request.END && now.record().exists();
         if (change.before() == Request.END) {
             change = new RetentionChange(now.nextPosition(), change.limits(), change.forGood());
         }
@@ -113,7 +112,7 @@ final class RetainCall extends StreamCall {
             fail(
                     ErrorCode.INVALID,
                     "cannot truncate before " + change.before() + ", since the stream ends at " + now.nextPosition());
-        } else if (change.equals(RetentionChange.NONE) && !mustFence) {
+        } else if (change.onlyAsks()) {
             finish(now);
         } else {
             basis = now;

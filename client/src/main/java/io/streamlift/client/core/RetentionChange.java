@@ -9,10 +9,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param before the events below it go: 0 for none, and {@link Request#END} for all that the stream has now
  * @param limits the new limits, or null to leave them
+ * @param onlyAsks true only of {@link #NONE}. Any other takes a new epoch, even if it changes nothing
  */
-public record RetentionChange(long before, @Nullable Limits limits, boolean forGood) {
+public record RetentionChange(long before, @Nullable Limits limits, boolean forGood, boolean onlyAsks) {
     /** Changes nothing, and so only asks. */
-    public static final RetentionChange NONE = new RetentionChange(0, null, false);
+    public static final RetentionChange NONE = new RetentionChange(0, null, false, true);
+
+    public RetentionChange(long before, @Nullable Limits limits, boolean forGood) {
+        this(before, limits, forGood, false);
+    }
 
     /** Either may be {@link Retention#UNLIMITED}. */
     public record Limits(long maxAgeMillis, long maxCount) {}

@@ -110,12 +110,14 @@ class RetainTest {
     }
 
     @Test
-    void aStreamThatDoesNotExistIsCreatedOnlyForARealChange() {
+    void aStreamThatDoesNotExistIsCreatedByADeletionAndNotByAQuestion() {
         record = StreamRecord.NONE;
         end = 0;
 
-        assertThat(run(0, DELETE)).isInstanceOf(Response.Retained.class);
+        assertThat(run(0, RetentionChange.NONE)).isInstanceOf(Response.Retained.class);
         assertThat(record.exists()).isFalse();
+        assertThat(run(0, DELETE)).isInstanceOf(Response.Retained.class);
+        assertThat(record.exists()).isTrue();
         run(0, keep(3));
         assertThat(record.retention().maxCount()).isEqualTo(3);
     }

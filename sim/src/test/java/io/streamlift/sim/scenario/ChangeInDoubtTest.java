@@ -18,11 +18,13 @@ import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Wire;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A change of retention whose outcome nobody knows: it takes no later append, and holds the stream up no more than it must. */
 class ChangeInDoubtTest {
@@ -262,5 +264,29 @@ class ChangeInDoubtTest {
         empty.retainAndAwait(new RetentionChange(Request.END, null, false));
 
         assertThat(empty.record().epoch()).isGreaterThan(epoch);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {Request.END, 0})
+    void aFirstLimitThatEndedUnknownDoesNotLandAfterADeletion(long before) {
+        var own = SimulatedCluster.of(1, "a");
+        var fresh = own.stream("fresh");
+        fresh.retainAndAwait(new RetentionChange(before, null, false));
+
+        // The attempt of a call that found no record, and has given up since.
+        var limit = new Retention(0, Retention.UNLIMITED, 1, false);
+        var answer = new CompletableFuture<Response>();
+        own.node("a")
+                .door()
+                .connect(response -> {
+                    if (response instanceof Response.Retained) {
+                        answer.complete(response);
+                    }
+                })
+                .accept(List.of(new Request.Retain(1, fresh.name(), 0, true, 1, Request.ANY_POSITION, limit)));
+        own.await(answer);
+
+        fresh.appendAndAwaitAck("0", "1");
+        assertThat(fresh.readAll()).containsExactly("0", "1");
     }
 }
