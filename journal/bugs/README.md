@@ -137,3 +137,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [On a slow link the client stored an append twice](slow-link-stores-twice.md)
 - [Suspicions of lost data, and what became of each](suspicions-of-lost-data.md)
 - [A first limit could land after a later deletion had been answered](first-limit-lands-after-a-deletion.md)
+- [A plain append showed as metadata and applied no limits](plain-append-shows-as-metadata.md)

@@ -84,6 +84,16 @@ public final class StreamliftClient implements AutoCloseable {
 
     /** Stores the events only if the first of them gets the expected position; 0 expects an empty stream. */
     public CompletableFuture<AppendResult> append(String stream, long expected, List<Event> events) {
+        return append(stream, expected, events, false);
+    }
+
+    /** The same, for a server that puts the metadata in these events in force itself. See {@link Request.Append}. */
+    public CompletableFuture<AppendResult> appendMetadata(String stream, long expected, List<Event> events) {
+        return append(stream, expected, events, true);
+    }
+
+    private CompletableFuture<AppendResult> append(
+            String stream, long expected, List<Event> events, boolean setsMetadata) {
         StreamName name;
         try {
             name = StreamName.of(stream);
@@ -96,7 +106,7 @@ public final class StreamliftClient implements AutoCloseable {
             }
         }
         try {
-            return append(name, expected, EventBlock.of(events));
+            return append(name, expected, EventBlock.of(events), setsMetadata);
         } catch (IllegalArgumentException e) {
             return invalidAppend(String.valueOf(e.getMessage()), true);
         }
@@ -104,6 +114,11 @@ public final class StreamliftClient implements AutoCloseable {
 
     /** The same, for a caller that keeps names and encodes events itself. */
     public CompletableFuture<AppendResult> append(StreamName stream, long expected, EventBlock events) {
+        return append(stream, expected, events, false);
+    }
+
+    private CompletableFuture<AppendResult> append(
+            StreamName stream, long expected, EventBlock events, boolean setsMetadata) {
         if (expected < ANY_POSITION) {
             return invalidAppend("an expected position cannot be " + expected, false);
         }
@@ -120,7 +135,7 @@ public final class StreamliftClient implements AutoCloseable {
                         timeoutMillis,
                         waitsForRoom,
                         consent,
-                        (core, timeout, to) -> core.append(stream, expected, events, timeout, to),
+                        (core, timeout, to) -> core.append(stream, expected, events, setsMetadata, timeout, to),
                         Answers::toAppendResult);
     }
 

@@ -22,8 +22,8 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * A stream's metadata. To KurrentDB it is the last event of the stream {@code $$name}. Here those events are kept as they
  * came, in the ordinary stream {@code name$$}, which the same tokens and waves cover; and the three fields that mean
- * something become the stream's retention. Only an admin of {@code name} may write there. Even so, only what the
- * caller itself sent is ever applied, since a plain append over another API is no set.
+ * something become the stream's retention. Only an admin of {@code name} may write there. A node takes no
+ * plain append there, which would show as the metadata and apply nothing.
  */
 record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
     static final String MARK = "$$";

@@ -70,7 +70,7 @@ record Streams(StreamliftClient client, Pass pass) {
             return kept(stream).thenApply(kept -> outcome(expected.isMetBy(kept), kept));
         }
         return expected.nextPosition() == 0
-                ? new NoStreamAppend(stream, at -> client.append(stream, at, events), () -> kept(stream)).run()
+                ? new NoStreamAppend(stream, at -> send(stream, at, events), () -> kept(stream)).run()
                 : write(stream, expected.nextPosition(), events);
     }
 
@@ -133,7 +133,14 @@ record Streams(StreamliftClient client, Pass pass) {
     }
 
     private CompletableFuture<Outcome> write(String stream, long expected, List<Event> events) {
-        return client.append(stream, expected, events).thenApply(result -> outcome(stream, expected, result));
+        return send(stream, expected, events).thenApply(result -> outcome(stream, expected, result));
+    }
+
+    /** Only {@link Metadata#set} appends to a stream that keeps metadata. */
+    private CompletableFuture<AppendResult> send(String stream, long expected, List<Event> events) {
+        return Metadata.isKeptIn(stream)
+                ? client.appendMetadata(stream, expected, events)
+                : client.append(stream, expected, events);
     }
 
     static Outcome outcome(String stream, long expected, AppendResult result) {

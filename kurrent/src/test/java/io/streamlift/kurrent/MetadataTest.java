@@ -39,7 +39,7 @@ class MetadataTest {
 
     private static Streams.Outcome repeatWithCountInForce(long count) throws IOException {
         try (ScriptedNode node = new ScriptedNode(request -> switch (request) {
-            case Request.Append _ -> new Response.Appended(request.id(), 0, 1);
+            case Request.Append append when append.setsMetadata() -> new Response.Appended(request.id(), 0, 1);
             case Request.Read _ -> new Response.Page(request.id(), 1, EventBlock.of(counting(200)));
             case Request.Retain retain
             when Metadata.isKeptIn(retain.stream().toString()) ->

@@ -26,6 +26,9 @@ final class Validation {
             case Request.Append append when append.expected() < Request.ANY_POSITION -> "positions count from 0";
             case Request.Append append
             when repeatsAnId(append.events()) -> "the events of an append need different ids";
+            case Request.Append append
+            when append.stream().holdsMetadata() && !append.setsMetadata() ->
+                "a name that ends in $$ holds another stream's metadata, which only gRPC sets";
             case Request.Read read
             when read.limit() < 1 || read.limit() > Limits.MAX_READ_EVENTS ->
                 "the limit must be from 1 to " + Limits.MAX_READ_EVENTS;

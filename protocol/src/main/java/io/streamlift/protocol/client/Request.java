@@ -48,9 +48,23 @@ public sealed interface Request {
     /**
      * Stores the events atomically. {@code expected} is the position the first must get, {@link #ANY_POSITION} or
      * {@link #STREAM_EXISTS}.
+     *
+     * @param setsMetadata the sender puts the limits in these events in force itself, as the gRPC API does. Only such
+     *     an append may go to a stream that {@linkplain StreamName#holdsMetadata holds metadata}
      */
-    record Append(long id, StreamName stream, int epoch, boolean insist, long expected, EventBlock events)
-            implements Routed {}
+    record Append(
+            long id,
+            StreamName stream,
+            int epoch,
+            boolean insist,
+            long expected,
+            EventBlock events,
+            boolean setsMetadata)
+            implements Routed {
+        public Append(long id, StreamName stream, int epoch, boolean insist, long expected, EventBlock events) {
+            this(id, stream, epoch, insist, expected, events, false);
+        }
+    }
 
     /** Asks for up to {@code limit} events starting at {@code from}, inclusive in either direction. */
     record Read(long id, StreamName stream, int epoch, boolean insist, long from, int limit, boolean backward)

@@ -32,6 +32,7 @@ final class RequestCodec {
     private static final int BACKWARD = 4;
     private static final int NO_CREATE = 8;
     private static final int LAZY = 16;
+    private static final int SETS_METADATA = 32;
 
     /** A request was read to its end, and breaks a rule. */
     static final class Rejection extends RuntimeException {
@@ -53,7 +54,7 @@ final class RequestCodec {
 
     static void write(Request request, WireWriter out) {
         if (request instanceof Request.Append append) {
-            writeRouted(APPEND, append, 0, append.expected(), out);
+            writeRouted(APPEND, append, append.setsMetadata() ? SETS_METADATA : 0, append.expected(), out);
             append.events().write(out);
         } else if (request instanceof Request.Read read) {
             writeRouted(READ, read, read.backward() ? BACKWARD : 0, read.from(), out);
@@ -162,7 +163,8 @@ final class RequestCodec {
         long position = (flags & HAS_POSITION) != 0 ? in.varlong() : Request.END;
         if (kind == APPEND) {
             byte[] events = in.bytes();
-            return new Request.Append(id, name(id, name), epoch, insist, position, events(id, events));
+            return new Request.Append(
+                    id, name(id, name), epoch, insist, position, events(id, events), (flags & SETS_METADATA) != 0);
         }
         int amount = in.varint();
         if (kind == RETAIN) {

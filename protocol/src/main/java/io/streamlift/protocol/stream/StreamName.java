@@ -125,4 +125,10 @@ public final class StreamName implements Comparable<StreamName> {
     public String toString() {
         return new String(utf8, StandardCharsets.UTF_8);
     }
+
+    /** Whether it ends in {@code $$}, and so is where the gRPC API keeps the metadata of another stream. */
+    public boolean holdsMetadata() {
+        byte[] name = utf8();
+        return name.length >= 2 && name[name.length - 1] == '$' && name[name.length - 2] == '$';
+    }
 }
