@@ -9,3 +9,7 @@
 **Test.** `StreamsTest`.
 
 **Cost.** None.
+
+**A hole in the first fix.** If the stream had been truncated since, the last deletion no longer showed where the append had been stored, and the retry met a conflict until its event was freed.
+The leader is now asked about every deleted position before a conflict is answered. With over 32 of them the answer is "unknown", as it already was once they had been freed.
+`NoStreamRetryTest` and `NoStreamTest` show it. A losing "no stream" append to such a stream costs up to 32 more requests inside the cluster.

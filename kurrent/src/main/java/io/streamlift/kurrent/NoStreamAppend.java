@@ -19,6 +19,9 @@ record NoStreamAppend(
         String stream,
         LongFunction<CompletableFuture<AppendResult>> appendAt,
         Supplier<CompletableFuture<Kept>> askKept) {
+    /** Each deleted position costs a request. With more of them than this, the answer is "unknown". */
+    private static final int MAX_SEARCHED = 32;
+
     CompletableFuture<Outcome> run() {
         return appendAt.apply(0).thenCompose(result -> {
             boolean placeIsGone = result instanceof AppendResult.Unknown(String reason)
@@ -31,19 +34,32 @@ record NoStreamAppend(
 
     /**
      * The stream has had events. If it exists, those may be the writer's own, stored by an earlier attempt where the last
-     * deletion left it. Only the leader can tell, by their ids, so it is asked again. If its first events have been freed,
-     * they too may have been the writer's own.
+     * deletion left it. Only the leader can tell, by their ids, so it is asked again.
      */
     private CompletableFuture<Outcome> recreate(Kept kept, boolean placeIsGone) {
-        if (!Streams.exists(kept)) {
-            return write(kept.nextPosition());
-        }
-        return write(kept.retention().firstPosition()).thenApply(again -> {
-            if (!again.accepted() && placeIsGone) {
+        boolean exists = Streams.exists(kept);
+        long at = exists ? kept.retention().firstPosition() : kept.nextPosition();
+        return write(at).thenCompose(again -> {
+            if (again.accepted()) {
+                return completedFuture(again);
+            }
+            if (exists && (placeIsGone || at > MAX_SEARCHED)) {
                 throw Problem.unknown(Response.Failure.PLACE_IS_GONE);
             }
-            return again.accepted() ? again : new Outcome(false, kept.nextPosition());
+            return exists ? searchBelow(at, new Outcome(false, kept.nextPosition())) : completedFuture(again);
         });
+    }
+
+    /**
+     * An earlier deletion may have left the stream at any lower position, and nothing records which. So the conflict stands
+     * only if the leader finds another's event at each. None of these appends can be stored, since the stream is past them.
+     */
+    private CompletableFuture<Outcome> searchBelow(long position, Outcome conflict) {
+        return position <= 1
+                ? completedFuture(conflict)
+                : write(position - 1)
+                        .thenCompose(found ->
+                                found.accepted() ? completedFuture(found) : searchBelow(position - 1, conflict));
     }
 
     private CompletableFuture<Outcome> write(long expected) {

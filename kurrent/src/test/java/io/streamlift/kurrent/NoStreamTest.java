@@ -40,4 +40,19 @@ class NoStreamTest {
                 .run()
                 .join();
     }
+
+    @Test
+    void isRecognisedWhereAnEarlierDeletionLeftTheStream() {
+        assertThat(appendStoredAt(2, 5)).isEqualTo(new Outcome(true, 3));
+        assertThatThrownBy(() -> appendStoredAt(2, 1_000)).hasMessageContaining("nobody can tell");
+    }
+
+    private static Outcome appendStoredAt(long position, long first) {
+        Kept kept = new Kept(first, first + 1, Retention.EVERYTHING.from(first));
+        AppendResult stored = new AppendResult.Appended(position, position + 1);
+        return new NoStreamAppend(
+                        "s", at -> completedFuture(at == position ? stored : CONFLICT), () -> completedFuture(kept))
+                .run()
+                .join();
+    }
 }

@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.Kept;
@@ -16,16 +15,13 @@ import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.sim.check.Append;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
-import io.streamlift.sim.known.ExpectedToFail;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
 
 /** The gRPC append that expects no stream, against a simulated node. */
-@ExtendWith(ExpectedToFail.class)
-class NoStreamIssues {
+class NoStreamRetryTest {
     private final SimulatedCluster cluster = SimulatedCluster.of(1, "a");
     private final SimStream stream = cluster.createStreamOn("a");
 
@@ -36,9 +32,13 @@ class NoStreamIssues {
         Append recreation = stream.prepare(1, "mine");
         cluster.await(stream.send(recreation));
         stream.appendAndAwaitAck("later");
-        assumeTrue(stream.readAll().equals(List.of("mine", "later")), "the stream is recreated");
+        assertThat(stream.readAll().equals(List.of("mine", "later")))
+                .as("the stream is recreated")
+                .isTrue();
         cluster.runFor(ofMillis(Limits.ID_MEMORY_MILLIS).plus(ofSeconds(1)));
-        assumeTrue(mayBeStored(recreation), "the retry is recognised before the truncation");
+        assertThat(mayBeStored(recreation))
+                .as("the retry is recognised before the truncation")
+                .isTrue();
 
         stream.retainAndAwait(new RetentionChange(2, null, false));
 
