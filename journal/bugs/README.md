@@ -138,3 +138,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Suspicions of lost data, and what became of each](suspicions-of-lost-data.md)
 - [A first limit could land after a later deletion had been answered](first-limit-lands-after-a-deletion.md)
 - [A plain append showed as metadata and applied no limits](plain-append-shows-as-metadata.md)
+- [A request that was held up on its way looked new](held-up-request-looks-new.md)

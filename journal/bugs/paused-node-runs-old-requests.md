@@ -21,4 +21,4 @@ whose attempt reached a node in time. Both cut the sleeper off from its peers: t
 **Cost.** A node that is more than 2 s behind refuses changes that it used to make late. For 0.2 s after a pause it may take new input for old. A change over HTTP or gRPC whose caller
 hangs up without waiting may not be made. The native protocol gains the empty frame, and a client that was frozen for 25 s must connect again.
 
-**What is left.** An HTTP or gRPC request that the network or a proxy holds up looks new, and so does a native one on a link that is slow but never silent. Only a deadline on the wire, in the receiver's clock, would close that.
+**What is left.** A request that the network or a proxy holds up is [another bug](held-up-request-looks-new.md).

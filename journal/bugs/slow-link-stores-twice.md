@@ -11,4 +11,4 @@ on that connection, and a late acknowledgement counts. Calls stay in their queue
 
 **Cost.** A link that is too slow for its load now looks like overload, so calls are refused unsent where they used to end "unknown".
 
-**What is left.** The few megabytes that the socket already has still leave after their deadline. On a link so slow that this takes minutes, they could outlast the ids.
+**What is left.** The few megabytes that the socket already has still leave after their deadline. The node [refuses them](held-up-request-looks-new.md).

@@ -96,6 +96,9 @@ final class FakeNode implements AutoCloseable {
     }
 
     private List<Response> answer(Request request, Function<Request, List<Response>> script) {
+        if (request instanceof Request.Deadline) {
+            return List.of();
+        }
         if (request instanceof Request.Ping) {
             return List.of(new Response.Pong(request.id(), 1));
         }

@@ -51,7 +51,7 @@ final class BatchAppendCall implements Receiver {
     BatchAppendCall(Call call, Streams streams) {
         this.call = call;
         this.streams = streams;
-        callDeadlineNanos = call.timeout().map(timeout -> call.arrivedNanos() + TimeUnit.NANOSECONDS.convert(timeout));
+        callDeadlineNanos = call.timeout().map(timeout -> call.begunNanos() + TimeUnit.NANOSECONDS.convert(timeout));
         call.whenGone(() -> timers.values().forEach(timer -> timer.cancel(false)));
     }
 
@@ -64,7 +64,7 @@ final class BatchAppendCall implements Receiver {
         message.addEventsTo(draft);
         if (part.getLast()) {
             arriving.remove(id);
-            long arrived = call.arrivedNanos();
+            long arrived = draft.begunNanos();
             long patienceNanos = Math.min(
                     TimeUnit.MILLISECONDS.toNanos(patienceMillis(draft.target(), arrived)),
                     callDeadlineNanos.map(deadline -> deadline - arrived).orElse(Long.MAX_VALUE));

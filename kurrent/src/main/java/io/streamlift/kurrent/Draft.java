@@ -17,6 +17,7 @@ final class Draft {
 
     private final Call call;
     private final Target target;
+    private final long begunNanos;
     private final List<Event> events = new ArrayList<>();
     private long contentBytes;
     private long heldBytes;
@@ -24,12 +25,18 @@ final class Draft {
 
     Draft(Call call, Target target) {
         this.call = call;
+        begunNanos = call.arrivedNanos();
         this.target = Wire.valuesOf(target);
         hold(APPEND_OVERHEAD_BYTES + target.getSerializedSize());
     }
 
     Target target() {
         return target;
+    }
+
+    /** When its first part began to reach this machine. */
+    long begunNanos() {
+        return begunNanos;
     }
 
     long heldBytes() {

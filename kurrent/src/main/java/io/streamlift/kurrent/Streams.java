@@ -44,12 +44,16 @@ record Streams(StreamliftClient client, Pass pass) {
                 pass);
     }
 
-    /** For a change that has just become whole. Its time runs from when it reached this machine. */
+    /** For a change that has just become whole. Its time runs from when its call began to reach this machine. */
     Streams forChangeIn(Call call) {
         Duration patience = call.timeout()
                 .filter(given -> given.compareTo(MAX_PATIENCE) < 0)
                 .orElse(MAX_PATIENCE);
-        return forChangeIn(call, call.arrivedNanos() + patience.toNanos());
+        long dueNanos = call.begunNanos() + patience.toNanos();
+        if (System.nanoTime() - dueNanos >= 0) {
+            throw Problem.refused("its deadline passed before it could be started");
+        }
+        return forChangeIn(call, dueNanos);
     }
 
     /** No step of the change is attempted after that time, or once the caller has given up. */

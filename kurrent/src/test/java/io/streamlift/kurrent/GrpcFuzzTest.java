@@ -10,6 +10,7 @@ import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.DefaultChannelId;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.local.LocalServerChannel;
@@ -132,7 +133,7 @@ class GrpcFuzzTest {
     }
 
     /** All that is sent back within a second, by the channel's own clock. */
-    static String answerTo(byte[] frames, BooleanSupplier allowed, StreamliftClient client) {
+    static String answerTo(byte[] frames, BooleanSupplier allowed, StreamliftClient client, ChannelHandler... ahead) {
         Pass pass = new Pass() {
             @Override
             public boolean allows(Right right, String stream) {
@@ -160,6 +161,7 @@ class GrpcFuzzTest {
         // Netty tells a server from a client by the parent.
         EmbeddedChannel channel =
                 new EmbeddedChannel(new LocalServerChannel(), DefaultChannelId.newInstance(), true, false);
+        channel.pipeline().addFirst(ahead);
         api.adopt(channel.pipeline(), new Budget(1).open(() -> {}));
         ByteBuf sent = Unpooled.buffer();
         sent.writeCharSequence("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", ISO_8859_1);

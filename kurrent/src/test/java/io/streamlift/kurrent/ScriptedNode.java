@@ -91,6 +91,7 @@ final class ScriptedNode implements AutoCloseable, Pass {
             socket.getOutputStream().write(Frames.wrap(greeting.encode()));
             while (true) {
                 List<Response> answers = ClientCodec.decodeRequests(frame(in), _ -> {}).stream()
+                        .filter(request -> !(request instanceof Request.Deadline))
                         .map(this::answer)
                         .toList();
                 socket.getOutputStream().write(Frames.wrap(ClientCodec.encodeResponses(answers)));

@@ -18,13 +18,23 @@ import org.jspecify.annotations.Nullable;
 
 /** One client's connection to a node. One thread at a time calls it; it passes each request to the right shard. */
 public final class ClientSession {
+    private static final long NANOS_BETWEEN_CLOCKS = 1_000_000_000;
+
+    private record Received(Request request, long deadlineMillis) {}
+
     private final ClientLink link;
     private final Supplier<Node.@Nullable Running> node;
 
     /** Each element belongs to its shard's loop. */
     private final @Nullable Caller[] callers;
 
-    ClientSession(ClientLink link, Supplier<Node.@Nullable Running> node, int shards) {
+    private final long acceptedNanos;
+    private long toldClockNanos;
+    private long deadlineMillis = Long.MAX_VALUE;
+
+    ClientSession(ClientLink link, Supplier<Node.@Nullable Running> node, int shards, long acceptedNanos) {
+        this.acceptedNanos = acceptedNanos;
+        this.toldClockNanos = acceptedNanos;
         this.link = link;
         this.node = node;
         this.callers = new Caller[shards];
@@ -38,17 +48,24 @@ public final class ClientSession {
             return;
         }
         Shards shards = running.shards();
-        List<List<Request>> byShard = new ArrayList<>(callers.length);
+        List<List<Received>> byShard = new ArrayList<>(callers.length);
         for (int i = 0; i < callers.length; i++) {
             byShard.add(new ArrayList<>());
         }
         for (Request request : requests) {
+            if (request instanceof Request.Deadline deadline) {
+                deadlineMillis = deadline.nodeMillis();
+                if (arrivedNanos - toldClockNanos < NANOS_BETWEEN_CLOCKS) {
+                    continue;
+                }
+                toldClockNanos = arrivedNanos;
+            }
             byShard.get(request instanceof Request.ForStream about ? shards.indexOf(about.stream()) : 0)
-                    .add(request);
+                    .add(new Received(request, deadlineMillis));
         }
         for (int i = 0; i < callers.length; i++) {
             Shard shard = shards.get(i);
-            List<Request> share = byShard.get(i);
+            List<Received> share = byShard.get(i);
             if (!share.isEmpty()) {
                 shard.context().host.execute(() -> serve(shard, share, arrivedNanos));
             }
@@ -63,18 +80,28 @@ public final class ClientSession {
         }
     }
 
-    private void serve(Shard shard, List<Request> requests, long arrivedNanos) {
+    private void serve(Shard shard, List<Received> requests, long arrivedNanos) {
         ShardContext context = shard.context();
         Caller caller = callerOn(shard);
         Prefetcher prefetcher = context.cache.prefetcher();
-        for (Request request : requests) {
-            if (request instanceof Request.Routed routed) {
+        for (Received received : requests) {
+            if (received.request() instanceof Request.Routed routed) {
                 prefetcher.want(routed.stream());
             }
         }
         prefetcher.fetchWanted();
-        for (Request request : requests) {
-            Response refusal = refusalIfStale(request, context.host.nanoTime() - arrivedNanos);
+        for (Received received : requests) {
+            Request request = received.request();
+            long nowNanos = context.host.nanoTime();
+            long clockMillis = (nowNanos - acceptedNanos) / 1_000_000;
+            if (clockMillis > received.deadlineMillis() && Request.Deadline.appliesTo(request)) {
+                // The client may only have misjudged the clock.
+                caller.send(new Response.Clock(clockMillis));
+                caller.send(new Response.Failure(
+                        request.id(), ErrorCode.REFUSED, "the request arrived after its deadline"));
+                continue;
+            }
+            Response refusal = refusalIfStale(request, nowNanos - arrivedNanos);
             if (refusal != null) {
                 caller.send(refusal);
                 continue;
@@ -83,6 +110,7 @@ public final class ClientSession {
                 case Request.ForStream about -> shard.serve(caller, about);
                 case Request.Ping(var id) ->
                     caller.send(new Response.Pong(id, context.membership.view().version()));
+                case Request.Deadline _ -> caller.send(new Response.Clock(clockMillis));
                 case Request.FetchView(var id) -> caller.send(new Response.View(id, context.membership.view()));
                 case Request.Administer administer -> shard.forward(caller, administer);
             }

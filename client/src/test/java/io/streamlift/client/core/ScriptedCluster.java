@@ -104,6 +104,9 @@ final class ScriptedCluster implements Transport {
         }
 
         private List<Response> serve(Request request) {
+            if (request instanceof Request.Deadline) {
+                return List.of();
+            }
             if (request instanceof Request.Ping) {
                 return List.of(new Response.Pong(request.id(), nodes.size()));
             }

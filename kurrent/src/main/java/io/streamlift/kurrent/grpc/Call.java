@@ -32,6 +32,7 @@ public final class Call {
 
     private boolean beganAChange;
     private final InputWatch watch;
+    private final long begunNanos;
     private long arrivedNanos;
 
     /** What a call is charged for: its connection, its place among the node's calls, and its bytes. */
@@ -43,6 +44,7 @@ public final class Call {
         this.shares = shares;
         watch = InputWatch.of(stream.parent());
         noteInput();
+        begunNanos = arrivedNanos;
     }
 
     /** {@code /service/method}. */
@@ -62,7 +64,12 @@ public final class Call {
                 .map(Headers::timeout);
     }
 
-    /** When the message that is being handed on reached this machine, by {@link System#nanoTime}. */
+    /** When the call's headers reached this machine, by {@link System#nanoTime}. */
+    public long begunNanos() {
+        return begunNanos;
+    }
+
+    /** When the first byte of the message that is being handed on did. */
     public long arrivedNanos() {
         return arrivedNanos;
     }

@@ -43,9 +43,6 @@ final class CallHandler extends SimpleChannelInboundHandler<Http2StreamFrame> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, Http2StreamFrame frame) {
-        if (call != null) {
-            call.noteInput();
-        }
         try {
             if (frame instanceof Http2HeadersFrame head) {
                 if (!begun) {
@@ -92,6 +89,9 @@ final class CallHandler extends SimpleChannelInboundHandler<Http2StreamFrame> {
 
     private void take(ByteBuf bytes) throws InvalidProtocolBufferException {
         while (bytes.isReadable() && receiver != null && !requireNonNull(call).hasEnded()) {
+            if (!deframer.isInMessage()) {
+                call.noteInput();
+            }
             deframer.take(bytes, receiver);
         }
     }

@@ -146,6 +146,24 @@ public sealed interface Request {
             long id, StreamName stream, int epoch, byte[] rank, long copyStart, long firstPosition, EventBlock events)
             implements ForStream {}
 
+    /**
+     * When the sender gives up on the changes that follow on this connection. The node begins none of them later, however long
+     * the network has held it up. It may be answered by {@code Clock}.
+     *
+     * @param nodeMillis by the node's own clock, counted from when it accepted the connection. So no two clocks need agree
+     */
+    record Deadline(long nodeMillis) implements Request {
+        @Override
+        public long id() {
+            return 0;
+        }
+
+        /** Admin requests and recoveries need none, since their tickets and epochs already shut out a late copy. */
+        public static boolean appliesTo(Request request) {
+            return request instanceof Append || (request instanceof Retain retain && !retain.onlyAsks());
+        }
+    }
+
     /** Answered by {@code Pong}; shows that the node is alive. */
     record Ping(long id) implements Request {}
 

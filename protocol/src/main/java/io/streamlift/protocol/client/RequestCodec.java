@@ -26,6 +26,7 @@ final class RequestCodec {
     private static final int RESTORE = 10;
     private static final int RETAIN = 11;
     private static final int READ_COPY = 12;
+    private static final int DEADLINE = 13;
 
     private static final int INSIST = 1;
     private static final int HAS_POSITION = 2;
@@ -87,6 +88,9 @@ final class RequestCodec {
         } else if (request instanceof Request.Administer administer) {
             writeHead(ADMINISTER, administer, out);
             RegistryCodec.writeRequest(administer.request(), out);
+        } else if (request instanceof Request.Deadline deadline) {
+            writeHead(DEADLINE, deadline, out);
+            out.varint(deadline.nodeMillis());
         } else if (request instanceof Request.ForStream) {
             writeHead(request instanceof Request.Inspect ? INSPECT : UNSUBSCRIBE, request, out);
         } else {
@@ -113,6 +117,7 @@ final class RequestCodec {
                 yield new Request.ReadCopy(id, name(id, name), from);
             }
             case PING -> new Request.Ping(id);
+            case DEADLINE -> new Request.Deadline(in.varlong());
             case FETCH_VIEW -> new Request.FetchView(id);
             case ADMINISTER -> readAdminister(id, in);
             default -> throw new MalformedException("unknown kind of request " + kind);

@@ -123,6 +123,14 @@ public sealed interface Response {
         public static final long MOST_MILLIS = 10_000;
     }
 
+    /** The node's clock, as {@link Request.Deadline} counts it. It answers no request. */
+    record Clock(long nodeMillis) implements Response {
+        @Override
+        public long id() {
+            return 0;
+        }
+    }
+
     record Pong(long id, long viewVersion) implements Response {}
 
     record View(long id, ClusterView view) implements Response {}

@@ -26,6 +26,7 @@ final class ResponseCodec {
     private static final int WINDOW = 13;
     private static final int DEFERRED = 14;
     private static final int COPY_PART = 15;
+    private static final int CLOCK = 16;
 
     private static final ErrorCode[] CODES = ErrorCode.values();
 
@@ -96,6 +97,9 @@ final class ResponseCodec {
         } else if (response instanceof Response.Pong pong) {
             writeHead(PONG, response, out);
             out.varint(pong.viewVersion());
+        } else if (response instanceof Response.Clock clock) {
+            writeHead(CLOCK, response, out);
+            out.varint(clock.nodeMillis());
         } else if (response instanceof Response.View view) {
             writeHead(VIEW, response, out);
             view.view().write(out);
@@ -141,6 +145,7 @@ final class ResponseCodec {
             case WINDOW -> new Response.Window(in.varint(), in.varint(), in.bool());
             case DEFERRED -> new Response.Deferred(id, in.bool());
             case PONG -> new Response.Pong(id, in.varlong());
+            case CLOCK -> new Response.Clock(in.varlong());
             case VIEW -> new Response.View(id, ClusterView.read(in));
             case ADMINISTERED -> new Response.Administered(id, RegistryCodec.readReply(in));
             default -> throw new MalformedException("unknown kind of response " + kind);

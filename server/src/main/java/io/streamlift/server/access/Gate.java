@@ -172,7 +172,7 @@ public final class Gate {
             case Request.Read _, Request.Subscribe _, Request.Credit _, Request.Unsubscribe _, Request.Inspect _ ->
                 Right.READ;
             case Request.Retain retain when retain.ifEpoch() == Request.Retain.ONLY_ASK -> Right.READ;
-            case Request.Ping _, Request.FetchView _ -> null;
+            case Request.Ping _, Request.FetchView _, Request.Deadline _ -> null;
             default -> Right.ADMIN;
         };
     }

@@ -94,10 +94,12 @@ public final class HttpApi implements AutoCloseable {
     }
 
     private void serveHttp1(ChannelPipeline pipeline, Budget.Share slot) {
+        var connection = new HttpConnection(pipeline.channel(), slot, workers.next(), siteCheck, routes, traffic);
         pipeline.addLast(
                 new IdleStateHandler(0, 0, IDLE_SECONDS),
+                connection.firstByteWatch(),
                 HttpPort.newCodec(),
                 new HttpServerExpectContinueHandler(),
-                new HttpConnection(pipeline.channel(), slot, workers.next(), siteCheck, routes, traffic));
+                connection);
     }
 }

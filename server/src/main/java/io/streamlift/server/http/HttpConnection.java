@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.ByteProcessor;
 import io.netty.util.ReferenceCountUtil;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.kurrent.grpc.InputWatch;
@@ -81,9 +82,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Whether the connection's last request has arrived. Whatever follows it is ignored. */
     private boolean ending;
 
+    /** When the first byte of the request that is arriving reached this machine, if there is one. */
+    private @Nullable Long begunNanos;
+
     /** A request, and the reason if it is to be refused unread. */
     private final class Arrival {
         final HttpRequest head;
+        final long begunNanos;
         final Budget.Share memory = traffic.memory.open(this::dropBody);
 
         /** Replaced by whichever thread evicts it, so that the memory is free at once. */
@@ -96,8 +101,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         @Nullable
         ApiException refusal;
 
-        Arrival(HttpRequest head) {
+        Arrival(HttpRequest head, long begunNanos) {
             this.head = head;
+            this.begunNanos = begunNanos;
             this.last = !HttpUtil.isKeepAlive(head);
         }
 
@@ -140,11 +146,32 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         pipelined = traffic.memory.open(() -> HttpPort.disconnect(channel));
     }
 
+    /** Goes ahead of the codec, which shows a request only once its head is whole. */
+    ChannelInboundHandlerAdapter firstByteWatch() {
+        return new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object input) {
+                // HTTP allows empty lines between requests.
+                if (input instanceof ByteBuf bytes && bytes.forEachByte(ByteProcessor.FIND_NON_CRLF) >= 0) {
+                    begin();
+                }
+                context.fireChannelRead(input);
+            }
+        };
+    }
+
+    private long begin() {
+        if (begunNanos == null) {
+            begunNanos = arrivals.arrivedNanos();
+        }
+        return begunNanos;
+    }
+
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         try {
             if (message instanceof HttpRequest head && !ending) {
-                arriving = new Arrival(head);
+                arriving = new Arrival(head, begin());
                 identify(arriving);
             }
             if (arriving != null) {
@@ -197,6 +224,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         boolean abandoned = unreadable || arrival.receivedBytes > MAX_DROPPED_BYTES;
         if (abandoned || part instanceof LastHttpContent) {
             complete.add(arrival);
+            begunNanos = null;
             arrival.last |= abandoned || complete.size() == MAX_PIPELINED;
             arriving = null;
             if (arrival.last) {
@@ -264,7 +292,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private Requester requester(Arrival arrival) {
-        return new Requester(arrival.arrivedNanos, arrivals::isAlert, channel.closeFuture()::isDone);
+        return new Requester(
+                arrival.begunNanos, arrival.arrivedNanos, arrivals::isAlert, channel.closeFuture()::isDone);
     }
 
     private void send(Arrival arrival, Reply reply) {

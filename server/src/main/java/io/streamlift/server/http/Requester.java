@@ -11,12 +11,28 @@ import java.util.function.BooleanSupplier;
  * Whoever waits for the answer to a request. One that has given up may have made its change through another node, and
  * gone on. To make that change again would store it twice, or undo what came after it.
  *
- * @param arrivedNanos when the end of the request reached this machine
+ * @param begunNanos when the first byte of the request reached this machine
+ * @param arrivedNanos when its last did
  * @param isAlert whether {@code hasHungUp} is up to date, which it is not just after a pause of this process
  */
-record Requester(long arrivedNanos, BooleanSupplier isAlert, BooleanSupplier hasHungUp) {
+record Requester(long begunNanos, long arrivedNanos, BooleanSupplier isAlert, BooleanSupplier hasHungUp) {
+    /** Its body may be large, and its ids make it harmless for this long. See {@link Limits#ID_MEMORY_MILLIS}. */
+    private static final long MAX_APPEND_ARRIVING_MILLIS = 60_000;
+
     /** A client that attempts a change only within the deadline, and while the requester is known to be waiting. */
     StreamliftClient forChange(StreamliftClient client, Duration deadline) {
+        return forChange(client, deadline, Limits.MAX_UNREAD_MILLIS);
+    }
+
+    /** The same, for an append. */
+    StreamliftClient forAppend(StreamliftClient client, Duration deadline) {
+        return forChange(client, deadline, MAX_APPEND_ARRIVING_MILLIS);
+    }
+
+    private StreamliftClient forChange(StreamliftClient client, Duration deadline, long maxArrivingMillis) {
+        if (arrivedNanos - begunNanos >= TimeUnit.MILLISECONDS.toNanos(maxArrivingMillis)) {
+            throw ApiException.refused("the request took over " + maxArrivingMillis / 1_000 + " s to arrive");
+        }
         long now = System.nanoTime();
         if (now - arrivedNanos >= TimeUnit.MILLISECONDS.toNanos(Limits.MAX_UNREAD_MILLIS)) {
             throw ApiException.refused("the request waited too long for this node to read it");

@@ -307,6 +307,25 @@ class HttpApiTest {
     }
 
     @Test
+    void aDeletionThatTricklesInIsTimedFromItsFirstByte() throws Exception {
+        try (Socket socket =
+                new Socket(api.address().getAddress(), api.address().getPort())) {
+            // The answer to the first request shows that the node is reading.
+            socket.getOutputStream()
+                    .write("GET /v1/none HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+            assertThat(socket.getInputStream().read()).isEqualTo('H');
+            socket.getOutputStream().write("DELETE /v1/str".getBytes(StandardCharsets.US_ASCII));
+            Thread.sleep(2 * Limits.MAX_UNREAD_MILLIS);
+            socket.getOutputStream()
+                    .write("eams/a HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"
+                            .getBytes(StandardCharsets.US_ASCII));
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII))
+                    .containsAnyOf("took over 2 s to arrive", "waited too long");
+        }
+    }
+
+    @Test
     void aSoundRequestGetsAsFarAsTheClient() throws Exception {
         assertThat(post("/v1/streams/a%2Fb/events", "{\"events\": [{\"data\": 1}]}"))
                 .isEqualTo("503 {\"error\":\"refused\",\"message\":\"the client is closed\"}");

@@ -1,6 +1,7 @@
 package io.streamlift.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.Events;
@@ -15,13 +16,24 @@ class RequesterTest {
     void aChangeEndsWellBeforeItsDeadlineOnceItsCallerHasHungUp() throws Exception {
         try (StreamliftClient unreachable = StreamliftClient.connect("127.0.0.1:1")) {
             // In the future, so that no stall of this test makes the request too old to be begun.
-            Requester gone = new Requester(System.nanoTime() + TimeUnit.HOURS.toNanos(1), () -> true, () -> true);
+            long arrived = System.nanoTime() + TimeUnit.HOURS.toNanos(1);
+            Requester gone = new Requester(arrived, arrived, () -> true, () -> true);
 
             AppendResult result = gone.forChange(unreachable, Duration.ofSeconds(90))
                     .append("a", List.of(Events.json("a", "1")))
                     .get(45, TimeUnit.SECONDS);
 
             assertThat(result).isInstanceOf(AppendResult.Refused.class);
+        }
+    }
+
+    @Test
+    void anAppendMayTakeAMinuteToArrive() {
+        long now = System.nanoTime();
+        Requester slow = new Requester(now - TimeUnit.SECONDS.toNanos(61), now, () -> true, () -> false);
+        try (StreamliftClient unreachable = StreamliftClient.connect("127.0.0.1:1")) {
+            assertThatThrownBy(() -> slow.forAppend(unreachable, Duration.ofSeconds(1)))
+                    .hasMessageContaining("took over 60 s to arrive");
         }
     }
 }

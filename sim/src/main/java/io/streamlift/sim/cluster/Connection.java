@@ -3,6 +3,7 @@ package io.streamlift.sim.cluster;
 import io.streamlift.client.core.Transport;
 import io.streamlift.node.ClientSession;
 import io.streamlift.node.host.ClientLink;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ClientCodec;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
@@ -54,10 +55,14 @@ final class Connection implements Transport.Channel, SessionWatch.Surroundings {
     public void send(List<Request> requests) {
         byte[] payload = ClientCodec.encodeRequests(requests);
         world.mix(Arrays.hashCode(payload));
+        long dueNanos = world.nowNanos() + Limits.MAX_DEADLINE_MILLIS * 1_000_000;
         up.send(payload.length, () -> {
             if (life != null && life.process.isAlive()) {
                 long arrivedNanos = machine.clock.nanoTime();
-                requests.forEach(this::noteArrival);
+                // What the network has held up for longer excuses no second copy.
+                if (world.nowNanos() <= dueNanos) {
+                    requests.forEach(this::noteArrival);
+                }
                 life.input.execute(() -> receive(payload, arrivedNanos));
             } else if (machine.isPowered()) {
                 tellClientItBroke();

@@ -17,6 +17,7 @@ import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import io.streamlift.sim.world.Wire;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -100,5 +101,24 @@ class StaleRequestsTest {
 
     private Request retain(long id, int ifEpoch) {
         return new Request.Retain(id, stream.name(), 0, false, ifEpoch, Request.ANY_POSITION, Retention.EVERYTHING);
+    }
+
+    @Test
+    void anAppendThatTheNetworkHeldUpIsNotStoredBesideItsRetry() {
+        SimClient held = cluster.addClient();
+        held.append(stream, stream.prepare(Request.ANY_POSITION, "base"), _ -> {});
+        cluster.runFor(ofSeconds(5));
+        Wire link = held.endpoint().to(a.endpoint());
+        link.cut(Wire.Cut.HOLDS);
+        Append append = stream.prepare(Request.ANY_POSITION, "pay");
+        held.append(stream, append, _ -> {});
+        cluster.runFor(ofMillis(100));
+        assertThat(cluster.await(stream.send(append))).isEqualTo(SimClient.Outcome.STORED);
+        cluster.runFor(ofMillis(Limits.ID_MEMORY_MILLIS).plusMinutes(1));
+
+        link.mend();
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(stream.readAll()).containsExactly("base", "pay");
     }
 }
