@@ -139,3 +139,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A first limit could land after a later deletion had been answered](first-limit-lands-after-a-deletion.md)
 - [A plain append showed as metadata and applied no limits](plain-append-shows-as-metadata.md)
 - [A request that was held up on its way looked new](held-up-request-looks-new.md)
+- [A stream's replicas took 3 to 8 s to show](replicas-are-slow.md)

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -26,6 +27,11 @@ import tools.jackson.core.JsonGenerator;
 /** Which streams need attention, and why. */
 record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
     private static final Duration DEADLINE = Duration.ofSeconds(8);
+
+    /** A request about one stream is answered within 2 s. The registry may take this much of that, and the nodes the rest. */
+    private static final Duration ONE_STREAM_REGISTRY_DEADLINE = Duration.ofMillis(1_200);
+
+    private static final Duration ONE_STREAM_DEADLINE = Duration.ofMillis(1_700);
     private static final int DEFAULT_LIMIT = 20;
     private static final int MAX_LIMIT = 200;
 
@@ -36,10 +42,14 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
 
     CompletableFuture<Reply> replicas(String stream) {
         caller.require(Right.ADMIN, stream);
-        return client.withDeadline(DEADLINE)
+        long begunNanos = System.nanoTime();
+        return client.withDeadline(ONE_STREAM_REGISTRY_DEADLINE)
                 .describe(stream)
                 .thenCompose(info -> examine(
                         List.of(new StreamEntry(StreamName.of(stream), info.record())),
+                        client.withDeadline(leftOf(ONE_STREAM_REGISTRY_DEADLINE, begunNanos))
+                                .admin(),
+                        () -> leftOf(ONE_STREAM_DEADLINE, begunNanos),
                         (findings, out) -> write(findings.getFirst(), out)));
     }
 
@@ -47,7 +57,7 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
         caller.requireClusterAdmin();
         boolean onlyWaiting = request.parameter("condition").equals("waiting");
         return search(pager(), after(), MAX_PAGES)
-                .thenCompose(page -> examine(page.streams(), (findings, out) -> {
+                .thenCompose(page -> examine(page.streams(), admin(), () -> DEADLINE, (findings, out) -> {
                     Json.objects(
                             out,
                             "streams",
@@ -98,13 +108,21 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
                         : completedFuture(page));
     }
 
+    private static Duration leftOf(Duration deadline, long begunNanos) {
+        return Duration.ofMillis(
+                Math.max(1, deadline.minusNanos(System.nanoTime() - begunNanos).toMillis()));
+    }
+
     private CompletableFuture<Reply> examine(
-            List<StreamEntry> streams, BiConsumer<List<Finding>, JsonGenerator> writer) {
+            List<StreamEntry> streams,
+            Admin registry,
+            Supplier<Duration> timeForNodes,
+            BiConsumer<List<Finding>, JsonGenerator> writer) {
         AdminRequest explain = new AdminRequest.Explain(
                 streams.stream().map(StreamEntry::stream).toList());
-        CompletableFuture<Explanations> explained = admin().send(explain, Explanations.class);
-        return admin().status()
-                .thenCompose(status -> inspect(status, streams)
+        CompletableFuture<Explanations> explained = registry.send(explain, Explanations.class);
+        return registry.status()
+                .thenCompose(status -> inspect(status, streams, timeForNodes.get())
                         .thenCombineAsync(
                                 explained,
                                 (replicas, reasons) -> {
@@ -127,9 +145,10 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
         return new Finding(stream, ReplicaReport.explain(reason, replicas), replicas, waits);
     }
 
-    private CompletableFuture<List<List<ReplicaReport>>> inspect(ClusterStatus status, List<StreamEntry> streams) {
+    private CompletableFuture<List<List<ReplicaReport>>> inspect(
+            ClusterStatus status, List<StreamEntry> streams, Duration most) {
         List<CompletableFuture<List<ReplicaReport>>> each = streams.stream()
-                .map(stream -> ReplicaReport.inspectAll(client, status, stream))
+                .map(stream -> ReplicaReport.inspectAll(client, status, stream, most))
                 .toList();
         return CompletableFuture.allOf(each.toArray(new CompletableFuture<?>[0]))
                 .thenApply(_ -> each.stream().map(CompletableFuture::join).toList());

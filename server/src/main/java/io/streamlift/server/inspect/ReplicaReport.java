@@ -48,8 +48,14 @@ public record ReplicaReport(
     /** Asks each node of the record that may be running, all at once. */
     public static CompletableFuture<List<ReplicaReport>> inspectAll(
             StreamliftClient client, ClusterStatus status, StreamEntry stream) {
+        return inspectAll(client, status, stream, PATIENCE);
+    }
+
+    /** The same, but waiting no longer than that. */
+    public static CompletableFuture<List<ReplicaReport>> inspectAll(
+            StreamliftClient client, ClusterStatus status, StreamEntry stream, Duration most) {
         List<CompletableFuture<ReplicaReport>> replicas = stream.record().nodes().stream()
-                .mapToObj(node -> inspect(client, status, stream, node))
+                .mapToObj(node -> inspect(client, status, stream, node, most))
                 .toList();
         return CompletableFuture.allOf(replicas.toArray(new CompletableFuture<?>[0]))
                 .thenApply(_ -> replicas.stream().map(CompletableFuture::join).toList());
@@ -133,7 +139,7 @@ public record ReplicaReport(
     }
 
     private static CompletableFuture<ReplicaReport> inspect(
-            StreamliftClient client, ClusterStatus status, StreamEntry stream, int id) {
+            StreamliftClient client, ClusterStatus status, StreamEntry stream, int id, Duration most) {
         NodeInfo node = infoOf(status, id);
         String role = stream.record().quorum().contains(id) ? "member" : "sync";
         String state = node.state().name().toLowerCase(Locale.ROOT);
@@ -141,7 +147,8 @@ public record ReplicaReport(
         if (!up && !isReachedByAPeer(status, node)) {
             return CompletableFuture.completedFuture(silent(node, role, state));
         }
-        return client.withDeadline(up ? PATIENCE : PATIENCE_IF_DOWN)
+        Duration patience = up ? PATIENCE : PATIENCE_IF_DOWN;
+        return client.withDeadline(patience.compareTo(most) < 0 ? patience : most)
                 .inspect(node.name(), stream.stream().toString())
                 .thenApply(copy -> new ReplicaReport(
                         node.name(),

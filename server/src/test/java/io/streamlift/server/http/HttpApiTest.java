@@ -15,6 +15,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -322,6 +323,20 @@ class HttpApiTest {
 
             assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII))
                     .containsAnyOf("took over 2 s to arrive", "waited too long");
+        }
+    }
+
+    @Test
+    void theReplicasOfAStreamAreNotWaitedForAsLongAsTheCluster() throws Exception {
+        try (StreamliftClient unreachable = StreamliftClient.connect("127.0.0.1:1")) {
+            clientIsReady = CompletableFuture.completedFuture(unreachable);
+            assertThat(get("/healthz")).startsWith("200");
+            long begunNanos = System.nanoTime();
+
+            assertThat(get("/v1/streams/a/replicas")).startsWith("503");
+
+            // The cluster's deadline, so that a busy machine cannot fail this.
+            assertThat(Duration.ofNanos(System.nanoTime() - begunNanos)).isLessThan(Duration.ofSeconds(8));
         }
     }
 
