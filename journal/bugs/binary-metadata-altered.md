@@ -9,3 +9,6 @@
 **Test.** `EventJsonTest.metadataThatOnlyLooksLikeJsonKeepsItsBytes`.
 
 **Cost.** JSON metadata that another API wrote with white space now comes back as `metadata_base64`.
+
+**Two more of the kind.** JSON *data* that another API had written came back over HTTP without its spaces, escapes or byte order mark, and nothing gave the bytes. It now comes with `data_base64` too, which makes those answers larger
+(`EventJsonTest.jsonThatIsNotShownByteForByteComesWithItsBytes`). And the native port stored a type that was not UTF-8, which every reader then altered. It is refused (`ClientCodecTest.aTypeThatIsNotUtf8FailsAlone`).

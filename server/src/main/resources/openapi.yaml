@@ -416,7 +416,7 @@ components:
         type: { type: string }
         time: { $ref: "#/components/schemas/Time", description: By the leader's clock. }
         data: { description: If it is JSON. }
-        data_base64: { type: string, contentEncoding: base64, description: If it is not. }
+        data_base64: { type: string, contentEncoding: base64, description: "If it is not, or if data differs from the bytes that were stored, as by a space." }
         metadata: { description: If there is any and it is JSON. }
         metadata_base64: { type: string, contentEncoding: base64 }
 

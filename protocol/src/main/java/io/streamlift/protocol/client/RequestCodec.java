@@ -212,6 +212,9 @@ final class RequestCodec {
         } catch (MalformedException e) {
             throw new Rejection(id, ErrorCode.INVALID, e.getMessage());
         }
+        if (!events.hasOnlyUtf8Types()) {
+            throw new Rejection(id, ErrorCode.INVALID, "an event's type is not UTF-8");
+        }
         for (int offset = 0; bytes.length - offset > Limits.MAX_EVENT_BYTES; offset = events.after(offset)) {
             if (events.after(offset) - offset - EventBlock.HEADER_BYTES > Limits.MAX_EVENT_BYTES) {
                 throw new Rejection(

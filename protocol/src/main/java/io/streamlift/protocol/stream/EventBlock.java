@@ -225,4 +225,24 @@ public final class EventBlock {
             throw new IllegalArgumentException("an event's " + part + " has " + size + " bytes; the limit is " + limit);
         }
     }
+
+    /** Whether every type is UTF-8. Readers are given it as text, and so could not be given any other. */
+    public boolean hasOnlyUtf8Types() {
+        for (int offset = 0; offset < bytes.length; offset = after(offset)) {
+            int start = offset + HEADER_BYTES;
+            int end = start + (Bytes.getInt(bytes, offset + SHAPE) >>> 16 & 0xff);
+            int ascii = start;
+            while (ascii < end && bytes[ascii] >= 0) {
+                ascii++;
+            }
+            if (ascii < end) {
+                byte[] again =
+                        new String(bytes, start, end - start, StandardCharsets.UTF_8).getBytes(StandardCharsets.UTF_8);
+                if (!Arrays.equals(bytes, start, end, again, 0, again.length)) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
 }

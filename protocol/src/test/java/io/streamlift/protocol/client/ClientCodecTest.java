@@ -80,6 +80,15 @@ class ClientCodecTest {
                 .isEqualTo("01AC020507");
     }
 
+    @Test
+    void aTypeThatIsNotUtf8FailsAlone() {
+        EventBlock events = EventBlock.of(List.of(new Event(new UUID(1, 1), "é", new byte[0], new byte[0], false)));
+        assertThat(events.hasOnlyUtf8Types()).isTrue();
+        events.bytes()[EventBlock.HEADER_BYTES] = (byte) 0xff;
+
+        assertFailsAlone(append(1, events), ErrorCode.INVALID);
+    }
+
     private static void assertFailsAlone(Request bad, ErrorCode code) {
         assertFailsAlone(ClientCodec.encodeRequests(List.of(bad, new Request.Ping(2))), code);
     }

@@ -58,7 +58,12 @@ final class EventJson {
             byte[] json = asJson(event.metadata());
             writeContent("metadata", event.metadata(), Arrays.equals(json, event.metadata()) ? json : null, out);
         }
-        writeContent("data", event.data(), event.json() ? asJson(event.data()) : null, out);
+        byte[] data = event.json() ? asJson(event.data()) : null;
+        if (data != null && !Arrays.equals(data, event.data())) {
+            // Another API wrote it, with spaces or escapes that the JSON here does not keep.
+            writeContent("data", event.data(), null, out);
+        }
+        writeContent("data", event.data(), data, out);
     }
 
     private static void writeContent(String name, byte[] content, byte @Nullable [] json, JsonGenerator out) {

@@ -8,6 +8,7 @@ import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
@@ -50,6 +51,14 @@ class EventJsonTest {
         Event event = parse("{\"events\": [{\"data\": 0, \"metadata_base64\": \"" + base64 + "\"}]}");
 
         assertThat(show(event)).contains("\"metadata_base64\":\"" + base64 + "\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"a\": 1}", "\ufeff1", "\"\\u00e9\\/\""})
+    void jsonThatIsNotShownByteForByteComesWithItsBytes(String data) {
+        String base64 = Base64.getEncoder().encodeToString(data.getBytes(StandardCharsets.UTF_8));
+
+        assertThat(show(Events.json("t", data))).contains("\"data_base64\":\"" + base64 + "\",\"data\":");
     }
 
     @Test

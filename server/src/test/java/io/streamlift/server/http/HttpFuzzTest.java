@@ -96,12 +96,15 @@ class HttpFuzzTest {
         List<String> fields = Json.parse(json, in -> {
             List<String> names = new ArrayList<>();
             for (String name = in.nextField(); name != null; name = in.nextField()) {
-                names.add(name.replace("_base64", ""));
+                names.add(name);
+                if (name.equals("data_base64")) {
+                    assertThat(in.base64()).isEqualTo(content);
+                }
                 in.parser().skipChildren();
             }
             return names;
         });
-        assertThat(fields).containsExactly("position", "id", "type", "time", "data");
+        assertThat(String.join(" ", fields)).matches("position id type time (data|data_base64|data_base64 data)");
         assertThat(json).doesNotContain('\n', '\r');
     }
 
