@@ -9,3 +9,6 @@
 **Test.** `HttpApiTest.aPageOfAnotherSiteMayLinkToTheConsoleAndDoNothingElse`.
 
 **Cost.** A proxy in front of such a node must send one of those names as `Host`.
+
+**A hole in the first fix.** The same GET still created a stream on a plain node that listens on any other address, or under a name of its own, since a browser does not say there which site asks.
+Such a tail now waits for its stream instead (`TailOfAPageTest`). A node that was started `--insecure` still cannot know its names, and so cannot stop DNS rebinding.

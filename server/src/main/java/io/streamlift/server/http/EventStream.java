@@ -17,7 +17,6 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.client.Subscription;
 import io.streamlift.client.SubscriptionListener;
-import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.server.access.Caller;
@@ -71,8 +70,7 @@ final class EventStream implements SubscriptionListener {
     void start(Reply.Tail tail) {
         fromEnd = tail.from() == StreamliftClient.END;
         try {
-            boolean create = tail.caller().may(Right.APPEND, tail.stream());
-            Subscription subscription = tail.client().subscribe(tail.stream(), tail.from(), create, this);
+            Subscription subscription = tail.client().subscribe(tail.stream(), tail.from(), tail.create(), this);
             Runnable forget = tail.caller().onRevoked(() -> channel.eventLoop().execute(() -> revoked(tail.caller())));
             ChannelFutureListener unsubscribe = _ -> {
                 subscription.close();

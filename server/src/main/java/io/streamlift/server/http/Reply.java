@@ -12,7 +12,7 @@ sealed interface Reply {
     record Whole(int status, String contentType, Map<String, String> headers, byte[] body) implements Reply {}
 
     /** An answer that is to be a stream's events from a position or its end, for as long as the caller stays. */
-    record Tail(StreamliftClient client, Caller caller, String stream, long from) implements Reply {}
+    record Tail(StreamliftClient client, Caller caller, String stream, long from, boolean create) implements Reply {}
 
     static Whole ok(String contentType, byte[] body) {
         return new Whole(200, contentType, Map.of(), body);

@@ -23,6 +23,16 @@ record SiteCheck(boolean onlyLocalNames, String ownName) {
         }
     }
 
+    /**
+     * Whether a browser has sent it and does not say for which site, as with a GET in the clear to any name but localhost. It
+     * may be the console's, so it is served, but it must have no effect. No page can change its browser's name unasked.
+     */
+    static boolean isFromAnUnknownPage(ApiRequest request) {
+        return request.header("user-agent").startsWith("Mozilla/")
+                && request.header("sec-fetch-site").isEmpty()
+                && request.token().isEmpty();
+    }
+
     /** Other spellings, such as 0.0.0.0, reach this machine too, but a browser does not say which site asks for those. */
     private boolean isLocal(String name) {
         return name.isEmpty()

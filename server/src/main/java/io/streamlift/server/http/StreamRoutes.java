@@ -104,7 +104,8 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
         String lastSeen = request.header("last-event-id");
         long from =
                 lastSeen.isEmpty() ? start : 1 + ApiRequest.number("Last-Event-ID", lastSeen, -1, Long.MAX_VALUE - 1);
-        return new Reply.Tail(client.withDeadline(TAIL_DEADLINE), caller, stream, from);
+        boolean create = caller.may(Right.APPEND, stream) && !SiteCheck.isFromAnUnknownPage(request);
+        return new Reply.Tail(client.withDeadline(TAIL_DEADLINE), caller, stream, from, create);
     }
 
     private long from(long unlessGiven) {
