@@ -10,3 +10,5 @@ The key does not come from the simulator's seed, and need not: neither table is 
 **Tests.** `namesWithOneHashCodeCostNoMoreThanOthers`, in `ReplicaTableTest` and in `NameIndexTest`.
 
 **Cost.** One more hash of the name for each request. It was not measured. No format changed.
+
+**One more table.** A gRPC BatchAppend kept its waiting appends in a JDK map whose keys have no order, so names with one hash code held up a thread that other callers share. It is now a sorted map (`CollidingNamesTest`).

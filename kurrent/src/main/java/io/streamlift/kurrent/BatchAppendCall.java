@@ -1,5 +1,6 @@
 package io.streamlift.kurrent;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.streamlift.kurrent.grpc.Call;
 import io.streamlift.kurrent.grpc.Receiver;
@@ -12,11 +13,13 @@ import io.streamlift.kurrent.schema.Time;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -37,7 +40,7 @@ final class BatchAppendCall implements Receiver {
     private final Map<UUID, Draft> arriving = new HashMap<>();
 
     /** The first of each queue is under way. */
-    private final Map<Name, Queue<Whole>> queues = new HashMap<>();
+    private final Map<Name, Queue<Whole>> queues = byStream();
 
     /** For each append that waits behind another, the timer that answers it at its deadline. */
     private final Map<Draft, Future<?>> timers = new HashMap<>();
@@ -53,6 +56,11 @@ final class BatchAppendCall implements Receiver {
         this.streams = streams;
         callDeadlineNanos = call.timeout().map(timeout -> call.begunNanos() + TimeUnit.NANOSECONDS.convert(timeout));
         call.whenGone(() -> timers.values().forEach(timer -> timer.cancel(false)));
+    }
+
+    /** Not by hash: a caller can choose names with one hash code, and the JDK's fallback needs keys that have an order. */
+    static <V> Map<Name, V> byStream() {
+        return new TreeMap<>(Comparator.comparing(Name::getUtf8, ByteString.unsignedLexicographicalComparator()));
     }
 
     @Override
