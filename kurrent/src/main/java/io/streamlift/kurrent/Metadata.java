@@ -22,8 +22,8 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * A stream's metadata. To KurrentDB it is the last event of the stream {@code $$name}. Here those events are kept as they
  * came, in the ordinary stream {@code name$$}, which the same tokens and waves cover; and the three fields that mean
- * something become the stream's retention. Only an admin of {@code name} may write there. Even so, only what the
- * caller itself sent is ever applied, since a plain append over another API is no set.
+ * something become the stream's retention. Only an admin of {@code name} may write there. A node takes no
+ * plain append there, which would show as the metadata and apply nothing.
  */
 record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
     static final String MARK = "$$";
@@ -61,7 +61,12 @@ record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
         String home = stream + MARK;
         return home.getBytes(StandardCharsets.UTF_8).length > Limits.MAX_NAME_BYTES
                 ? completedFuture(new Kept(0, 0, Retention.EVERYTHING))
-                : client.retention(home).delete();
+                : client.retention(home)
+                        .get()
+                        // Deleting what never was would give it a record.
+                        .thenCompose(kept -> kept.nextPosition() == 0
+                                ? completedFuture(kept)
+                                : client.retention(home).delete());
     }
 
     /** Token by token, since a tree of small values would take forty times their text. */
@@ -146,7 +151,8 @@ record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
                 .thenCompose(latest -> latest
                         ? keeper.truncateAndLimit(truncateBefore, maxAgeMillis, maxCount)
                                 .thenCompose(_ -> isLatest.get())
-                        : keeper.truncateBefore(truncateBefore).thenCompose(kept -> isSettledIn(streams, stream, kept)))
+                        : (truncateBefore == 0 ? keeper.get() : keeper.truncateBefore(truncateBefore))
+                                .thenCompose(kept -> isSettledIn(streams, stream, kept)))
                 .handle((settled, failure) -> {
                     if (failure != null) {
                         // Any other error would say that the call had no effect.

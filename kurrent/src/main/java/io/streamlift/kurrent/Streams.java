@@ -44,12 +44,16 @@ record Streams(StreamliftClient client, Pass pass) {
                 pass);
     }
 
-    /** For a change that has just become whole. Its time runs from when it reached this machine. */
+    /** For a change that has just become whole. Its time runs from when its call began to reach this machine. */
     Streams forChangeIn(Call call) {
         Duration patience = call.timeout()
                 .filter(given -> given.compareTo(MAX_PATIENCE) < 0)
                 .orElse(MAX_PATIENCE);
-        return forChangeIn(call, call.arrivedNanos() + patience.toNanos());
+        long dueNanos = call.begunNanos() + patience.toNanos();
+        if (System.nanoTime() - dueNanos >= 0) {
+            throw Problem.refused("its deadline passed before it could be started");
+        }
+        return forChangeIn(call, dueNanos);
     }
 
     /** No step of the change is attempted after that time, or once the caller has given up. */
@@ -70,7 +74,7 @@ record Streams(StreamliftClient client, Pass pass) {
             return kept(stream).thenApply(kept -> outcome(expected.isMetBy(kept), kept));
         }
         return expected.nextPosition() == 0
-                ? new NoStreamAppend(stream, at -> client.append(stream, at, events), () -> kept(stream)).run()
+                ? new NoStreamAppend(stream, at -> send(stream, at, events), () -> kept(stream)).run()
                 : write(stream, expected.nextPosition(), events);
     }
 
@@ -78,9 +82,8 @@ record Streams(StreamliftClient client, Pass pass) {
         require(Right.ADMIN, stream);
         if (expected.nextPosition() == StreamliftClient.ANY_POSITION && !forGood) {
             // A plain deletion spares the appends that race with it, and one of those may expect the stream to exist.
-            // If the stream does not exist, there is nothing to delete.
             return deleteAt(stream, StreamliftClient.STREAM_EXISTS, false)
-                    .thenApply(outcome -> new Outcome(true, outcome.nextPosition()));
+                    .thenCompose(outcome -> outcome.accepted() ? completedFuture(outcome) : deleteNothing(stream));
         }
         // The leader checks the condition again. "No stream" goes as the end that was seen: only an append could undo
         // it.
@@ -123,8 +126,25 @@ record Streams(StreamliftClient client, Pass pass) {
                 });
     }
 
+    /** The stream does not exist, but a deletion that is answered must still shut out earlier changes. */
+    private CompletableFuture<Outcome> deleteNothing(String stream) {
+        return client.retention(stream).truncateBefore(0).handle((_, failure) -> {
+            if (failure != null) {
+                throw Problem.about(stream, failure);
+            }
+            return new Outcome(true, 0);
+        });
+    }
+
     private CompletableFuture<Outcome> write(String stream, long expected, List<Event> events) {
-        return client.append(stream, expected, events).thenApply(result -> outcome(stream, expected, result));
+        return send(stream, expected, events).thenApply(result -> outcome(stream, expected, result));
+    }
+
+    /** Only {@link Metadata#set} appends to a stream that keeps metadata. */
+    private CompletableFuture<AppendResult> send(String stream, long expected, List<Event> events) {
+        return Metadata.isKeptIn(stream)
+                ? client.appendMetadata(stream, expected, events)
+                : client.append(stream, expected, events);
     }
 
     static Outcome outcome(String stream, long expected, AppendResult result) {

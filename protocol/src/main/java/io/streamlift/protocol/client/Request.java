@@ -49,9 +49,23 @@ public sealed interface Request {
     /**
      * Stores the events atomically. {@code expected} is the position the first must get, {@link #ANY_POSITION} or
      * {@link #STREAM_EXISTS}.
+     *
+     * @param setsMetadata the sender puts the limits in these events in force itself, as the gRPC API does. Only such
+     *     an append may go to a stream that {@linkplain StreamName#holdsMetadata holds metadata}
      */
-    record Append(long id, StreamName stream, int epoch, boolean insist, long expected, EventBlock events)
-            implements Routed {}
+    record Append(
+            long id,
+            StreamName stream,
+            int epoch,
+            boolean insist,
+            long expected,
+            EventBlock events,
+            boolean setsMetadata)
+            implements Routed {
+        public Append(long id, StreamName stream, int epoch, boolean insist, long expected, EventBlock events) {
+            this(id, stream, epoch, insist, expected, events, false);
+        }
+    }
 
     /** Asks for up to {@code limit} events starting at {@code from}, inclusive in either direction. */
     record Read(long id, StreamName stream, int epoch, boolean insist, long from, int limit, boolean backward)
@@ -147,6 +161,24 @@ public sealed interface Request {
     record Restore(
             long id, StreamName stream, int epoch, byte[] rank, long copyStart, long firstPosition, EventBlock events)
             implements ForStream {}
+
+    /**
+     * When the sender gives up on the changes that follow on this connection. The node begins none of them later, however long
+     * the network has held it up. It may be answered by {@code Clock}.
+     *
+     * @param nodeMillis by the node's own clock, counted from when it accepted the connection. So no two clocks need agree
+     */
+    record Deadline(long nodeMillis) implements Request {
+        @Override
+        public long id() {
+            return 0;
+        }
+
+        /** Admin requests and recoveries need none, since their tickets and epochs already shut out a late copy. */
+        public static boolean appliesTo(Request request) {
+            return request instanceof Append || (request instanceof Retain retain && !retain.onlyAsks());
+        }
+    }
 
     /** Answered by {@code Pong}; shows that the node is alive. */
     record Ping(long id) implements Request {}

@@ -21,7 +21,7 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
         caller.require(Right.APPEND, stream);
         AppendBody body = AppendBody.parse(request.body());
         return request.requester()
-                .forChange(client, DEADLINE)
+                .forAppend(client, DEADLINE)
                 .append(stream, body.expected(), body.events())
                 .thenApply(result -> switch (result) {
                     case AppendResult.Appended(long first, long next) ->
@@ -104,7 +104,8 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
         String lastSeen = request.header("last-event-id");
         long from =
                 lastSeen.isEmpty() ? start : 1 + ApiRequest.number("Last-Event-ID", lastSeen, -1, Long.MAX_VALUE - 1);
-        return new Reply.Tail(client.withDeadline(TAIL_DEADLINE), caller, stream, from, !lastSeen.isEmpty());
+boolean create = caller.may(Right.APPEND, stream) && !SiteCheck.isFromAnUnknownPage(request);
+return new Reply.Tail(client.withDeadline(TAIL_DEADLINE), caller, stream, from, !lastSeen.isEmpty(), create);
     }
 
     private long from(long unlessGiven) {
