@@ -132,6 +132,8 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Vouching for a registry member could overwrite the newest copy](vouching-overwrote-the-newest-copy.md)
 - [One client's appends overtook each other, with no retry](append-overtakes-an-inquiry.md)
 - [The simulator took "deferred" for an answer](deferred-taken-for-an-answer.md)
+- [A node ran out of memory after every start](large-states-kill-every-start.md)
+- [Large appends exhausted the heap, or overflowed a buffer](large-appends-exhaust-the-heap.md)
 - [A leader that could not commit ran out of memory](uncommitted-grows-with-each-election.md)
 - [A lagging member ran out of memory in its own election](candidate-fetches-without-bound.md)
 - [On a slow link the client stored an append twice](slow-link-stores-twice.md)

@@ -46,7 +46,6 @@ nodes() {
 }
 alive() { kill -0 "${pid[$1]}" 2>/dev/null; }
 crash() { kill -KILL "${pid[$1]}"; wait "${pid[$1]}"; } 2>/dev/null
-ran_out_of_memory() { grep -aq OutOfMemoryError "$DIR/$1.log"; }
 
 # http N PATH [CURL OPTION...] asks that node about a stream.
 http() { curl -m 40 "$(url "$1")/v1/streams/$2" "${@:3}"; }

@@ -41,10 +41,16 @@ public interface ShardStorage {
      */
     void afterSealsDurable(Runnable durable);
 
-    /** Fetches sealed states, in order; null stands for a stream that has none. */
+    /**
+     * Fetches sealed states, in order. Null stands for a stream that has none, and an empty array for a state of more
+     * than {@link SealedState#SMALL_BYTES}, which is left for {@link #loadLarge}.
+     */
     void load(List<StreamName> streams, Consumer<List<byte @Nullable []>> loaded);
 
-    /** As {@link #load}, but in the background, and much quicker for names that rise and lie close together. */
+    /** Fetches the states of the first streams, whatever their size, until it has {@link SealedState#PAGE_BYTES}. */
+    void loadLarge(List<StreamName> streams, Consumer<List<byte @Nullable []>> loaded);
+
+    /** As {@link #loadLarge}, but in the background, and much quicker for names that rise and lie close together. */
     void loadRising(List<StreamName> streams, Consumer<List<byte @Nullable []>> loaded);
 
     /**
@@ -93,7 +99,7 @@ public interface ShardStorage {
      */
     void scrub(Consumer<DamagedRange> found);
 
-    /** Lists sealed states of all shards in name order, after {@code after}. Fewer than the limit means the end. */
+    /** Lists a page of all shards' sealed states in name order. {@link SealedState#resumeAfter} says if there are more. */
     void scanStates(@Nullable StreamName after, int limit, Consumer<List<SealedState>> scanned);
 
     /** As {@link #scanStates}, but only of replicas whose last seal was unsettled, and without visiting the others. */

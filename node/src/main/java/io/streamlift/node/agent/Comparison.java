@@ -95,7 +95,7 @@ final class Comparison {
     private void compare(List<Summary> theirs, Set<StreamName> unsure, Runnable done) {
         home.storage.loadRising(theirs.stream().map(Summary::stream).toList(), states -> {
             List<Summary> differing = new ArrayList<>();
-            for (int i = 0; i < theirs.size(); i++) {
+            for (int i = 0; i < states.size(); i++) {
                 Summary other = theirs.get(i);
                 Summary sealed = Summary.of(other.stream(), states.get(i));
                 if (other.castsDoubtOn(sealed)
@@ -104,11 +104,12 @@ final class Comparison {
                     differing.add(other);
                 }
             }
+            List<Summary> rest = theirs.subList(states.size(), theirs.size());
             shards.share(
                     differing,
                     Summary::stream,
                     (shard, share, one) -> shard.auditor().compare(share, unsure, one),
-                    done);
+                    rest.isEmpty() ? done : () -> compare(rest, unsure, done));
         });
     }
 

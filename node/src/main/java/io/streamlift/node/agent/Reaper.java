@@ -87,15 +87,16 @@ final class Reaper {
                     }
                 }
             }
+            StreamName resumeAfter = SealedState.resumeAfter(states, PAGE);
             shards.share(
                     due,
                     stream -> stream,
                     (shard, share, done) -> shard.trimmer().trim(share, done),
                     () -> {
-                        if (states.size() < PAGE) {
+                        if (resumeAfter == null) {
                             start();
                         } else {
-                            home.host.schedule(PAGE_PAUSE_MILLIS, () -> page(states.getLast().stream()));
+                            home.host.schedule(PAGE_PAUSE_MILLIS, () -> page(resumeAfter));
                         }
                     });
         });

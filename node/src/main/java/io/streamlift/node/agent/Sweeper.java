@@ -56,10 +56,11 @@ final class Sweeper {
                         SealedState::stream,
                         (shard, share, done) -> shard.auditor().settle(share, thorough, done),
                         () -> {
-                            if (states.size() < PAGE) {
+                            StreamName resumeAfter = SealedState.resumeAfter(states, PAGE);
+                            if (resumeAfter == null) {
                                 finish();
                             } else {
-                                home.host.schedule(PAGE_PAUSE_MILLIS, () -> page(states.getLast().stream(), thorough));
+                                home.host.schedule(PAGE_PAUSE_MILLIS, () -> page(resumeAfter, thorough));
                             }
                         }));
     }

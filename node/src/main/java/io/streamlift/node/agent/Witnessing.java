@@ -69,7 +69,7 @@ final class Witnessing {
                     }
                 }
             }
-            StreamName resumeAfter = states.size() < STATES_PER_PAGE ? null : states.getLast().stream();
+            StreamName resumeAfter = SealedState.resumeAfter(states, STATES_PER_PAGE);
             home.peers.send(peer, new PeerMessage.Compared(question, shared, unsure, resumeAfter));
         });
     }

@@ -195,7 +195,7 @@ public final class Election {
         askedMillis = shard.nowMillis();
         if (phase == Phase.ADOPTING) {
             // What is fetched stays in memory until the disk has taken it. The next tick asks again.
-            if (!shard.isBehind()) {
+            if (!shard.isBehind(replica)) {
                 shard.send(bestVoter, replica, new StreamMessage.Fetch(ballot, best, fetched));
             }
         } else if (phase == Phase.COLLECTING) {

@@ -86,7 +86,7 @@ public final class SyncNodeSurvey {
 
     private void fetch(Point last) {
         askedMillis = shard.nowMillis();
-        if (!shard.isBehind()) {
+        if (!shard.isBehind(replica)) {
             shard.send(source, replica, new StreamMessage.Fetch(marker(), last, fetched));
         }
     }

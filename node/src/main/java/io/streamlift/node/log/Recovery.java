@@ -19,6 +19,9 @@ public final class Recovery {
     private static final int STATE_OVERHEAD_BYTES = 600;
     private static final int SEALS_PER_WRITE = 1024;
 
+    /** However large the heap, since all of it may be one stream's events, which lie in one array. */
+    private static final long MAX_HELD_BYTES = 512 << 20;
+
     private final NodeStorage storage;
     private final long memoryBytes;
     private final Map<StreamName, ReplicaState> states = new LinkedHashMap<>();
@@ -27,7 +30,7 @@ public final class Recovery {
 
     private Recovery(NodeStorage storage, long memoryBytes) {
         this.storage = storage;
-        this.memoryBytes = memoryBytes;
+        this.memoryBytes = Math.min(memoryBytes, MAX_HELD_BYTES);
     }
 
     /** Returns the position at which the journal ends, or throws {@link DamagedException}. */
@@ -55,6 +58,10 @@ public final class Recovery {
             } else if (version > state.version()) {
                 throw new DamagedException("changes to " + state.stream() + " are missing between versions "
                         + state.version() + " and " + version);
+            }
+            // A short batch may load many large states.
+            if (heldBytes > memoryBytes) {
+                sealAll();
             }
         }
         heldBytes += 2L * batch.length;

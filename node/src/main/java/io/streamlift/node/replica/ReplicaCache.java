@@ -7,16 +7,24 @@ import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.storage.SealedState;
 import io.streamlift.storage.ShardStorage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Loads replicas when they are wanted, and evicts those that have been idle or that memory is needed for. */
+/**
+ * Loads replicas when they are wanted, and evicts those that have been idle or that memory is needed for.
+ *
+ * <p>A replica may have a large <i>tail</i> of uncommitted events, which no seal frees. Such replicas are loaded a few at
+ * a time, and are the first to be evicted. Only a leader can keep one in memory for long: see {@link #hasRoomForTail}.
+ */
 public final class ReplicaCache {
     private static final int REPLICA_OVERHEAD_BYTES = 420;
     private static final long IDLE_MILLIS = 60_000;
@@ -35,17 +43,25 @@ public final class ReplicaCache {
 
     private static final long MIN_HARD_LIMIT_BYTES = 8 << 20;
 
+    /** One stream's tail, at its largest. */
+    private static final long MIN_TAIL_LIMIT_BYTES = 8 << 20;
+
     private final ShardStorage storage;
     private final Turn turn;
     private final Stats stats;
     private final long limitBytes;
+    private final long tailLimitBytes;
     private final IdBudget idBudget;
     private final ReplicaTable replicas = new ReplicaTable();
     private final Prefetcher prefetcher = new Prefetcher(replicas);
     private final Map<StreamName, List<Consumer<Replica>>> loading = new HashMap<>();
     private final ArrayDeque<Replica> clock = new ArrayDeque<>();
     private final ArrayDeque<Long> loadsBeganMillis = new ArrayDeque<>();
+    private final ArrayDeque<StreamName> largeToLoad = new ArrayDeque<>();
+    private final Set<Replica> withTails = new LinkedHashSet<>();
     private List<StreamName> toLoad = new ArrayList<>();
+    private boolean loadingLarge;
+    private long tailBytes;
     private long sizeBytes;
     private long idBytes;
     private int actionsWaiting;
@@ -59,6 +75,7 @@ public final class ReplicaCache {
         this.turn = turn;
         this.stats = stats;
         this.limitBytes = limitBytes;
+        this.tailLimitBytes = Math.max(MIN_TAIL_LIMIT_BYTES, limitBytes / 2);
         this.idBudget = idBudget;
         this.tickMillis = turn.nowMillis();
     }
@@ -96,11 +113,28 @@ public final class ReplicaCache {
     /** Starts this turn's loads, and makes room. */
     public void flush() {
         startLoading();
+        if (tailBytes > tailLimitBytes) {
+            evictIdleTails();
+        }
         if (sizeBytes > limitBytes && futileSteps < FUTILE_STEPS_PER_TICK) {
             int before = replicas.size();
             visit(Math.min(VISITS_PER_STEP, clock.size()), true);
             futileSteps += replicas.size() == before ? 1 : 0;
             turn.open();
+        }
+    }
+
+    /** Loads the next few replicas whose states are large, unless the last few have yet to arrive. */
+    void loadLarge() {
+        if (!loadingLarge && !largeToLoad.isEmpty()) {
+            loadingLarge = true;
+            storage.loadLarge(largeToLoad.stream().limit(LOADS_PER_CALL).toList(), states -> {
+                loadingLarge = false;
+                for (byte[] state : states) {
+                    loaded(largeToLoad.remove(), state);
+                }
+                turn.open();
+            });
         }
     }
 
@@ -121,6 +155,13 @@ public final class ReplicaCache {
         sizeBytes += size - replica.accountedBytes;
         replica.accountedBytes = size;
         accountIds(replica, role == null ? 0 : role.idBytes());
+        accountTail(replica, replica.log().uncommittedBytes());
+    }
+
+    /** Whether this node may lead the replica with a tail that is longer by that much. Followers need not ask. */
+    public boolean hasRoomForTail(Replica replica, long addedBytes) {
+        return tailBytes - replica.accountedTailBytes <= tailLimitBytes
+                || replica.log().uncommittedBytes() + addedBytes <= SealedState.SMALL_BYTES;
     }
 
     public Prefetcher prefetcher() {
@@ -153,6 +194,19 @@ public final class ReplicaCache {
         }
     }
 
+    private void accountTail(Replica replica, long bytes) {
+        long charged = bytes <= SealedState.SMALL_BYTES ? 0 : bytes;
+        if (charged != replica.accountedTailBytes) {
+            tailBytes += charged - replica.accountedTailBytes;
+            replica.accountedTailBytes = charged;
+            if (charged == 0) {
+                withTails.remove(replica);
+            } else {
+                withTails.add(replica);
+            }
+        }
+    }
+
     private void startLoading() {
         if (!toLoad.isEmpty()) {
             List<StreamName> streams = toLoad;
@@ -161,23 +215,38 @@ public final class ReplicaCache {
             loadsBeganMillis.add(beganMillis);
             storage.load(streams, states -> {
                 loadsBeganMillis.remove(beganMillis);
-                loaded(streams, states);
+                for (int i = 0; i < streams.size(); i++) {
+                    byte[] state = states.get(i);
+                    if (state != null && state.length == 0) {
+                        largeToLoad.add(streams.get(i));
+                        turn.open();
+                    } else {
+                        loaded(streams.get(i), state);
+                    }
+                }
             });
         }
     }
 
-    private void loaded(List<StreamName> streams, List<byte @Nullable []> states) {
-        stats.add(Stat.REPLICAS_LOADED, streams.size());
-        for (int i = 0; i < streams.size(); i++) {
-            Replica replica = new Replica(ReplicaState.of(streams.get(i), states.get(i)));
-            replica.usedAtMillis = tickMillis;
-            replicas.add(replica);
-            clock.add(replica);
-            account(replica);
-            for (Consumer<Replica> action : requireNonNull(loading.remove(replica.stream()))) {
-                actionsWaiting--;
-                action.accept(replica);
-            }
+    private void loaded(StreamName stream, byte @Nullable [] state) {
+        stats.count(Stat.REPLICAS_LOADED);
+        Replica replica = new Replica(ReplicaState.of(stream, state));
+        replica.usedAtMillis = tickMillis;
+        replicas.add(replica);
+        clock.add(replica);
+        account(replica);
+        for (Consumer<Replica> action : requireNonNull(loading.remove(replica.stream()))) {
+            actionsWaiting--;
+            action.accept(replica);
+        }
+    }
+
+    private void evictIdleTails() {
+        List<Replica> idle =
+                withTails.stream().filter(replica -> isIdle(replica, false)).toList();
+        if (!idle.isEmpty()) {
+            idle.forEach(this::evict);
+            clock.removeIf(Replica::isEvicted);
         }
     }
 
@@ -198,18 +267,27 @@ public final class ReplicaCache {
             leftInRound = replicas.size();
             roundBeganMillis = tickMillis;
         }
-        Role role = replica.role();
         boolean shrink = replica.isCold(tickMillis) && (underPressure || idBudget.isTight());
-        boolean idle = (role == null || role.tidy(tickMillis, shrink)) && !replica.dirty && replica.pins == 0;
-        if (idle && replica.usedAtMillis <= (underPressure ? roundBeganMillis : tickMillis - IDLE_MILLIS)) {
-            replicas.remove(replica);
-            replica.evict();
-            sizeBytes -= replica.accountedBytes;
-            accountIds(replica, 0);
-            stats.count(Stat.REPLICAS_EVICTED);
+        if (isIdle(replica, shrink)
+                && replica.usedAtMillis <= (underPressure ? roundBeganMillis : tickMillis - IDLE_MILLIS)) {
+            evict(replica);
         } else {
             account(replica);
             clock.add(replica);
         }
+    }
+
+    private boolean isIdle(Replica replica, boolean shrink) {
+        Role role = replica.role();
+        return (role == null || role.tidy(tickMillis, shrink)) && !replica.dirty && replica.pins == 0;
+    }
+
+    private void evict(Replica replica) {
+        replicas.remove(replica);
+        replica.evict();
+        sizeBytes -= replica.accountedBytes;
+        accountIds(replica, 0);
+        accountTail(replica, 0);
+        stats.count(Stat.REPLICAS_EVICTED);
     }
 }

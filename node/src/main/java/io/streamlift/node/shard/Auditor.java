@@ -177,7 +177,7 @@ public final class Auditor {
     /** Restoring a copy goes ahead of waves, but not of clients. */
     private void attend(StreamName stream, Runnable done) {
         shard.pacer.admitUrgentStart(() -> shard.cache.with(stream, replica -> {
-            if (replica.state().isUnsettled()) {
+            if (replica.state().isUnsettled() && shard.cache.hasRoomForTail(replica, 0)) {
                 leaders.attend(replica, false);
             }
             done.run();

@@ -83,6 +83,8 @@ final class Restorer {
                     } else if (!shard.membership.view().isLost(replica.record())) {
                         // This node's view may only be behind.
                         refuse.accept(request.stream() + " is not lost");
+                    } else if (shard.sealer.isBehindOn(replica)) {
+                        refuse.accept("the node is overloaded");
                     } else {
                         store(copy, part, replica);
                         shard.replicas.afterDurable(replica, () -> stored.accept(replica));

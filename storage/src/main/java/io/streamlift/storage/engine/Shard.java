@@ -99,7 +99,13 @@ final class Shard implements ShardStorage {
     @Override
     public void load(List<StreamName> streams, Consumer<List<byte @Nullable []>> loaded) {
         List<StreamName> fixed = List.copyOf(streams);
-        read(workers.foreground(), () -> states.load(fixed), loaded);
+        read(workers.foreground(), () -> states.loadSmall(fixed), loaded);
+    }
+
+    @Override
+    public void loadLarge(List<StreamName> streams, Consumer<List<byte @Nullable []>> loaded) {
+        List<StreamName> fixed = List.copyOf(streams);
+        read(workers.foreground(), () -> states.loadLarge(fixed), loaded);
     }
 
     @Override

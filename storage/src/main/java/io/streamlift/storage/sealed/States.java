@@ -25,6 +25,8 @@ public final class States {
     /** Stepping over this many entries costs about what a search of every run does. */
     private static final int STEPS_BEFORE_SEARCH = 256;
 
+    private static final byte[] TOO_LARGE = {};
+
     private final SealedStore store;
 
     public States(SealedStore store) {
@@ -32,7 +34,7 @@ public final class States {
     }
 
     public byte @Nullable [] load(StreamName stream) {
-        return store.<byte @Nullable []>read(layers -> load(layers, stream));
+        return store.<byte @Nullable []>read(layers -> load(layers, stream, Integer.MAX_VALUE));
     }
 
     /** For a salvage, when the newest state is damaged: the newest in any run that is not. A node must never act on it. */
@@ -57,9 +59,23 @@ public final class States {
         }
     }
 
-    public List<byte @Nullable []> load(List<StreamName> streams) {
+    /** As {@link ShardStorage#load}. */
+    public List<byte @Nullable []> loadSmall(List<StreamName> streams) {
         List<byte @Nullable []> states = new ArrayList<>(streams.size());
-        streams.forEach(stream -> states.add(load(stream)));
+        for (StreamName stream : streams) {
+            states.add(store.<byte @Nullable []>read(layers -> load(layers, stream, SealedState.SMALL_BYTES)));
+        }
+        return states;
+    }
+
+    /** As {@link ShardStorage#loadLarge}. */
+    public List<byte @Nullable []> loadLarge(List<StreamName> streams) {
+        List<byte @Nullable []> states = new ArrayList<>();
+        for (long bytes = 0; states.size() < streams.size() && bytes < SealedState.PAGE_BYTES; ) {
+            byte[] state = load(streams.get(states.size()));
+            states.add(state);
+            bytes += state == null ? 0 : state.length;
+        }
         return states;
     }
 
@@ -79,10 +95,12 @@ public final class States {
             List<byte @Nullable []> states = new ArrayList<>(streams.size());
             MergedCursor runs = null;
             StreamName last = null;
-            for (StreamName stream : streams) {
+            for (long bytes = 0; states.size() < streams.size() && bytes < SealedState.PAGE_BYTES; ) {
+                StreamName stream = streams.get(states.size());
                 SealBuffer.Latest buffered = layers.bufferedState(stream);
                 if (buffered != null) {
                     states.add(buffered.state());
+                    bytes += buffered.state().length;
                     continue;
                 }
                 byte[] name = stream.utf8();
@@ -91,7 +109,9 @@ public final class States {
                 }
                 last = stream;
                 Entry entry = runs.entry();
-                states.add(entry != null && entry.compareName(name) == 0 ? stateAt(runs) : null);
+                byte[] state = entry != null && entry.compareName(name) == 0 ? stateAt(runs) : null;
+                states.add(state);
+                bytes += state == null ? 0 : state.length;
             }
             return states;
         });
@@ -100,13 +120,13 @@ public final class States {
     /** As {@link ShardStorage#scanStates}. */
     public List<SealedState> scan(@Nullable StreamName after, int limit) {
         return store.read(layers -> {
-            List<SealedState> states = new ArrayList<>();
+            Listing page = new Listing(limit);
             Names names = new Names(layers, after, limit, false);
-            for (StreamName stream; states.size() < limit && (stream = names.next()) != null; ) {
+            for (StreamName stream; page.hasRoom() && (stream = names.next()) != null; ) {
                 SealBuffer.Latest buffered = layers.bufferedState(stream);
-                states.add(new SealedState(stream, buffered != null ? buffered.state() : names.storedState()));
+                page.add(stream, buffered != null ? buffered.state() : names.storedState());
             }
-            return states;
+            return page.states;
         });
     }
 
@@ -117,32 +137,35 @@ public final class States {
      */
     public List<SealedState> scanUnsettled(@Nullable StreamName after, int limit, LongConsumer outdated) {
         return store.read(layers -> {
-            List<SealedState> states = new ArrayList<>();
+            Listing page = new Listing(limit);
             Names names = new Names(layers, after, limit, true);
             long settled = 0;
-            for (StreamName stream; states.size() < limit && (stream = names.next()) != null; ) {
+            for (StreamName stream; page.hasRoom() && (stream = names.next()) != null; ) {
                 SealBuffer.Latest buffered = layers.bufferedState(stream);
                 Entry entry = buffered == null ? layers.storedState(stream.utf8()) : null;
                 if (buffered != null && buffered.unsettled()) {
-                    states.add(new SealedState(stream, buffered.state()));
+                    page.add(stream, buffered.state());
                 } else if (entry != null && entry.isFlagged()) {
-                    states.add(new SealedState(stream, intact(entry.value(), entry)));
+                    page.add(stream, intact(entry.value(), entry));
                 } else if (entry != null) {
                     settled++;
                 }
             }
             outdated.accept(settled);
-            return states;
+            return page.states;
         });
     }
 
-    private static byte @Nullable [] load(Layers layers, StreamName stream) {
+    private static byte @Nullable [] load(Layers layers, StreamName stream, int maxBytes) {
         SealBuffer.Latest buffered = layers.bufferedState(stream);
         if (buffered != null) {
-            return buffered.state();
+            return buffered.state().length > maxBytes ? TOO_LARGE : buffered.state();
         }
         Entry entry = layers.storedState(stream.utf8());
-        return entry == null ? null : intact(entry.value(), entry);
+        if (entry == null) {
+            return null;
+        }
+        return entry.length() > maxBytes ? TOO_LARGE : intact(entry.value(), entry);
     }
 
     /** Moves on to the name, or to the next that there is, unless that is far. */
@@ -179,6 +202,26 @@ public final class States {
 
     private static DamagedException damageOf(Entry state) {
         return new DamagedException("the state of " + state.stream() + " fails its checksum");
+    }
+
+    /** One page of a scan. It is full just when {@link SealedState#resumeAfter} says so. */
+    private static final class Listing {
+        final List<SealedState> states = new ArrayList<>();
+        private final int limit;
+        private long bytes;
+
+        Listing(int limit) {
+            this.limit = limit;
+        }
+
+        boolean hasRoom() {
+            return states.size() < limit && bytes < SealedState.PAGE_BYTES;
+        }
+
+        void add(StreamName stream, byte[] state) {
+            states.add(new SealedState(stream, state));
+            bytes += state.length;
+        }
     }
 
     /** The names in all layers, in order and each once. */

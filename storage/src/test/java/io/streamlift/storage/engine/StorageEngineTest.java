@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class StorageEngineTest {
@@ -295,6 +296,41 @@ class StorageEngineTest {
         assertThat(names(done -> shard.scanUnsettled(null, 9, done))).containsExactly("a", "a/1", "é");
         assertThat(names(done -> shard.scanUnsettled(StreamName.of("a"), 1, done)))
                 .containsExactly("a/1");
+    }
+
+    @Test
+    void scansAndLoadsOfLargeStatesAreBoundedInBytes() {
+        ShardStorage shard = begin();
+        List<StreamName> streams =
+                Stream.of("a", "b", "c", "d", "e").map(StreamName::of).toList();
+        byte[] large = new byte[SealedState.PAGE_BYTES / 2];
+        shard.seal(
+                streams.stream()
+                        .map(stream -> new Seal(stream, large, Seal.KEEP_ALL, 0, List.of(), true))
+                        .toList(),
+                0,
+                () -> {});
+        tasks.drain();
+        List<List<SealedState>> pages = new ArrayList<>();
+        List<Integer> loadedCounts = new ArrayList<>();
+        List<Object> small = new ArrayList<>();
+
+        shard.scanStates(null, 9, pages::add);
+        tasks.drain();
+        shard.scanUnsettled(StreamName.of("b"), 9, pages::add);
+        tasks.drain();
+        shard.scanStates(StreamName.of("d"), 9, pages::add);
+        shard.loadRising(streams, states -> loadedCounts.add(states.size()));
+        shard.loadLarge(streams, states -> loadedCounts.add(states.size()));
+        shard.load(streams, small::addAll);
+        tasks.drain();
+
+        assertThat(pages.stream().map(page -> String.valueOf(SealedState.resumeAfter(page, 9))))
+                .containsExactly("b", "d", "null");
+        assertThat(loadedCounts).containsExactly(2, 2);
+        assertThat(small)
+                .hasSize(5)
+                .allSatisfy(state -> assertThat((byte[]) state).isEmpty());
     }
 
     private List<String> names(Consumer<Consumer<List<SealedState>>> scan) {
