@@ -10,7 +10,6 @@ and above that one more table, which a leader does not use for appends. Merges a
 drafts, unlisted tables and the segments that it does not need.
 
 **Not fixed.**
-- A merge still needs room for its longest stream, so without that room the stream stays in more runs. Committing inside a stream would change the manifest's format and how deletions apply, and was not tried.
 - A disk that something else fills still stops the node.
 - A member that is full and has fallen behind cannot stand in for one that dies, so that stream waits until one of the two is back with room.
 

@@ -88,17 +88,6 @@ class StorageIssues {
                 .isEqualTo(1_200);
     }
 
-    @Test
-    void aLongStreamIsMergedOnADiskThatIsTwoThirdsFull() {
-        SealedStore store = spillALongStream();
-
-        merge(store, folder.sizeBytes() * 3 / 2);
-
-        assertThat(store.runs(Tree.HISTORY).size())
-                .as("runs of history, of which room would leave one")
-                .isOne();
-    }
-
     private SealedStore spillALongStream() {
         SealedStore.format(folder, SALT);
         var store = new SealedStore(folder, StoreSizes.TINY);

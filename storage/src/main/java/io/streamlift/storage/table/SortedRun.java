@@ -61,19 +61,6 @@ public final class SortedRun {
         return anyFlagged;
     }
 
-    /** The most that the tables which hold one stream may take together. */
-    public long longestStreamBytes() {
-        long longest = 0;
-        long present = 0;
-        byte[] last = START;
-        for (Table table : tables) {
-            present = table.info().storedBytes() + (Arrays.equals(table.info().firstName(), last) ? present : 0);
-            longest = Math.max(longest, present);
-            last = table.info().lastName();
-        }
-        return longest;
-    }
-
     public boolean isVersionOf(SortedRun other) {
         return lineage.equals(other.lineage);
     }
@@ -86,6 +73,15 @@ public final class SortedRun {
     public SortedRun startingAt(byte[] name) {
         byte[] start = clamp(name);
         return new SortedRun(lineage, tables.subList(tableFor(start, Kind.STATE, 0), tables.size()), start);
+    }
+
+    /** Without the tables that end before an entry's key, but for those with cuts, which older runs may still need. */
+    public SortedRun withoutChunksBefore(Entry entry) {
+        byte[] name = entry.name();
+        return with(tables.stream()
+                .filter(table ->
+                        table.info().flagged() > 0 || !table.info().endsBefore(name, entry.kind(), entry.end()))
+                .toList());
     }
 
     /** False if the run has nothing of the stream; seldom true if so. The hash is {@link NameFilter#hash}. */

@@ -64,6 +64,10 @@ public record TableInfo(
         return valueBytes + 2L * indexBytes;
     }
 
+    public boolean holdsOneStream() {
+        return Arrays.equals(firstName, lastName);
+    }
+
     long indexOffset(int copy) {
         return valueBytes + copy * ((long) indexBytes + GAP_BYTES);
     }

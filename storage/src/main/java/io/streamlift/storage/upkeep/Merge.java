@@ -8,8 +8,13 @@ import io.streamlift.storage.table.RunWriter;
 import io.streamlift.storage.table.SortedRun;
 import io.streamlift.storage.table.StoreSizes;
 import io.streamlift.storage.table.Table;
+import io.streamlift.storage.table.TableInfo;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +22,11 @@ import org.jspecify.annotations.Nullable;
  * Merges neighbouring runs into one, or rewrites one table, a piece at a time.
  *
  * <p>A merge commits whenever it finishes a table: the output so far becomes a run just above the inputs, which give up
- * the names that it covers. So it needs little spare room, and a restart loses little of its work. It commits only
- * between two streams, since the output's cut would otherwise hide the part of a stream that is still in the inputs.
- * So it does need room for its longest stream: see {@link #roomFor}.
+ * the names that it covers. So it needs little spare room, and a restart loses little of its work.
+ *
+ * <p>Inside a long stream the inputs give up only the tables that have been copied whole, so some chunks are stored twice
+ * for a while, which is always allowed. The inputs keep their cuts until the stream ends. The output's own cut would hide
+ * the part that is still in the inputs, so it gets a table to itself, which the manifest lists only then.
  */
 final class Merge {
     /** How many inputs can each read ahead by a whole piece. More share as much. */
@@ -34,6 +41,11 @@ final class Merge {
     private final RunWriter writer;
     private final Sieve sieve;
 
+    /** For each stream, the size of the inputs' tables that hold nothing else. */
+    private final Map<byte[], Long> ownTableBytes = new TreeMap<>(Arrays::compareUnsigned);
+
+    private boolean inLongStream;
+    private List<Table> withheldCut = List.of();
     private @Nullable NewerCuts newerCuts;
     private byte[] name = {};
     private long passedBytes;
@@ -60,14 +72,19 @@ final class Merge {
         sieve = tree == Tree.STATES
                 ? new StateSieve(store)
                 : new HistorySieve(store, inputs, this::newerCuts, nowMillis, findings);
+        if (tree == Tree.HISTORY && onlyTable == null) {
+            inputs.stream()
+                    .flatMap(run -> run.tables().stream())
+                    .map(Table::info)
+                    .filter(TableInfo::holdsOneStream)
+                    .forEach(info -> ownTableBytes.merge(info.firstName(), info.storedBytes(), Long::sum));
+        }
     }
 
     /** The most by which a merge of these runs may add to the disk before it frees any. */
     static long roomFor(List<SortedRun> inputs, StoreSizes sizes) {
         long total = MergePolicy.bytesOf(inputs);
-        long stillHeld =
-                inputs.stream().mapToLong(SortedRun::longestStreamBytes).sum();
-        return Math.min(total, stillHeld + 2 * RunWriter.tableBytes(sizes, total));
+        return Math.min(total, Overlap.mostBytes(inputs) + 2 * RunWriter.tableBytes(sizes, total));
     }
 
     /** The output that has taken the place of no input yet. */
@@ -78,6 +95,9 @@ final class Merge {
     /** Ends the merge as a restart would: what it has committed stays. */
     void abandon() {
         writer.abandon();
+        if (!withheldCut.isEmpty()) {
+            store.files(tree).retire(withheldCut);
+        }
     }
 
     /** Whether the run is an input or the output, and so not for any other merge to touch. */
@@ -110,14 +130,21 @@ final class Merge {
             }
             if (entry.compareName(name) != 0) {
                 name = entry.name();
-                if (onlyTable == null && writer.isTableFull()) {
-                    commit(name);
+                inLongStream =
+                        ownTableBytes.getOrDefault(name, 0L) >= store.sizes().tableBytes();
+                if ((onlyTable == null && writer.isTableFull())
+                        || !withheldCut.isEmpty()
+                        || (inLongStream && entry.isCutOf(name))) {
+                    commitStreamsBefore(name);
                     work = store.sizes().pieceBytes();
                 }
                 sieve.beginStream(name);
+            } else if (inLongStream && writer.isTableFull()) {
+                commitChunksBefore(entry);
+                work = store.sizes().pieceBytes();
             }
             long before = writer.storedBytes();
-            wantsPause = !sieve.sift(name, entry, cursor, writer);
+            wantsPause = !sift(entry);
             if (wantsPause) {
                 return false;
             }
@@ -126,16 +153,38 @@ final class Merge {
             work += Math.max(writer.storedBytes() - before, entry.storedBytes() - entry.length());
         }
         if (onlyTable == null) {
-            commit(null);
+            commitStreamsBefore(null);
         } else {
             commitRewrite();
         }
         return true;
     }
 
+    private boolean sift(Entry entry) {
+        if (!inLongStream || !entry.isCutOf(name)) {
+            return sieve.sift(name, entry, cursor, writer);
+        }
+        int earlier = writer.finish().size();
+        boolean sifted = sieve.sift(name, entry, cursor, writer);
+        List<Table> tables = writer.finish();
+        withheldCut = tables.subList(earlier, tables.size());
+        return sifted;
+    }
+
     /** Takes the first name that the output lacks, or null if it is complete. */
-    private void commit(byte @Nullable [] rest) {
-        SortedRun merged = output.with(writer.finish());
+    private void commitStreamsBefore(byte @Nullable [] rest) {
+        withheldCut = List.of();
+        commit(input -> rest == null ? input.with(List.of()) : input.startingAt(rest));
+    }
+
+    private void commitChunksBefore(Entry next) {
+        commit(input -> input.startingAt(name).withoutChunksBefore(next));
+    }
+
+    private void commit(UnaryOperator<SortedRun> restOf) {
+        SortedRun merged = output.with(writer.finish().stream()
+                .filter(table -> !withheldCut.contains(table))
+                .toList());
         store.changeRuns(tree, runs -> {
             List<SortedRun> changed = new ArrayList<>();
             boolean placed = false;
@@ -148,8 +197,8 @@ final class Merge {
                     changed.add(merged);
                     placed = true;
                 }
-                if (rest != null && !run.isVersionOf(output)) {
-                    changed.add(run.startingAt(rest));
+                if (!run.isVersionOf(output)) {
+                    changed.add(restOf.apply(run));
                 }
             }
             return changed;

@@ -54,6 +54,20 @@ class StoreModelTest {
         }
     }
 
+    /** Their merges commit inside a stream. */
+    @Test
+    void soIsOneWhoseStreamsTakeManyTables() {
+        for (int seed = 0; seed < SEEDS / 4; seed++) {
+            try {
+                Run run = new Run(seed);
+                run.longStreams = true;
+                run.play();
+            } catch (AssertionError | RuntimeException e) {
+                throw new AssertionError("seed " + seed, e);
+            }
+        }
+    }
+
     /** Its state is the number of the last call that sealed it. */
     private record Replica(int call, boolean unsettled, long end, List<Chunk> chunks) {}
 
@@ -66,6 +80,7 @@ class StoreModelTest {
 
         int applied;
         int durable;
+        boolean longStreams;
 
         Run(int seed) {
             random = new Random(new SplittableRandom(seed).nextLong());
@@ -120,7 +135,7 @@ class StoreModelTest {
                         int sealed = models.size() - 1;
                         shard.afterSealsDurable(() -> durable = Math.max(durable, sealed));
                     }
-                    case 4, 5 -> read(shard, STREAMS.get(random.nextInt(STREAMS.size())));
+                    case 4, 5 -> read(shard, STREAMS.get(random.nextInt(longStreams ? 3 : STREAMS.size())));
                     case 6 -> scan(shard);
                     case 7, 8, 9, 10, 11, 12 -> tasks.fireNextTimer();
                     default -> tasks.step();
@@ -138,7 +153,7 @@ class StoreModelTest {
             Map<StreamName, Replica> model = new HashMap<>(models.getLast());
             List<Seal> seals = new ArrayList<>();
             for (int i = random.nextInt(5); i >= 0; i--) {
-                StreamName stream = STREAMS.get(random.nextInt(1 + random.nextInt(STREAMS.size())));
+                StreamName stream = STREAMS.get(random.nextInt(1 + random.nextInt(longStreams ? 3 : STREAMS.size())));
                 Replica before = model.get(stream);
                 List<Chunk> kept = new ArrayList<>(before == null ? List.of() : before.chunks());
                 long discardAbove = switch (random.nextInt(25)) {
@@ -158,7 +173,7 @@ class StoreModelTest {
                             stream,
                             end,
                             end + 1 + random.nextInt(3),
-                            random.nextInt(random.nextInt(30) == 0 ? 5000 : 100)));
+                            random.nextInt(random.nextInt(longStreams ? 2 : 30) == 0 ? 5000 : 100)));
                     end = added.getLast().endPosition();
                 }
                 long floor = random.nextInt(12) == 0 ? random.nextLong(end + 1) : 0;

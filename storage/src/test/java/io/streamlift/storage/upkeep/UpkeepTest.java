@@ -19,8 +19,10 @@ import io.streamlift.storage.sealed.States;
 import io.streamlift.storage.sealed.Tree;
 import io.streamlift.storage.table.Entry;
 import io.streamlift.storage.table.Kind;
+import io.streamlift.storage.table.SortedRun;
 import io.streamlift.storage.table.StoreSizes;
 import io.streamlift.storage.table.Table;
+import io.streamlift.storage.task.Lane;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -274,8 +276,70 @@ class UpkeepTest {
     }
 
     @Test
-    void aMergeWhoseRoomIsTakenGivesBackWhatItHasWritten() {
+    void aMergeNeedsLittleRoomHoweverLongTheStream() {
+        for (int first = 0; first < 1_200; first += 300) {
+            seal(Samples.adding(
+                    STREAM,
+                    IntStream.range(first, first + 300)
+                            .mapToObj(at -> Samples.chunk(STREAM, at, at + 1, 2_000))
+                            .toList()));
+        }
+        capacityBytes = folder.sizeBytes() * 6 / 5;
+
+        for (int step = 0; step < 4_000; step++) {
+            tasks.runFor(5);
+            assertThat(folder.sizeBytes()).isLessThanOrEqualTo(capacityBytes);
+        }
+
+        assertThat(store.runs(Tree.HISTORY)).hasSize(1);
+        assertThat(readFrom(0)).hasSize(1_200);
+    }
+
+    @Test
+    void aLongStreamIsMergedOnADiskThatIsTwoThirdsFull() {
         spillALongStream();
+        capacityBytes = folder.sizeBytes() * 3 / 2;
+
+        tasks.idle();
+
+        assertThat(store.runs(Tree.HISTORY)).hasSize(1);
+    }
+
+    /** The stream was dropped and written again, shorter. What the first copy had beyond that must never come back. */
+    @Test
+    void aCutHoldsAtEveryStepOfALongStreamsMerge() {
+        seal(Samples.adding(STREAM, chunks(0, 3_000)));
+        seal(Samples.adding(STREAM, chunks(3_000, 3_200)));
+        seal(new Seal(STREAM, STREAM.utf8(), Seal.DROP_ALL, 0, chunks(0, 200), false));
+        seal(new Seal(STREAM, STREAM.utf8(), Seal.KEEP_ALL, 50, chunks(200, 400), false));
+        seal(Samples.adding(STREAM, chunks(400, 600)));
+        List<SortedRun> inputs = store.runs(Tree.HISTORY).subList(0, 4);
+        var findings = new Findings(store, new Lane(tasks, tasks), A_SCRUB_MILLIS);
+        var merge = new Merge(store, Tree.HISTORY, inputs, null, nowMillis, findings);
+
+        for (boolean finished = false; !finished; ) {
+            finished = merge.step(false);
+            try (var restarted = new SealedStore(folder, StoreSizes.TINY)) {
+                var history = new History(restarted);
+                assertThat(history.read(STREAM, 50, 3_200, false, Integer.MAX_VALUE))
+                        .hasSize(550);
+                assertThat(history.read(STREAM, 49, 50, false, 1)).isEmpty();
+                assertThat(history.read(STREAM, 3_100, 3_200, false, 1)).isEmpty();
+            }
+        }
+
+        assertThat(store.runs(Tree.HISTORY)).hasSize(2);
+    }
+
+    /** No table holds that stream alone, so none can be freed before the merge has been through all of it. */
+    @Test
+    void aMergeWhoseRoomIsTakenGivesBackWhatItHasWritten() {
+        for (int round = 0; round < 30; round++) {
+            seal(
+                    oneChunk("a", round),
+                    Samples.adding(STREAM, chunks(40 * round, 40 * round + 40)),
+                    oneChunk("z", round));
+        }
         long before = folder.sizeBytes();
         while (folder.sizeBytes() < before * 5 / 4) {
             tasks.runFor(5);
@@ -285,8 +349,15 @@ class UpkeepTest {
         tasks.idle();
 
         assertThat(folder.sizeBytes()).isLessThanOrEqualTo(before);
-        assertThat(store.runs(Tree.HISTORY)).hasSize(30);
+        assertThat(store.runs(Tree.HISTORY))
+                .as("the inputs, and the first stream's output")
+                .hasSize(31);
         assertThat(readFrom(0)).hasSize(1_200);
+    }
+
+    private static Seal oneChunk(String name, int position) {
+        StreamName stream = StreamName.of(name);
+        return Samples.adding(stream, List.of(Samples.chunk(stream, position, position + 1, 1)));
     }
 
     private void spillALongStream() {
