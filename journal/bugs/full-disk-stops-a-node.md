@@ -10,7 +10,6 @@ and above that one more table, which a leader does not use for appends. Merges a
 drafts, unlisted tables and the segments that it does not need.
 
 **Not fixed.**
-- A disk that something else fills still stops the node.
 - A member that is full and has fallen behind cannot stand in for one that dies, so that stream waits until one of the two is back with room.
 
 **Tests.** `FullDiskTest` in the simulator; `aLongStreamIsMergedOnlyAsFarAsThereIsRoom` and `aMergeWhoseRoomIsTakenGivesBackWhatItHasWritten` in `UpkeepTest`; `StorageEngineTest.aStartOnAFullDiskFirstDeletesWhatNothingNeeds`.

@@ -17,7 +17,11 @@ public interface NodeStorage {
     @Nullable
     Identity identity();
 
-    /** Replaces the identity, atomically and durably. May also be called while shards run. */
+    /**
+     * Replaces the identity, atomically and durably. May also be called while shards run.
+     *
+     * @throws NoRoomException if the disk is full, which leaves the identity as it was
+     */
     void save(Identity identity);
 
     /**

@@ -52,18 +52,6 @@ class FrozenStreamIssues {
                 .isEqualTo(SimClient.Outcome.STORED);
     }
 
-    /** A simulated disk takes writes beyond its capacity, so this one is also made to fail them. */
-    @Test
-    void aNodeWhoseDiskSomethingElseFillsGoesOnServingReads() {
-        stream.appendAndAwaitAck("first");
-
-        cluster.node("a").disk().setCapacity(0);
-        cluster.node("a").disk().failAfter(0);
-        cluster.runFor(ofMinutes(2));
-
-        assertThat(cluster.node("a").isServing()).as("the node serves").isTrue();
-    }
-
     private void replicate() {
         stream.moveAndAwaitSettled("a", "b", "c");
         stream.appendAndAwaitAck("first");

@@ -1,11 +1,13 @@
 package io.streamlift.storage.disk;
 
+import io.streamlift.storage.NoRoomException;
 import io.streamlift.storage.file.Folder;
 import io.streamlift.storage.file.OpenFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -19,6 +21,8 @@ final class DiskFolder implements Folder {
     interface Operation<T> {
         T run() throws IOException;
     }
+
+    private static final Path ALWAYS_FULL = Path.of("/dev/full");
 
     private final Path directory;
     private final boolean writable;
@@ -61,14 +65,14 @@ final class DiskFolder implements Folder {
     @Override
     public void rename(String from, String to) {
         Path source = directory.resolve(from);
-        attempt("rename", source, () -> Files.move(source, directory.resolve(to), StandardCopyOption.ATOMIC_MOVE));
+        change("rename", source, () -> Files.move(source, directory.resolve(to), StandardCopyOption.ATOMIC_MOVE));
         flushDirectory(directory);
     }
 
     @Override
     public void delete(String name) {
         Path file = directory.resolve(name);
-        attempt("delete", file, () -> Files.deleteIfExists(file));
+        change("delete", file, () -> Files.deleteIfExists(file));
         flushDirectory(directory);
     }
 
@@ -93,11 +97,35 @@ final class DiskFolder implements Folder {
 
     private OpenFile open(String name, OpenOption... options) {
         Path path = directory.resolve(name);
-        return new ChannelFile(path, attempt("open", path, () -> openChannel(path, options)), afterFlush);
+        return new ChannelFile(path, change("open", path, () -> openChannel(path, options)), afterFlush);
     }
 
     private static FileChannel openChannel(Path path, OpenOption... options) throws IOException {
         return Descriptors.awaiting(() -> FileChannel.open(path, options));
+    }
+
+    /** As {@link #attempt}, for what may be tried again if the disk is full. */
+    private static <T> T change(String action, Path path, Operation<T> operation) {
+        try {
+            return operation.run();
+        } catch (IOException e) {
+            String message = "cannot " + action + " " + path + ": " + e;
+            throw isForWantOfRoom(e) ? new NoRoomException(message, e) : new UncheckedIOException(message, e);
+        }
+    }
+
+    /** Java gives only the C library's words for an error. Those may be translated, so a device that is always full is asked for them. */
+    private static boolean isForWantOfRoom(IOException failure) {
+        String message = String.valueOf(failure.getMessage());
+        if (message.endsWith("No space left on device") || message.endsWith("quota exceeded")) {
+            return true;
+        }
+        try (FileChannel full = FileChannel.open(ALWAYS_FULL, StandardOpenOption.WRITE)) {
+            full.write(ByteBuffer.allocate(1));
+            return false;
+        } catch (IOException e) {
+            return !(e instanceof FileSystemException) && e.getMessage() != null && message.endsWith(e.getMessage());
+        }
     }
 
     private static <T> T attempt(String action, Path path, Operation<T> operation) {
@@ -130,7 +158,7 @@ final class DiskFolder implements Folder {
 
         @Override
         public void write(long offset, byte[] bytes, int length) {
-            attempt("write", path, () -> {
+            change("write", path, () -> {
                 ByteBuffer buffer = ByteBuffer.wrap(bytes, 0, length);
                 while (buffer.hasRemaining()) {
                     channel.write(buffer, offset + buffer.position());
@@ -150,7 +178,7 @@ final class DiskFolder implements Folder {
 
         @Override
         public void truncate(long size) {
-            attempt("shorten", path, () -> channel.truncate(size));
+            change("shorten", path, () -> channel.truncate(size));
         }
 
         @Override

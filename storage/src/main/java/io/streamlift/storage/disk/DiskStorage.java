@@ -1,5 +1,6 @@
 package io.streamlift.storage.disk;
 
+import io.streamlift.storage.NoRoomException;
 import io.streamlift.storage.NodeStorage;
 import io.streamlift.storage.engine.EngineSettings;
 import io.streamlift.storage.engine.StorageEngine;
@@ -37,6 +38,7 @@ public final class DiskStorage implements AutoCloseable {
     private final DiskVolume volume;
     private final Consumer<Throwable> fatal;
     private final List<ExecutorService> pools = new ArrayList<>();
+    private final ThreadGroup ownThreads = new ThreadGroup("storage");
     private final StorageEngine engine;
     private final AtomicBoolean closed = new AtomicBoolean();
 
@@ -44,7 +46,7 @@ public final class DiskStorage implements AutoCloseable {
         this(volume, UnaryOperator.identity(), settings, readerThreads, fatal);
     }
 
-    private DiskStorage(
+    DiskStorage(
             DiskVolume volume,
             UnaryOperator<Volume> wrapper,
             EngineSettings settings,
@@ -70,7 +72,12 @@ public final class DiskStorage implements AutoCloseable {
                     var _ = timer.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
                 });
         engine = new StorageEngine(
-                wrapper.apply(volume), settings, workers, InstantSource.system(), new SecureRandom(), fatal);
+                new WaitingVolume(wrapper.apply(volume), this::mayWaitForRoom),
+                settings,
+                workers,
+                InstantSource.system(),
+                new SecureRandom(),
+                fatal);
         var _ = timer.scheduleWithFixedDelay(
                 volume::measure, MEASURE_EVERY_MILLIS, MEASURE_EVERY_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -123,9 +130,16 @@ public final class DiskStorage implements AutoCloseable {
             if (healthy) {
                 engine.flush();
             }
+        } catch (NoRoomException _) {
+            // The journal has it all, so the next start only takes longer.
         } catch (IOException e) {
             throw new UncheckedIOException("cannot unlock the data directory", e);
         }
+    }
+
+    /** A start or a stop fails instead, and so does an event loop. */
+    private boolean mayWaitForRoom() {
+        return ownThreads.equals(Thread.currentThread().getThreadGroup()) && !engine.isStopped();
     }
 
     /** The queues are bounded by the shards, which limit what they have in flight. */
@@ -144,6 +158,7 @@ public final class DiskStorage implements AutoCloseable {
 
     private ThreadFactory threads(String name) {
         return Thread.ofPlatform()
+                .group(ownThreads)
                 .name("storage-" + name + "-", 0)
                 .daemon()
                 .uncaughtExceptionHandler((_, error) -> {

@@ -21,6 +21,7 @@ final class Fuse {
     private final Volume volume;
     private final Consumer<Throwable> fatal;
     private final AtomicBoolean blown = new AtomicBoolean();
+    private volatile boolean failed;
 
     Fuse(Volume volume, Consumer<Throwable> fatal) {
         this.volume = volume;
@@ -39,6 +40,7 @@ final class Fuse {
         try {
             task.run();
         } catch (RuntimeException e) {
+            failed = true;
             if (stop()) {
                 if (e instanceof DamagedException damage) {
                     mark(damage);
@@ -51,6 +53,15 @@ final class Fuse {
     /** Lets no further task start, and says whether storage was still running. */
     boolean stop() {
         return blown.compareAndSet(false, true);
+    }
+
+    boolean isBlown() {
+        return blown.get();
+    }
+
+    /** Whether any task has failed, even one that was still running when storage was stopped. Its work must not be resumed. */
+    boolean hasFailed() {
+        return failed;
     }
 
     /**

@@ -174,9 +174,13 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         return fuse.stop();
     }
 
+    public boolean isStopped() {
+        return fuse.isBlown();
+    }
+
     /** Makes the seals so far durable, which shortens the next replay. No worker may be running a task. */
     public synchronized void flush() {
-        if (store != null && running != null) {
+        if (store != null && running != null && !fuse.hasFailed()) {
             store.spillNow(clock.millis());
         }
     }
