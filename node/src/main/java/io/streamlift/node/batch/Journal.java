@@ -36,6 +36,7 @@ public final class Journal {
     private long durablePosition;
     private long flushingBytes;
     private long worstWaitNanos;
+    private long lastWaitNanos;
 
     /** {@code flushTimes} is told how many nanoseconds each batch waited for the disk. */
     public Journal(Host host, ShardStorage storage, Turn turn, Stats stats, long position, LongConsumer flushTimes) {
@@ -99,6 +100,7 @@ public final class Journal {
         flushingBytes -= batch.sizeBytes;
         long waitNanos = host.nanoTime() - batch.submittedNanos;
         worstWaitNanos = Math.max(worstWaitNanos, waitNanos);
+        lastWaitNanos = waitNanos;
         flushTimes.accept(waitNanos);
         batch.waiters.forEach(Runnable::run);
     }
@@ -121,6 +123,11 @@ public final class Journal {
         long worst = Math.max(worstWaitNanos, waitNanos());
         worstWaitNanos = 0;
         return worst;
+    }
+
+    /** How long the last batch that was flushed had waited for the disk. */
+    public long lastWaitMillis() {
+        return lastWaitNanos / 1_000_000;
     }
 
     private long waitNanos() {

@@ -41,6 +41,12 @@ final class Move {
     /** The same in all, for a long stream. An abort would throw its copy away, since none may be kept across plans. */
     private static final long LONG_CLIENT_STALL_MILLIS = 1_000;
 
+    /**
+     * A client also waits for this node's own disk: for the flush under way, the promise, and the mark. An abort would spare it
+     * none of those, and a stream on a slow disk would never get away from it.
+     */
+    private static final int OWN_FLUSHES = 3;
+
     /** A long stream goes joint no sooner than this after its sync nodes first caught up, by when they have stored what they were sent. */
     private static final long LONG_STEADY_MILLIS = 1_000;
 
@@ -196,7 +202,8 @@ final class Move {
             abort(shard.membership.names(plan.next().filter(node -> !isWithinReach(node))) + " did not answer");
         }
         long patienceMillis = isLong() ? LONG_CLIENT_STALL_MILLIS : (isFromLoneOwner() ? 1 : 2) * CLIENT_STALL_MILLIS;
-        if (jointMillis > JOINT_STALL_MILLIS || clientWaitMillis > patienceMillis) {
+        long ownDiskMillis = OWN_FLUSHES * shard.journal.lastWaitMillis();
+        if (jointMillis > JOINT_STALL_MILLIS || clientWaitMillis - ownDiskMillis > patienceMillis) {
             if (phase == Phase.JOINT && shard.setbacks.count(replica.stream()) >= SETBACKS_BEFORE_BLAME) {
                 dismiss(
                         node -> !plan.quorum().contains(node)
