@@ -136,3 +136,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A lagging member ran out of memory in its own election](candidate-fetches-without-bound.md)
 - [On a slow link the client stored an append twice](slow-link-stores-twice.md)
 - [Suspicions of lost data, and what became of each](suspicions-of-lost-data.md)
+- [An append waited for a stalled disk without a deadline](append-waits-for-a-stalled-disk.md)

@@ -52,6 +52,14 @@ final class Inquiries {
             this.waitingSinceMillis = nowMillis;
         }
 
+        /** For calls that have also waited for the disk, or whose answer does because the replica has been evicted. */
+        void timeOutCalls(long nowMillis) {
+            int before = covered.size() + later.size();
+            covered.removeIf(call -> call.timeOutIfOverdue(nowMillis, StreamRecord.NONE));
+            later.removeIf(call -> call.timeOutIfOverdue(nowMillis, StreamRecord.NONE));
+            waitingCalls -= before - covered.size() - later.size();
+        }
+
         void endCalls(Consumer<Call> end) {
             waitingCalls -= covered.size() + later.size();
             covered.forEach(end);
@@ -125,6 +133,7 @@ final class Inquiries {
                 open.putLast(inquiry.stream, inquiry);
             }
         }
+        open.values().forEach(inquiry -> inquiry.timeOutCalls(now));
     }
 
     private void ask(Replica replica, List<Call> calls) {

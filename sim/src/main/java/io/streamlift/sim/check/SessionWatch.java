@@ -15,12 +15,12 @@ import java.util.Map;
  * Times a node's side of one client connection: P4's two seconds, and P7's "never silent".
  *
  * <p>It stands at the node's door, since a client's own timeouts and retries would hide a node that sits on a request.
- * Time counts only while the node itself is healthy; its peers and the registry may be in any state.
+ * Time counts only while the node itself runs; its disk, its peers and the registry may be in any state.
  */
 public final class SessionWatch {
     /** What the watch must know of the world around the connection. */
     public interface Surroundings {
-        /** Since when the node has been running unpaused on a sound disk, or {@code Long.MAX_VALUE} if it is not. */
+        /** Since when the node has been running unpaused, or {@code Long.MAX_VALUE} if it is not. */
         long healthySinceNanos();
 
         boolean wasMovingSince(StreamName stream, long sinceNanos);

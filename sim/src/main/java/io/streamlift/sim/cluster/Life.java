@@ -85,9 +85,7 @@ final class Life implements Node.Listener {
     }
 
     long healthySinceNanos() {
-        return !isServing() || stopping || process.isPaused()
-                ? Long.MAX_VALUE
-                : Math.max(runningSinceNanos, machine.disk().soundSinceNanos());
+        return !isServing() || stopping || process.isPaused() ? Long.MAX_VALUE : runningSinceNanos;
     }
 
     void pause() {

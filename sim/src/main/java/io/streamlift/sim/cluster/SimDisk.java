@@ -38,8 +38,6 @@ public final class SimDisk {
     private MemoryDisk contents = new MemoryDisk();
     private long slowNanos;
     private boolean stalled;
-    private long soundSinceNanos;
-    private long slowWorkEndsNanos;
 
     SimDisk(World world, Hardware hardware) {
         this.world = world;
@@ -50,13 +48,11 @@ public final class SimDisk {
     /** Makes every piece of work take up to this long. */
     public void slowTo(Duration latency) {
         slowNanos = latency.toNanos();
-        soundSinceNanos = Long.MAX_VALUE;
     }
 
     /** Finishes no work until {@link #recover}. */
     public void stall() {
         stalled = true;
-        soundSinceNanos = Long.MAX_VALUE;
     }
 
     /** Fails every change after that many more. This is how a node is stopped in the middle of its own recovery. */
@@ -68,7 +64,6 @@ public final class SimDisk {
         contents.folder().stopFailing();
         stalled = false;
         slowNanos = 0;
-        soundSinceNanos = Math.min(soundSinceNanos, Math.max(world.nowNanos(), slowWorkEndsNanos));
         while (!stalledWork.isEmpty()) {
             stalledWork.remove().run();
         }
@@ -86,10 +81,6 @@ public final class SimDisk {
     /** The files of the live directory. Whatever is done to them is excused by no check. */
     public MemoryFolder files() {
         return contents.folder();
-    }
-
-    long soundSinceNanos() {
-        return soundSinceNanos;
     }
 
     boolean isFailing() {
@@ -142,7 +133,6 @@ public final class SimDisk {
         long nanos = dice.spread(SOUND_MIN_NANOS, SOUND_MAX_NANOS);
         if (slowNanos > 0) {
             nanos += dice.spread(slowNanos / 4, slowNanos);
-            slowWorkEndsNanos = Math.max(slowWorkEndsNanos, world.nowNanos() + nanos);
         }
         world.afterNanos(nanos, () -> {
             if (stalled) {

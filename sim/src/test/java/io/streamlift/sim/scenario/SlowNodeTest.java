@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Trouble on one node stays with the streams that have no other copy. Node a is that node, and the preferred leader. */
 class SlowNodeTest {
@@ -71,6 +73,20 @@ class SlowNodeTest {
         stream.appendAndAwaitAck("after the restart");
 
         assertThat(count(a, "elections_won_total")).isZero();
+    }
+
+    /** It may take the lead back unasked, while the stream is not yet sealed. Nobody waits for that. */
+    @Test
+    void aStreamThatHasJustBeenMovedDoesNotWaitForANodeThatHasJustReturned() {
+        a.kill();
+        a.start();
+        cluster.runUntil(a::isServing);
+        cluster.runFor(ofSeconds(1));
+
+        var append = stream.append("after the restart");
+        cluster.runFor(ofMillis(100));
+
+        assertThat(append).isCompletedWithValue(SimClient.Outcome.STORED);
     }
 
     @Test
@@ -151,15 +167,17 @@ class SlowNodeTest {
         assertThat(traffic.slowest()).isLessThan(ofMillis(500));
     }
 
-    @Test
-    void aStreamDoesNotWaitForASlowLeaderToLoadItsReplica() {
+    /** Peers hear of its fitness only while they have dealings with it. Otherwise they find out from this request. */
+    @ParameterizedTest
+    @CsvSource({"true, 100", "false, 200"})
+    void aStreamDoesNotWaitForASlowLeaderToLoadItsReplica(boolean peersHaveHeard, int limitMillis) {
         SimStream other = cluster.createStreamOn("a");
         other.moveAndAwaitSettled("a", "b", "c");
         other.appendAndAwaitAck("before");
+        SimStream busy = peersHaveHeard ? stream : cluster.createStreamOn("a");
 
         cluster.runFor(ofSeconds(100));
-        // Peers hear of its fitness only while they have dealings with it.
-        var traffic = new Traffic(cluster, stream, ofMillis(20));
+        var traffic = new Traffic(cluster, busy, ofMillis(20));
         AtomicLong loads = new AtomicLong();
         cluster.world()
                 .every(ofMillis(50), () -> a.door().readLast(cluster.stream("cold/" + loads.incrementAndGet()), true));
@@ -167,11 +185,28 @@ class SlowNodeTest {
         cluster.runFor(ofSeconds(5));
 
         var append = other.append("after");
-        cluster.runFor(ofMillis(100));
+        cluster.runFor(ofMillis(limitMillis));
 
         assertThat(append).isCompletedWithValue(SimClient.Outcome.STORED);
         a.disk().recover();
         traffic.finishWithNothingLost();
+    }
+
+    @Test
+    void anAppendDoesNotWaitForItsReplicaToBeLoadedFromAStalledDisk() {
+        a.stop();
+        cluster.runUntil(() -> !a.isRunning());
+        cluster.runFor(ofSeconds(30));
+        a.start();
+        cluster.runUntil(a::isServing);
+        a.disk().stall();
+
+        var answer = a.door().append(stream, stream.prepare(Request.ANY_POSITION, "never"), true);
+        cluster.runFor(ofSeconds(2));
+
+        assertThat(answer.getNow(null)).isInstanceOf(Response.Redirect.class);
+        cluster.healAndVerify();
+        assertThat(stream.readAll()).doesNotContain("never");
     }
 
     private static long count(SimNode node, String name) {

@@ -1,0 +1,12 @@
+# An append waited for a stalled disk without a deadline
+
+**What.** A node whose disk had stalled left requests unanswered for as long as the stall lasted, if their stream was not in memory. P4 promises an answer within 2 s.
+The documents took that back for a stalled disk, and the simulator stopped its clock meanwhile. Without that excuse, 3 seeds of about 1,000 failed.
+
+**Cause.** Every queue that a call can wait in gave it up after 1.5 s, except the wait for its replica to be loaded. An answer from the registry waits for that too, if the replica has been evicted meanwhile.
+
+**Fix.** `Router` and `Inquiries` time those calls out too, with a redirect that says that nothing was stored. The simulator now times a node whatever its disk does.
+
+**Test.** `SlowNodeTest.anAppendDoesNotWaitForItsReplicaToBeLoadedFromAStalledDisk`.
+
+**Cost.** A call whose load takes over 1.5 s is sent again by its client, where it used to be served late.
