@@ -5,6 +5,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.client.Request;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
@@ -31,6 +33,34 @@ class FrozenStreamIssues {
 
         assertThat(cluster.await(stream.append("second")))
                 .as("an append, four minutes after the grace period")
+                .isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    @Test
+    void aSoleOwnerThatRestartsServesAgainBesideADeadSyncNode() {
+        stream.appendAndAwaitAck(Move.TOO_LONG_TO_SKIP_SYNC);
+        new Move(cluster, stream, "a", "b", "c").runTo(Move.Step.SYNC);
+        cluster.node("c").kill();
+        cluster.node("a").kill();
+        cluster.node("a").start();
+        cluster.runUntil(cluster.node("a")::isServing);
+        cluster.runFor(ofMinutes(5));
+        assumeTrue(!stream.quorum().contains("c"), "the dead node is not in the quorum");
+
+        assertThat(cluster.await(stream.append("second")))
+                .as("an append, while the whole quorum is up")
+                .isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    @Test
+    void aStreamInAConditionalDeletionTakesAppendsWithoutTheRegistry() {
+        replicate();
+        cluster.registry().onAsked(_ -> cluster.world().afterNanos(1, cluster.registry()::stop));
+        var _ = stream.retain(1, new RetentionChange(Request.END, null, false));
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(cluster.await(stream.append("second")))
+                .as("an append, while the whole quorum is up")
                 .isEqualTo(SimClient.Outcome.STORED);
     }
 
