@@ -137,3 +137,5 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [On a slow link the client stored an append twice](slow-link-stores-twice.md)
 - [Suspicions of lost data, and what became of each](suspicions-of-lost-data.md)
 - [An append waited for a stalled disk without a deadline](append-waits-for-a-stalled-disk.md)
+- [Checks and tests that had been eased after they failed](checks-that-excused-too-much.md)
+- [Promises that a documented limit took back](promises-that-limits-took-back.md)

@@ -176,6 +176,28 @@ class FailureTest {
         }
     }
 
+    /** The registry may not yet know that the copy is old. Then the node keeps its id, and must catch up by itself. */
+    @Test
+    void aNodeWhoseDiskIsPutBackAtOnceHasEveryEventBeforeItCounts(@TempDir Path copy) throws Exception {
+        try (TestCluster cluster = new TestCluster("old-disk", 3);
+                Load load = new Load(cluster, names("s/", 20))) {
+            cluster.wave("s/", 3);
+            LocalProcess rolledBack = cluster.local.process("node-2");
+            rolledBack.stop();
+            rolledBack.copyDataTo(copy);
+            rolledBack.start();
+            load.awaitProgress();
+            rolledBack.kill();
+            rolledBack.restoreDataFrom(copy);
+            rolledBack.start();
+            eventually("the cluster is healthy", () -> cluster.status().isHealthy());
+
+            cluster.local.process("node-3").kill();
+            load.awaitProgress();
+            load.stopAndVerify();
+        }
+    }
+
     @Test
     void aRollingRestartOfEveryProcessFailsNoAppend() throws Exception {
         try (TestCluster cluster = new TestCluster("rolling", 3);

@@ -18,15 +18,15 @@ import java.util.stream.Stream;
 /**
  * Bounds on the first position that a stream keeps, at any time: what must have gone by then, and what may have.
  *
- * <p>A change that was answered took effect while it was out. One that ended "unknown" may take effect much later, but
- * takes no more than its condition allowed. Any other took nothing.
+ * <p>A change that was answered took effect while it was out. One that ended "unknown" may take effect until a later
+ * one is answered, but takes no more than its condition allowed, and nothing that was sent after it. Any other took nothing.
  */
 final class Floor {
     /** Ages are judged by the nodes' clocks, which the run expects to agree with its own this well. */
     private static final long SKEW_MICROS = 1_000_000;
 
-    /** Longer than a fault can hold a request back on its way, where no later change can shut it out. */
-    private static final long STALE_MICROS = 90_000_000;
+    /** A node begins a change up to 2 s after it came, and then needs a moment to notice that its caller has gone. */
+    private static final long STALE_MICROS = 3_000_000;
 
     private final Sequence sequence;
     private final List<Effect> effects = new ArrayList<>();
@@ -158,19 +158,18 @@ final class Floor {
                 .map(Unsettled::limit);
     }
 
-    /** A limit is over when one has been answered that surely came after it, and any other change when it is settled. */
+    /** A limit is over when one has been answered that surely came after it. Any other change has its reach when it ends. */
     private long overAt(Trim trim) {
-        return trim.kind() == Kind.LIMIT
-                ? nextLimitAfter(lastChance(trim))
-                : trim.outcome() == Outcome.OK ? trim.end() : Long.MAX_VALUE;
+        return trim.kind() == Kind.LIMIT ? nextLimitAfter(lastChance(trim)) : lastChance(trim);
     }
 
     private long settledAt(Trim limit) {
         return limit.outcome() == Outcome.OK ? limit.end() : nextLimitAfter(lastChance(limit));
     }
 
+    /** The last time at which the change can have looked at the stream. A Java client does that itself. */
     private static long lastChance(Trim trim) {
-        return trim.end() + (trim.outcome() == Outcome.OK ? 0 : STALE_MICROS);
+        return trim.end() + (trim.outcome() == Outcome.OK || trim.via().startsWith("java") ? 0 : STALE_MICROS);
     }
 
     private long nextLimitAfter(long time) {

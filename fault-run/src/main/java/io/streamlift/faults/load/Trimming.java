@@ -32,7 +32,7 @@ final class Trimming {
     private final Queue<Stream> all = new ConcurrentLinkedQueue<>();
     private final AtomicLong created = new AtomicLong();
 
-    /** What is done to a stream. An unconditional deletion in doubt excuses almost anything, so most have none. */
+    /** What is done to a stream. A change in doubt with no condition leaves the checks the most room, so most have none. */
     private enum Style {
         TRUNCATIONS,
         CONDITIONS,

@@ -206,6 +206,27 @@ class DoctoredDeletionsTest {
     }
 
     @Test
+    void aSecondCopyDoesNotCountTowardsALimit() {
+        Supplier<Story> once = () -> story().add(new Entry.WrongClock(0, 100 * SECOND, 60 * SECOND))
+                .change(limit(2, UNLIMITED), OK)
+                .acknowledged(3, 1, ANY, 3);
+
+        breaks(TAKEN, once.get().acknowledged(3, 1, ANY, 4).read(0, false, OK, run(4, 1, 3)));
+        breaks(TAKEN, once.get().read(0, false, OK, run(3, 1, 3)).acknowledged(3, 1, ANY, 4));
+    }
+
+    @Test
+    void aChangeInDoubtTakesNothingThatWasSentAfterIt() {
+        Supplier<Story> deleted =
+                () -> story().change(delete(false, ANY), UNKNOWN).acknowledged(3, 1, ANY, 3);
+        passes(ended(from(deleted.get(), 0, 3), 4));
+        breaks(TAKEN, deleted.get().read(0));
+
+        Story lifted = story().change(limit(3, UNLIMITED), UNKNOWN).change(limit(UNLIMITED, UNLIMITED), OK);
+        breaks(TAKEN, from(lifted.acknowledged(3, 1, ANY, 3), 0, 1, 2, 3));
+    }
+
+    @Test
     void readsMustStillBeFreshAndGapFree() {
         breaks("P2 a read is not the gap-free run", story().read(0, false, OK, run(0, 2, 0, 2)));
         breaks("P2 an answer shows at most 1", story().read(0, 0));

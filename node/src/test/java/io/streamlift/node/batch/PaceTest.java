@@ -50,7 +50,7 @@ class PaceTest {
 
     @Test
     void manySendersShareTheFloor() {
-        for (int tick = 0; tick < 45; tick++) {
+        for (int tick = 0; tick < 30; tick++) {
             IntStream.range(0, 16).forEach(node -> pace.received(node, 10_000));
             pace.observeAppend();
             pace.observeFlush(500_000_000);

@@ -17,8 +17,11 @@ public final class Append {
     final long truncatedBefore;
 
     final long begunNanos;
-    /** When an attempt last reached the machine of some node, whether or not that was running. */
-    long reachedNanos;
+    /** Whether a call has begun after the two minutes in which a retry is safe. */
+    boolean calledLate;
+
+    /** What the stream was known to hold when an attempt first reached a node too late. Only that may store it again. */
+    long endWhenLate = Long.MAX_VALUE;
 
     /** Calls that are open, were acknowledged or ended unknown. With none, the batch must never be seen. */
     int callsThatMayStore;
@@ -36,7 +39,6 @@ public final class Append {
         this.endBefore = endBefore;
         this.truncatedBefore = truncatedBefore;
         this.begunNanos = begunNanos;
-        this.reachedNanos = begunNanos;
     }
 
     public List<Event> events() {

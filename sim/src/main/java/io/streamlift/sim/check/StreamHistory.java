@@ -37,8 +37,10 @@ public final class StreamHistory {
 
     private record Duplicate(Append append, long firstPosition) {}
 
+    private static final Duration SAFE_TO_RETRY = Duration.ofMinutes(2);
+
     /** A retry may begin within two minutes, and then take as long as any call may. */
-    private static final Duration RETRY_WINDOW = Duration.ofMinutes(2).plusSeconds(90);
+    private static final Duration RETRY_WINDOW = SAFE_TO_RETRY.plusSeconds(90);
 
     /** Clocks that are no further apart than this count as right. */
     public static final Duration CLOCK_AGREEMENT = Duration.ofSeconds(30);
@@ -94,14 +96,15 @@ public final class StreamHistory {
     /** A call begins. If it ends unknown, there is nothing more to report. */
     public void called(Append append) {
         append.callsThatMayStore++;
+        append.calledLate |= world.nowNanos() - append.begunNanos > SAFE_TO_RETRY.toNanos();
         eventsInDoubt += append.events.size();
     }
 
     /** An attempt at the append that begins with this event has reached a node's machine. */
     public void reachedANode(UUID firstEvent) {
         Origin origin = written.get(firstEvent);
-        if (origin != null) {
-            origin.append.reachedNanos = world.nowNanos();
+        if (origin != null && origin.append.calledLate && !isRemembered(origin.append)) {
+            origin.append.endWhenLate = Math.min(origin.append.endWhenLate, knownEnd());
         }
     }
 
@@ -198,7 +201,9 @@ public final class StreamHistory {
         for (Duplicate duplicate : lateDuplicates) {
             Long first = times.get(duplicate.append.firstPosition);
             Long second = times.get(duplicate.firstPosition);
-            if (first != null && second != null && clocks.wereAlwaysRight()) {
+            if (first != null
+                    && second != null
+                    && clocks.wereRight(duplicate.append.begunNanos, duplicate.append.placedNanos)) {
                 boolean late = Math.abs(second - first)
                         > RETRY_WINDOW.plus(CLOCK_AGREEMENT).toMillis();
                 require(late, "P6", "%s was stored again %d ms later", duplicate.append, Math.abs(second - first));
@@ -251,6 +256,8 @@ public final class StreamHistory {
         for (Origin origin : written.values()) {
             Append append = origin.append;
             append.endBefore = Math.min(append.endBefore, lostFrom);
+            append.endWhenLate =
+                    append.endWhenLate == Long.MAX_VALUE ? Long.MAX_VALUE : Math.min(append.endWhenLate, lostFrom);
             append.lostItsRace &= append.expected < lostFrom;
             boolean known = append.firstPosition < lostFrom && append.firstPosition >= idsFrom;
             append.firstPosition = known ? append.firstPosition : Append.UNPLACED;
@@ -372,8 +379,8 @@ public final class StreamHistory {
             append.firstPosition = first;
             requireFirstAnswer(append);
         } else if (fresh && isStored(append)) {
-            // Only an attempt that arrived late is a new append. One that a node kept waiting is not.
-            boolean arrivedLate = append.reachedNanos - append.begunNanos > RETRY_WINDOW.toNanos();
+            // Only a late call is a new append. An attempt that a node or the network kept waiting is not.
+            boolean arrivedLate = Math.max(first, append.firstPosition) >= append.endWhenLate;
             require(arrivedLate, "P6", "%s is stored at both %d and %d", append, append.firstPosition, first);
             lateDuplicates.add(new Duplicate(append, first));
         }

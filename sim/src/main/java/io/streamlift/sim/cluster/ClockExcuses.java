@@ -4,21 +4,29 @@ import static io.streamlift.sim.check.WrongClocks.TOLERANCE_MILLIS;
 
 import io.streamlift.node.log.Run;
 import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.ClusterTime;
 import io.streamlift.sim.check.WrongClocks;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Follows which nodes cannot know the time, and tells {@link WrongClocks}. A wrong clock counts only until the registry
  * has told its node what a majority of the clocks says.
  */
 final class ClockExcuses {
+    /** A node's time spans all that was agreed within the memory of ids. The rest is for its shards to hear of it. */
+    static final Duration AGREEMENT_KEPT =
+            Duration.ofMillis(Limits.ID_MEMORY_MILLIS).plusSeconds(5);
+
     /** How long a clock's vote may outlast its correction. */
     private static final long VOTE_MILLIS = 15_000;
 
@@ -30,6 +38,33 @@ final class ClockExcuses {
         final Set<Long> errorsMillis = new TreeSet<>();
         boolean agreed;
         long askedMillis;
+
+        /** Errors that most clocks agreed on. Each lasts until {@link #agreedForMillis} has reached its value. */
+        final Map<Long, Long> agreedErrorsMillis = new TreeMap<>();
+
+        long agreedForMillis;
+        long agreedAtMillis;
+
+        /** The error is rounded outwards to a second, since it differs a little in each answer. */
+        void keep(long errorMillis) {
+            long rounded = Long.signum(errorMillis) * Math.ceilDiv(Math.abs(errorMillis), 1_000) * 1_000;
+            agreedErrorsMillis.put(rounded, agreedForMillis + AGREEMENT_KEPT.toMillis());
+        }
+
+        /** Returns whether that has ruled out an error. */
+        boolean agreedAt(long nowMillis) {
+            agreedForMillis += agreed ? Math.min(nowMillis - agreedAtMillis, PROMPT_MILLIS) : 0;
+            agreedAtMillis = nowMillis;
+            agreed = true;
+            boolean ruledOut = agreedErrorsMillis.values().removeIf(until -> until < agreedForMillis);
+            ruledOut |= !errorsMillis.isEmpty();
+            errorsMillis.clear();
+            return ruledOut;
+        }
+
+        Stream<Long> all() {
+            return Stream.concat(errorsMillis.stream(), agreedErrorsMillis.keySet().stream());
+        }
     }
 
     private final SimulatedCluster cluster;
@@ -43,6 +78,7 @@ final class ClockExcuses {
 
     private WrongClocks.Misled misled = WrongClocks.Misled.NEVER;
     private long misledUntilNanos = Long.MAX_VALUE;
+    private long mostSkewMillis;
 
     ClockExcuses(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -62,6 +98,8 @@ final class ClockExcuses {
     }
 
     void stepped(String clock, long skewMillis) {
+        mostSkewMillis = Math.max(mostSkewMillis, Math.abs(skewMillis));
+        cluster.streams().forEach(stream -> stream.history().clocks().skewed(mostSkewMillis));
         if (Math.abs(skewMillis) > TOLERANCE_MILLIS) {
             wrongUntilMillis.put(clock, Long.MAX_VALUE);
         } else {
@@ -76,20 +114,22 @@ final class ClockExcuses {
         long latest = time.latestMillis() - trueMillis;
         boolean wrong = Math.max(Math.abs(earliest), Math.abs(latest)) > TOLERANCE_MILLIS;
         if (wrong && mayBeMisled(time.agreed())) {
-            misled = misled.and(earliest, latest, time.agreed());
+            misled = misled.and(earliest, latest);
+            if (time.agreed()) {
+                doubt.keep(earliest);
+                doubt.keep(latest);
+            }
             misledNodes.add(machine.name());
             misledUntilNanos = Long.MAX_VALUE;
             cluster.streams().forEach(this::nodesChanged);
         }
         if (time.agreed() && nowMillis() - askedMillis <= PROMPT_MILLIS && askedMillis >= doubt.askedMillis) {
-            doubt.agreed = true;
             if (!wrong && misledNodes.remove(machine.name()) && misledNodes.isEmpty()) {
                 // The node's shards hear of it a moment later.
                 misledUntilNanos = cluster.world().nowNanos() + PROMPT_MILLIS * 1_000_000;
                 cluster.streams().forEach(this::nodesChanged);
             }
-            if (!doubt.errorsMillis.isEmpty()) {
-                doubt.errorsMillis.clear();
+            if (doubt.agreedAt(nowMillis())) {
                 changed(machine);
             }
         } else if (!doubt.agreed && countLatelyWrong() > 0) {
@@ -97,6 +137,11 @@ final class ClockExcuses {
             doubt(machine, latest);
         }
         doubt.askedMillis = Math.max(doubt.askedMillis, askedMillis);
+    }
+
+    /** Whether some node still allows for a wrong time that most of the clocks agreed on. */
+    boolean isWrongAgreementKept() {
+        return doubts.values().stream().anyMatch(doubt -> !doubt.agreedErrorsMillis.isEmpty());
     }
 
     void nodesChanged(SimStream stream) {
@@ -148,9 +193,10 @@ final class ClockExcuses {
 
     private void note(SimStream stream, IntStream nodes) {
         WrongClocks clocks = stream.history().clocks();
+        clocks.skewed(mostSkewMillis);
         clocks.misled(misled, misledUntilNanos);
         clocks.are(nodes.boxed()
-                .flatMap(id -> doubtOf(cluster.machineOf(id)).errorsMillis.stream())
+                .flatMap(id -> doubtOf(cluster.machineOf(id)).all())
                 .mapToLong(Long::longValue)
                 .toArray());
     }

@@ -66,6 +66,9 @@ final class Convergence {
         // on.
         cluster.runFor(Duration.ofNanos(
                 Math.max(0, cluster.network().lateUntilNanos() - cluster.world().nowNanos())));
+        if (excuses.clocks().isWrongAgreementKept()) {
+            cluster.runFor(ClockExcuses.AGREEMENT_KEPT);
+        }
         cluster.runFor(Duration.ofMillis(Limits.ID_MEMORY_MILLIS).plus(StreamHistory.CLOCK_AGREEMENT));
         eventually("P8", cluster.durability()::unreclaimed);
         cluster.durability().requireAll();

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Checks P9: every status that an operator acts on is true. A status is held against what the replicas say and do, and
@@ -35,10 +34,11 @@ public final class Statuses {
     /** A leader that goes without a word is replaced in 1.6 s at worst, and a move that needed it is aborted as soon. */
     private static final Duration FAILOVER = Duration.ofSeconds(4);
 
-    /** Streams are asked in batches of this many. Thousands at once would test overload, and not the status. */
-    private static final int MAX_STREAMS_ASKED = 400;
-
     private static final Duration RETRY = Duration.ofMillis(250);
+
+    /** More streams are still all asked at once, but less often. Eager retries stall them: see MassFailoverIssues. */
+    private static final int MAX_ASKED_PER_RETRY = 3_000;
+
     private static final Duration PROBE_PATIENCE = Duration.ofSeconds(3);
     private static final Duration POLL = Duration.ofMillis(20);
 
@@ -77,18 +77,11 @@ public final class Statuses {
         }
         takeAway.run();
         cluster.count(quorums.isEmpty() ? "failovers_of_nothing" : "failovers_when_" + status);
-        List<SimStream> all = List.copyOf(quorums.keySet());
-        int batches = Math.ceilDiv(all.size(), MAX_STREAMS_ASKED);
-        for (int batch = 0; batch < batches; batch++) {
-            List<SimStream> asked = IntStream.iterate(batch, i -> i < all.size(), i -> i + batches)
-                    .mapToObj(all::get)
-                    .toList();
-            for (SimStream stream : notServing(asked, FAILOVER)) {
-                // A wave may since have taken it to nodes that the status did not speak of.
-                if (stream.record().quorum().equals(quorums.get(stream))) {
-                    throw new Violation(
-                            "P9", "%s waits for %s, though the status was \"%s\"".formatted(stream, node, status));
-                }
+        for (SimStream stream : notServing(List.copyOf(quorums.keySet()), FAILOVER)) {
+            // A wave may since have taken it to nodes that the status did not speak of.
+            if (stream.record().quorum().equals(quorums.get(stream))) {
+                throw new Violation(
+                        "P9", "%s waits for %s, though the status was \"%s\"".formatted(stream, node, status));
             }
         }
     }
@@ -192,7 +185,7 @@ public final class Statuses {
                             });
                 });
             }
-            cluster.runFor(RETRY);
+            cluster.runFor(RETRY.multipliedBy(Math.ceilDiv(left.size(), MAX_ASKED_PER_RETRY)));
         }
         return List.copyOf(left);
     }

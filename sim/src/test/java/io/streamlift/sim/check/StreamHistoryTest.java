@@ -92,6 +92,46 @@ class StreamHistoryTest {
     }
 
     @Test
+    void aLateCallExcusesOnlyACopyThatCameAfterIt() {
+        history.clocks().are(3_600_000);
+        Append twice = call(Request.ANY_POSITION);
+        history.acknowledged(twice, 0, 1);
+        history.acknowledged(call(Request.ANY_POSITION), 2, 3);
+        world.runFor(Duration.ofMinutes(5));
+        history.called(twice);
+        history.reachedANode(twice.events().getFirst().id());
+
+        history.acknowledged(twice, 3, 4);
+        breaks("P6", () -> history.read(4, 1, 1, false, List.of(stored(twice, 1))));
+    }
+
+    @Test
+    void anAttemptThatWasSentInTimeAndArrivesLateExcusesNothing() {
+        Append append = call(Request.ANY_POSITION);
+        history.acknowledged(append, 0, 1);
+        history.called(append);
+        world.runFor(Duration.ofMinutes(5));
+        history.reachedANode(append.events().getFirst().id());
+
+        breaks("P6", () -> history.acknowledged(append, 1, 2));
+    }
+
+    @Test
+    void stampsMustShowThatACopyCameLateThoughAClockWasWrongBefore() {
+        history.clocks().are(60_000);
+        history.clocks().are(0);
+        world.runFor(Duration.ofMillis(1));
+        Append append = call(Request.ANY_POSITION);
+        history.delivered(0, List.of(stored(append, 0)));
+        world.runFor(Duration.ofMinutes(5));
+        history.called(append);
+        history.reachedANode(append.events().getFirst().id());
+        history.delivered(1, List.of(stored(append, 1)));
+
+        breaks("P6", () -> history.endsAt(2));
+    }
+
+    @Test
     void aRetryThatConflictsWithItself() {
         Append append = call(0);
         history.acknowledged(append, 0, 1);

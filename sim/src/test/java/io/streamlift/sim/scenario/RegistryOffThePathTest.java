@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.Selection;
@@ -152,6 +153,33 @@ class RegistryOffThePathTest {
         assertThat(interim.stream().filter(Response.Deferred.class::isInstance).count())
                 .isEqualTo(10_000);
 
+        assertThat(cluster.await(node.door().append(stream, stream.prepare(0, "settled"), false)))
+                .isInstanceOf(Response.Appended.class);
+    }
+
+    /** A node admits 8,192 requests at once (docs/limits.md). */
+    @Test
+    void moreCreationsAtOnceThanANodeAdmitsAreEachDeferredOrRefusedAtOnce() {
+        var cluster = SimulatedCluster.of(1);
+        SimNode node = cluster.addNode("a", new Hardware("zone", 1, 256 << 20, false));
+        cluster.startAll();
+        SimStream stream = cluster.createStreamOn("a");
+        cluster.registry().slowBy(ofMillis(900));
+        EventBlock event = EventBlock.of(stream.prepare(0, "x").events());
+        List<Response> answers = new ArrayList<>();
+        List<Response> interim = new ArrayList<>();
+
+        node.door()
+                .connect(answers::add, interim::add)
+                .accept(IntStream.rangeClosed(1, 10_000)
+                        .<Request>mapToObj(id -> new Request.Append(id, StreamName.of("new/" + id), 0, false, 0, event))
+                        .toList());
+        cluster.runFor(ofMillis(20));
+
+        assertThat(interim).filteredOn(Response.Deferred.class::isInstance).hasSize(8_192);
+        assertThat(answers)
+                .hasSize(10_000 - 8_192)
+                .allMatch(answer -> answer instanceof Response.Failure failure && failure.code() == ErrorCode.REFUSED);
         assertThat(cluster.await(node.door().append(stream, stream.prepare(0, "settled"), false)))
                 .isInstanceOf(Response.Appended.class);
     }
