@@ -21,8 +21,9 @@ record Requester(long arrivedNanos, BooleanSupplier isAlert, BooleanSupplier has
         if (now - arrivedNanos >= TimeUnit.MILLISECONDS.toNanos(Limits.MAX_UNREAD_MILLIS)) {
             throw ApiException.refused("the request waited too long for this node to read it");
         }
-        long dueNanos = now + deadline.toNanos();
-        return client.withDeadline(deadline).withConsent(() -> {
+        Duration left = timeLeft(deadline);
+        long dueNanos = now + left.toNanos();
+        return client.withDeadline(left).withConsent(() -> {
             // In this order, since the thread becomes alert only after it has seen the connection end.
             boolean alert = isAlert.getAsBoolean();
             if (hasHungUp.getAsBoolean() || System.nanoTime() - dueNanos >= 0) {
@@ -30,5 +31,13 @@ record Requester(long arrivedNanos, BooleanSupplier isAlert, BooleanSupplier has
             }
             return alert ? Consent.Answer.GIVEN : Consent.Answer.NOT_KNOWN;
         });
+    }
+
+    /** A deadline runs from the request's arrival, though a node that has just started may read it a second later. */
+    Duration timeLeft(Duration deadline) {
+        // One that is late already is still given time for an attempt.
+        long leastNanos = deadline.toNanos() / 6;
+        long leftNanos = deadline.toNanos() - (System.nanoTime() - arrivedNanos);
+        return Duration.ofNanos(Math.clamp(leftNanos, leastNanos, deadline.toNanos()));
     }
 }

@@ -55,7 +55,8 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
         if (from == StreamliftClient.END && !backward) {
             throw ApiException.malformed("only a backward read or a tail can start at the end");
         }
-        long dueNanos = System.nanoTime() + DEADLINE.toNanos();
+        long dueNanos =
+                System.nanoTime() + request.requester().timeLeft(DEADLINE).toNanos();
         Gathering.Source source = (start, count, maxBytes) -> {
             long leftMillis = Math.max(1, (dueNanos - System.nanoTime()) / 1_000_000);
             StreamliftClient reader =
@@ -80,7 +81,7 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
         if (!caller.may(Right.APPEND, stream)) {
             caller.require(Right.READ, stream);
         }
-        return client.withDeadline(DEADLINE)
+        return client.withDeadline(request.requester().timeLeft(DEADLINE))
                 .describe(stream)
                 .thenApply(info -> Reply.json(out -> {
                     if (info.record().retention().deleted()) {

@@ -12,6 +12,13 @@ import org.junit.jupiter.api.Test;
 
 class RequesterTest {
     @Test
+    void theTimeThatARequestLayUnreadCountsAgainstItsDeadline() {
+        Requester late = new Requester(System.nanoTime() - TimeUnit.SECONDS.toNanos(1), () -> true, () -> false);
+
+        assertThat(late.timeLeft(Duration.ofMillis(1_800))).isBetween(Duration.ofMillis(300), Duration.ofMillis(800));
+    }
+
+    @Test
     void aChangeEndsWellBeforeItsDeadlineOnceItsCallerHasHungUp() throws Exception {
         try (StreamliftClient unreachable = StreamliftClient.connect("127.0.0.1:1")) {
             // In the future, so that no stall of this test makes the request too old to be begun.
