@@ -65,6 +65,23 @@ class FrozenStreamIssues {
     }
 
     @Test
+    void aMemberThatReturnsWhileTheRegistryIsDownCountsAgain() {
+        replicate();
+        cluster.node("c").pause();
+        cluster.runFor(ofSeconds(20));
+        cluster.registry().stop();
+        cluster.node("c").resume();
+        cluster.runFor(ofSeconds(20));
+
+        cluster.node("b").kill();
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(cluster.await(stream.append("second")))
+                .as("an append, while two members of three are up")
+                .isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    @Test
     void aStreamInMidPromotionFailsOverWithoutTheRegistry() {
         replicate();
         stream.appendAndAwaitAck(Move.TOO_LONG_TO_SKIP_SYNC);

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.sim.check.Append;
 import io.streamlift.sim.cluster.SimClient;
@@ -16,6 +17,7 @@ import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.known.ExpectedToFail;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -117,6 +119,21 @@ class RetentionIssues {
         cluster.await(stream.send(append));
 
         assertThat(stream.readAll()).as("events of the recovered stream").isEmpty();
+    }
+
+    @Test
+    void ofTwoDeletionsThatExpectTheStreamToExistOnlyOneSucceeds() {
+        stream.appendAndAwaitAck("only");
+        var delete = new RetentionChange(Request.END, null, false);
+        var racers =
+                List.of(stream.retain(Request.STREAM_EXISTS, delete), stream.retain(Request.STREAM_EXISTS, delete));
+
+        assertThat(racers.stream()
+                        .map(cluster::await)
+                        .filter(Response.Retained.class::isInstance)
+                        .count())
+                .as("deletions that succeeded")
+                .isOne();
     }
 
     private static RetentionChange limits(long maxAgeMillis, long maxCount) {
