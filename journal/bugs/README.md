@@ -162,3 +162,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A plain append showed as metadata and applied no limits](plain-append-shows-as-metadata.md)
 - [A request that was held up on its way looked new](held-up-request-looks-new.md)
 - [A stream's replicas took 3 to 8 s to show](replicas-are-slow.md)
+- [An append waited for a stalled disk without a deadline](append-waits-for-a-stalled-disk.md)
+- [Checks and tests that had been eased after they failed](checks-that-excused-too-much.md)
+- [Promises that a documented limit took back](promises-that-limits-took-back.md)
+- [HTTP answered late on a node that had just started](http-deadline-starts-late.md)

@@ -38,6 +38,18 @@ class SameMachineTest {
     }
 
     @Test
+    void aSoleOwnerGoesOnBesideASyncNodeThatHasJustDied() {
+        SimStream growing = cluster.createStreamOn("a");
+        growing.appendAndAwaitAck(Move.TOO_LONG_TO_SKIP_SYNC);
+        new Move(cluster, growing, "a", "b", "c").runTo(Move.Step.SYNC);
+        c.crash();
+        a.killProcess();
+        start(a);
+
+        assertThat(cluster.await(growing.append("second"))).isEqualTo(SimClient.Outcome.STORED);
+    }
+
+@Test
     void anOldDiskOnThatMachineStillWaits() {
         cluster.registry().stop();
         Backup old = b.backUp();
