@@ -142,3 +142,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A tail was silent on a leader that had been replaced](tail-silent-on-a-deposed-leader.md)
 - [After a failover, an idle tail got an event up to 10 s late](held-tail-is-late.md)
 - [Without the registry, a client never found a stream that had moved](moved-stream-is-never-found.md)
+- [Callers that do not back off stall a mass failover (open)](eager-callers-stall-a-failover.md)
