@@ -14,6 +14,7 @@ import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -100,7 +101,7 @@ final class IdleTails implements Subscription.Source {
 
     /** Spreads a queue over the time that its youngest has left, and takes all that are due. {@code take} must remove the stream. */
     private void spread(
-            LinkedHashMap<StreamName, Held> queue, long dueMillis, int leastPerTick, Consumer<StreamName> take) {
+            SequencedMap<StreamName, Held> queue, long dueMillis, int leastPerTick, Consumer<StreamName> take) {
         if (queue.isEmpty()) {
             return;
         }

@@ -85,6 +85,27 @@ class IdleTailsTest {
         cluster.healAndVerify();
     }
 
+    @Test
+    void soItIsIfTheQuestionToTheOtherMemberIsLost() {
+        SimStream stream = streams.getLast();
+        SimNode holder = cluster.machineOf(stream.record().quorum().get(1));
+        Wire toOther = holder.endpoint()
+                .to(cluster.machineOf(stream.record().quorum().get(2)).endpoint());
+        cluster.node("a").endpoint().to(holder.endpoint()).cut(Wire.Cut.DROPS);
+        cluster.node("a").endpoint().to(cluster.client().endpoint()).cut(Wire.Cut.DROPS);
+        cluster.await(cluster.node("a").door().append(stream, stream.prepare(1, "second"), false));
+        cluster.node("a").kill();
+        cluster.runFor(ofMillis(900));
+        toOther.cut(Wire.Cut.DROPS);
+        cluster.runFor(ofSeconds(1));
+        toOther.mend();
+
+        cluster.runFor(ofMillis(8_100));
+
+        assertThat(tails.getLast().nextPosition()).isEqualTo(2);
+        cluster.healAndVerify();
+    }
+
     private long count(String counter) {
         return cluster.counters().getOrDefault(counter, 0L);
     }
