@@ -166,3 +166,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Checks and tests that had been eased after they failed](checks-that-excused-too-much.md)
 - [Promises that a documented limit took back](promises-that-limits-took-back.md)
 - [HTTP answered late on a node that had just started](http-deadline-starts-late.md)
+- [Callers that do not back off stall a mass failover (open)](eager-callers-stall-a-failover.md)

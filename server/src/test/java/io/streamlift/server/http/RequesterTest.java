@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 class RequesterTest {
     @Test
     void theTimeThatARequestLayUnreadCountsAgainstItsDeadline() {
-        Requester late = new Requester(System.nanoTime() - TimeUnit.SECONDS.toNanos(1), () -> true, () -> false);
+        long secondAgo = System.nanoTime() - TimeUnit.SECONDS.toNanos(1);
+        Requester late = new Requester(secondAgo, secondAgo, () -> true, () -> false);
 
         assertThat(late.timeLeft(Duration.ofMillis(1_800))).isBetween(Duration.ofMillis(300), Duration.ofMillis(800));
     }

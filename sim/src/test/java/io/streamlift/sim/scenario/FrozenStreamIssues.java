@@ -3,8 +3,8 @@ package io.streamlift.sim.scenario;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.sim.cluster.SimClient;

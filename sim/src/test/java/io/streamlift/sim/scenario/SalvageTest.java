@@ -292,7 +292,8 @@ class SalvageTest {
         cluster.runFor(ofMinutes(5));
         stream.appendAndAwaitAck("in no chunk");
         OldDisk.Copy copy = setAside(a);
-        // A flip may hit a chunk's ids instead, which are too old to be needed. Then the copy must not be called damaged.
+        // A flip may hit a chunk's ids instead, which are too old to be needed. Then the copy must not be called
+        // damaged.
         for (int flips = 0; flips < 20 && b.canReadAllOf(stream); flips++) {
             assertThat(stream.planRecovery(List.of()).isDamaged()).isFalse();
             b.rotHistory();

@@ -49,7 +49,7 @@ class SameMachineTest {
         assertThat(cluster.await(growing.append("second"))).isEqualTo(SimClient.Outcome.STORED);
     }
 
-@Test
+    @Test
     void anOldDiskOnThatMachineStillWaits() {
         cluster.registry().stop();
         Backup old = b.backUp();

@@ -1,13 +1,13 @@
 package io.streamlift.sim.scenario;
 
-import io.streamlift.protocol.client.Response;
-import io.streamlift.protocol.client.Request;
-import io.streamlift.protocol.client.ErrorCode;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.sim.cluster.Backup;
 import io.streamlift.sim.cluster.SimClient;
@@ -219,7 +219,9 @@ class WitnessesTest {
 
         assertThat(cluster.await(stream.append("written"))).isEqualTo(SimClient.Outcome.UNKNOWN);
         assertThat(cluster.await(a.door().append(stream, stream.prepare(Request.ANY_POSITION, "turned away"), false)))
-  .isInstanceOfSatisfying(Response.Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.REFUSED));
+                .isInstanceOfSatisfying(
+                        Response.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.REFUSED));
         assertThat(stream.tryReadAll()).isEmpty();
 
         cluster.network().heal();

@@ -72,7 +72,7 @@ final class Merge {
         writer = new RunWriter(store.files(tree), sizes, MergePolicy.bytesOf(inputs));
         sieve = tree == Tree.STATES
                 ? new StateSieve(store)
-: new HistorySieve(store, inputs, this::newerCuts, nowMillis, findings, leftOut);
+                : new HistorySieve(store, inputs, this::newerCuts, nowMillis, findings, leftOut);
         if (tree == Tree.HISTORY && onlyTable == null) {
             inputs.stream()
                     .flatMap(run -> run.tables().stream())
@@ -146,8 +146,8 @@ final class Merge {
                 work = store.sizes().pieceBytes();
             }
             long before = writer.storedBytes();
-if (!sift(entry)) {
-obstacle = entry;
+            if (!sift(entry)) {
+                obstacle = entry;
                 return false;
             }
             passedBytes += entry.storedBytes();

@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class UpkeepTest {
@@ -339,7 +340,7 @@ class UpkeepTest {
         seal(Samples.adding(STREAM, chunks(400, 600)));
         List<SortedRun> inputs = store.runs(Tree.HISTORY).subList(0, 4);
         var findings = new Findings(store, new Lane(tasks, tasks), A_SCRUB_MILLIS);
-        var merge = new Merge(store, Tree.HISTORY, inputs, null, nowMillis, findings);
+        var merge = new Merge(store, Tree.HISTORY, inputs, null, nowMillis, findings, new LeftOut(Stream::empty));
 
         for (boolean finished = false; !finished; ) {
             finished = merge.step(false);
