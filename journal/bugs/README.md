@@ -167,3 +167,6 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Promises that a documented limit took back](promises-that-limits-took-back.md)
 - [HTTP answered late on a node that had just started](http-deadline-starts-late.md)
 - [Callers that do not back off stall a mass failover (open)](eager-callers-stall-a-failover.md)
+- [At factor 1, a slightly old disk passed for a good one](old-disk-passes-for-good.md)
+- [A process that restarted beside a dead peer froze its streams](restart-beside-a-dead-peer.md)
+- [A stream in mid-promotion froze without the registry, and one whose leader was cut off from it was never repaired](moves-need-the-registry.md)

@@ -16,5 +16,5 @@ notes the log position at which a newcomer first asked, and refuses it once a he
 while a peer that has had 2 s to miss the node still reaches it (`ClaimsTest.aCloneUnderTheSameAddressWaitsWhileAPeerStillReachesTheNode`). An ordinary restart waits no longer than before, unless a peer is slow to report.
 
 **Left.** Under the node's own address, a clone is still admitted between 2 s and about 7 s after the node's last heartbeat. Asking the peers then would treble the time of every restart after a crash.
-A node that is frozen, or cut off from the registry and all its peers, from before the clone asks until it is admitted cannot be told from a dead one. If it then serves a stream at factor 1 before it hears from the registry, that forks.
-Only a lease would prevent it, and a lease would stop every stream whenever the registry is down.
+A node that is frozen, or cut off from the registry and all its peers, from before the clone asks until it is admitted cannot be told from a dead one. Its [witnesses](old-disk-passes-for-good.md) now stop answering it before the clone starts, so it acknowledges nothing and answers no read.
+The only node of a cluster still answers reads, which may be stale. It cannot tell that it has been displaced from an outage of the registry, through which reads are promised.

@@ -13,11 +13,10 @@ The model now forgives nothing that was committed under a joint ballot of the pr
 **Cost.** If a lone owner crashes in mid-move and a sync node is down too, the stream waits for that node, as it would at factor 3. It is listed as waiting, and retiring the sync node needs `--force`. Peers have two new messages.
 Asking only the nodes that answer would not have waited, but loses the events whenever the owner is back first.
 
-**What remains.** If the registry commits an abort and its answer is lost, appends go on under the joint ballot although the record is back at factor 1. An owner that then returns on an old disk learns that record, and asks nobody
-(`LateAbortIssues`). The same goes for a promotion onto a single node. Holding appends from the moment a verdict is sent would close this, but would freeze the stream whenever the registry stops just then.
-Asking across the end of a plan would make a stream at factor 1 wait for nodes that its record no longer lists. It is the window of any old disk at factor 1, and closes when peers witness the journal.
+**What remained.** If the registry committed an abort and its answer was lost, appends went on under the joint ballot, and an owner on an old disk then asked nobody. The same went for a promotion onto a single node.
+[Witnesses](old-disk-passes-for-good.md) have since closed both. They expose the old disk before the owner can take anything back, so the stream is then lost until it is recovered from the copies.
 
 **A bug that keeping copies caused.** In that case the owner gives a position out again, and a copy that had left could later mend it with the forgotten event. A replica that finds itself alone after a restart now stores where its log ended
 (`Parting`, a few bytes in its state), and takes no mend beyond that from a copy of that time. `LateAbortTest` shows it. The model has no mends.
 The first version kept only the latest parting, and refused every mend from before it; seed 9104400 found a stream that stayed damaged for that (`PartingTest`).
-A node that joins the stream later knows nothing of that parting, and can still take such a mend; that case is in `LateAbortIssues` too.
+A node that joins the stream later knows nothing of that parting, and can still take such a mend, if the old disk went unnoticed because its witnesses were lost too.

@@ -333,8 +333,7 @@ public final class RecoveryPlan<T> {
      */
     private Copy<T> cutAt(Copy<T> copy, Point end) {
         long floor = Math.min(copy.floor, record.retention().firstPosition());
-        return new Copy<>(
-                copy.holder, copy.epoch, floor, end, end, copy.readableUpTo(end), copy.hidden, copy.source::read);
+        return new Copy<>(copy.holder, copy.epoch, floor, end, end, copy.readableUpTo(end), copy.hidden, copy.source);
     }
 
     /** The best log if it has no hole. Otherwise a worse one may reach further before its first. */

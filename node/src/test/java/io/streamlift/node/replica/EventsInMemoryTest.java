@@ -3,6 +3,7 @@ package io.streamlift.node.replica;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.node.host.Scratchpad;
 import io.streamlift.node.batch.Journal;
 import io.streamlift.node.batch.Turn;
 import io.streamlift.node.host.Host;
@@ -54,7 +55,7 @@ class EventsInMemoryTest {
 
     private final Host host = stub(Host.class, (_, _, _) -> 0L);
     private final Turn turn = new Turn(host);
-    private final Journal journal = new Journal(host, storage, turn, new Stats(), 0, _ -> {});
+    private final Journal journal = new Journal(host, storage, Scratchpad.NONE, turn, new Stats(), 0, _ -> {});
     private final ReplicaCache cache = new ReplicaCache(storage, turn, new Stats(), 32 * MIB, new IdBudget(MIB));
 
     @Test
