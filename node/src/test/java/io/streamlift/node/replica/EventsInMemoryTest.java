@@ -105,8 +105,9 @@ class EventsInMemoryTest {
         giveEveryStateATail();
 
         int led = 0;
-        for (Replica next; led < 50 && cache.hasRoomForTail(next = load("s" + led), 0); led++) {
+        for (Replica next = load("s0"); led < 50 && cache.hasRoomForTail(next, 0); next = load("s" + led)) {
             next.pins++;
+            led++;
         }
 
         assertThat(led).isBetween(8, 17);
