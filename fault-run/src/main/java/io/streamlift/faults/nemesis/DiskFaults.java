@@ -172,7 +172,7 @@ final class DiskFaults {
         }
     }
 
-    /** The node may stop, but must come back with its id and its data once there is room. */
+    /** The node must keep running. It may be unable to start again, but must come back with its id and its data once there is room. */
     void full(LocalProcess node) throws InterruptedException, IOException {
         stage.stop(node);
         Path copy = copies.resolve("full");
@@ -185,6 +185,9 @@ final class DiskFaults {
         try {
             stage.launchAiling(node);
             Operator.eventually(() -> !node.isRunning() || node.isServing());
+            if (node.isRunning()) {
+                stage.expectUp(node);
+            }
             stage.say("fill the disk of " + node);
             Path ballast = node.dataDir().resolve("ballast");
             boolean stopped = Operator.within(Duration.ofSeconds(25), () -> {

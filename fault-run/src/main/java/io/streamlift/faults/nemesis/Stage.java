@@ -141,6 +141,11 @@ final class Stage {
         mayBeDown.add(process);
     }
 
+    /** From now on, it is a violation if the process exits by itself. */
+    void expectUp(LocalProcess process) {
+        mayBeDown.remove(process);
+    }
+
     /** Ends every fault, and returns whether every process then came to serve. */
     boolean heal() throws InterruptedException {
         say("heal");
