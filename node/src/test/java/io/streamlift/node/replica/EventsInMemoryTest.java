@@ -3,10 +3,10 @@ package io.streamlift.node.replica;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.streamlift.node.host.Scratchpad;
 import io.streamlift.node.batch.Journal;
 import io.streamlift.node.batch.Turn;
 import io.streamlift.node.host.Host;
+import io.streamlift.node.host.Scratchpad;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.Change;
 import io.streamlift.node.log.Piece;

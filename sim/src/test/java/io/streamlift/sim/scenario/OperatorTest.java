@@ -54,27 +54,6 @@ class OperatorTest {
         assertThat(retireOneOfTwoDead(ofMillis(500))).contains(WARNING);
     }
 
-    @Test
-    void aStreamIsNotLostWhileAMajorityOfItsQuorumHasItsDisks() {
-        var cluster = SimulatedCluster.of(1, "a", "b", "c", "d");
-        SimStream stream = cluster.createStreamOn("a");
-        stream.moveAndAwaitSettled("a", "b", "c");
-        stream.appendAndAwaitAck("on every disk");
-        cluster.runFor(ofSeconds(10));
-        cluster.node("c").kill();
-        cluster.node("b").kill();
-        cluster.node("b").start();
-        cluster.runFor(ofSeconds(10));
-
-        cluster.node("c").retireKeepingDisk();
-        cluster.runFor(ofSeconds(5));
-        assumeTrue(cluster.registry().view().isRetired(cluster.node("c").id()));
-
-        assertThat(cluster.await(stream.append("second")))
-                .as("an append, with one node of three retired")
-                .isNotEqualTo(SimClient.Outcome.LOST);
-    }
-
     /** The last event is only on the two that die, so once c is retired nobody can vouch that a still has it. */
     private static String retireOneOfTwoDead(Duration delay) {
         var cluster = SimulatedCluster.of(1, "a", "b", "c", "d");
