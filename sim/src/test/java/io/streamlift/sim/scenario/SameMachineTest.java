@@ -8,7 +8,6 @@ import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A process that restarts on a machine that did not reboot has its disk proven by that machine. */
@@ -19,8 +18,7 @@ class SameMachineTest {
     private final SimNode b = cluster.node("b");
     private final SimNode c = cluster.node("c");
 
-    @BeforeEach
-    void replicate() {
+    SameMachineTest() {
         stream.moveAndAwaitSettled("a", "b", "c");
         stream.appendAndAwaitAck("first");
         cluster.runFor(ofSeconds(3));
