@@ -183,6 +183,7 @@ public final class NodeCommand {
     }
 
     /** A script has given its consent with {@code --force}. */
+    @SuppressWarnings("SystemConsoleNull") // Since JDK 25 it is null again if there is no terminal.
     private static void requireConsent() {
         Console terminal = System.console();
         if (terminal != null && terminal.isTerminal() && !"yes".equals(terminal.readLine("Type yes to go on: "))) {
