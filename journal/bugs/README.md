@@ -29,11 +29,14 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A lone owner could forget what it had synced](lone-owner-forgets-its-sync.md)
 - [Streams lost in mid-move counted as moving for ever](lost-streams-count-as-moving.md)
 - [A merge made one wrong read permanent](merge-makes-a-misread-last.md)
+- [A merge destroyed a chunk that it could not read](merge-destroys-what-it-cannot-read.md)
 - [Names with one hash stalled a node](names-with-one-hash.md)
 - [Nine unfinished requests blocked every HTTP append](nine-requests-block-all-appends.md)
 - [A shortage of file descriptors stopped the node](no-descriptor-stops-storage.md)
 - [One client could run a node out of memory by reading](one-reader-exhausts-the-heap.md)
 - [Pausing a capped wave made it copy faster](pause-lifts-the-cap.md)
+- [One wave's cap held up all other waves, drains and repairs](one-cap-holds-every-move.md)
+- [The admin of a prefix could keep the operator from starting a wave](prefix-admin-takes-every-wave.md)
 - [A node was reported proven, and some of its streams then could not lose a peer](proven-before-every-replica-is.md)
 - [A forward read of a busy stream went on until it had its limit](read-chases-the-tail.md)
 - [A forced recovery could keep half of an append](recovery-inside-an-append.md)
@@ -74,6 +77,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [With no UTF-8 locale, the command line altered names and text](arguments-altered-by-the-locale.md)
 - [`--expect -1` dropped the condition](expect-minus-one.md)
 - [A recovery took a damaged journal for a short one](recovery-stops-at-journal-damage.md)
+- [A recovery did not notice an erased last frame](erased-last-frame.md)
 - [A recovery took a damaged state for no copy](recovery-takes-a-damaged-state-for-no-copy.md)
 - [A recovery gave up the intact events after a hole](recovery-gives-up-events-after-a-hole.md)
 - [A recovery chose a damaged survivor over a sound copy](recovery-chooses-a-damaged-survivor.md)
@@ -86,7 +90,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [`read` printed a gap, and exited 0](read-prints-a-gap.md)
 - [A node was retired without force though its disk had the only copy of an event](retiring-a-disk-that-is-needed.md)
 - [A node was called safe to wipe while new streams were given one copy on it](safe-while-new-streams-get-one-copy.md)
-- [A second recovery passes over a copy that was only shorter (open)](second-recovery-passes-over-a-prefix.md)
+- [A second recovery passed over a copy that was only shorter](second-recovery-passes-over-a-prefix.md)
 - [A clone or a namesake displaced a node that was running](newcomer-displaces-a-running-node.md)
 - [A paused node woke and replayed an old admin request](stale-admin-request.md)
 - [A wave was done while its streams had one copy or two](wave-done-too-soon.md)
@@ -96,6 +100,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A wave never ended while streams were being created](wave-never-ends-while-streams-are-created.md)
 - [Two of three copies stayed in one zone for good, in a healthy cluster](two-copies-in-one-zone.md)
 - [One wrong clock deleted unexpired events, or had a retry stored twice](one-wrong-clock.md)
+- [A node that booted alone trusted one machine's clock (partly open)](lone-node-trusts-one-clock.md)
 - [A retry that began within two minutes outlasted the memory of ids](retry-outlasts-the-ids.md)
 - [A paused leader made a tail skip events that were kept](paused-leader-skips-a-tail.md)
 - [A limit that had been lifted, with an answer, landed afterwards](lifted-limit-lands-later.md)
@@ -138,7 +143,30 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Vouching for a registry member could overwrite the newest copy](vouching-overwrote-the-newest-copy.md)
 - [One client's appends overtook each other, with no retry](append-overtakes-an-inquiry.md)
 - [The simulator took "deferred" for an answer](deferred-taken-for-an-answer.md)
+- [A node ran out of memory after every start](large-states-kill-every-start.md)
+- [Large appends exhausted the heap, or overflowed a buffer](large-appends-exhaust-the-heap.md)
+- [A merge needed room for a second copy of its longest stream](merge-needs-room-for-a-whole-stream.md)
+- [A disk that something else filled stopped the node](filled-disk-stops-a-node.md)
+- [A stream that was being written never left a slow disk](written-stream-stays-on-a-slow-disk.md)
 - [A leader that could not commit ran out of memory](uncommitted-grows-with-each-election.md)
 - [A lagging member ran out of memory in its own election](candidate-fetches-without-bound.md)
 - [On a slow link the client stored an append twice](slow-link-stores-twice.md)
 - [Suspicions of lost data, and what became of each](suspicions-of-lost-data.md)
+- [A resumed tail skipped events after its stream got shorter](resumed-tail-skips-new-events.md)
+- [A tail on history that no copy could serve retried for ever](tail-retries-for-ever.md)
+- [A tail was silent while its leader's disk hung](tail-silent-on-a-hung-disk.md)
+- [A tail was silent on a leader that had been replaced](tail-silent-on-a-deposed-leader.md)
+- [After a failover, an idle tail got an event up to 10 s late](held-tail-is-late.md)
+- [Without the registry, a client never found a stream that had moved](moved-stream-is-never-found.md)
+- [A first limit could land after a later deletion had been answered](first-limit-lands-after-a-deletion.md)
+- [A plain append showed as metadata and applied no limits](plain-append-shows-as-metadata.md)
+- [A request that was held up on its way looked new](held-up-request-looks-new.md)
+- [A stream's replicas took 3 to 8 s to show](replicas-are-slow.md)
+- [An append waited for a stalled disk without a deadline](append-waits-for-a-stalled-disk.md)
+- [Checks and tests that had been eased after they failed](checks-that-excused-too-much.md)
+- [Promises that a documented limit took back](promises-that-limits-took-back.md)
+- [HTTP answered late on a node that had just started](http-deadline-starts-late.md)
+- [Callers that do not back off stall a mass failover (open)](eager-callers-stall-a-failover.md)
+- [At factor 1, a slightly old disk passed for a good one](old-disk-passes-for-good.md)
+- [A process that restarted beside a dead peer froze its streams](restart-beside-a-dead-peer.md)
+- [A stream in mid-promotion froze without the registry, and one whose leader was cut off from it was never repaired](moves-need-the-registry.md)

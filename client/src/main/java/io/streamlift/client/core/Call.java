@@ -26,9 +26,6 @@ abstract class Call {
     @Nullable
     SendQueue sentFrom;
 
-    /** The id of the attempt that it last left behind on a suspect or slow link. */
-    long abandonedId;
-
     /** Whether it has waited out an outage or a refusal, and so draws on the retry budget. */
     boolean hasWaited;
 
@@ -42,6 +39,9 @@ abstract class Call {
 
     /** Whether some attempt may have taken effect, or may yet. */
     boolean inDoubt;
+
+    /** Whether a node has refused some attempt. */
+    boolean wasRefused;
 
     String lastProblem = "no node was reached";
 
@@ -93,6 +93,11 @@ abstract class Call {
 
     long maxPauseMillis() {
         return MAX_PAUSE_MILLIS;
+    }
+
+    /** Whether it had better end now than begin another attempt. */
+    boolean isTooLateToTry(long nowMillis) {
+        return false;
     }
 
     /** Whether its time has run out, or whoever it was made for has gone. */

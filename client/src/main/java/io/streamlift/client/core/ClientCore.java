@@ -47,8 +47,19 @@ public final class ClientCore {
      * {@link ErrorCode#UNKNOWN} means that this call did not store the events and never will.
      */
     public void append(StreamName stream, long expected, EventBlock events, long timeoutMillis, Consumer<Response> to) {
+        append(stream, expected, events, false, timeoutMillis, to);
+    }
+
+    /** The same. See {@link Request.Append} for {@code setsMetadata}. */
+    public void append(
+            StreamName stream,
+            long expected,
+            EventBlock events,
+            boolean setsMetadata,
+            long timeoutMillis,
+            Consumer<Response> to) {
         long now = transport.nowMillis();
-        Call call = new AppendCall(stream, expected, events, deadline(now, timeoutMillis), to);
+        Call call = new AppendCall(stream, expected, events, setsMetadata, deadline(now, timeoutMillis), to);
         call.patient = patient;
         call.consent = consent;
         dispatcher.dispatch(call, now);
@@ -76,7 +87,7 @@ public final class ClientCore {
     public void retain(
             StreamName stream, long expected, RetentionChange change, long timeoutMillis, Consumer<Response> to) {
         Call call = new RetainCall(stream, expected, change, deadline(timeoutMillis), to);
-        call.consent = change.equals(RetentionChange.NONE) ? Consent.ALWAYS : consent;
+        call.consent = change.onlyAsks() ? Consent.ALWAYS : consent;
         dispatcher.dispatch(call);
     }
 
@@ -90,7 +101,19 @@ public final class ClientCore {
      */
     public Tail subscribe(
             StreamName stream, long from, boolean create, int windowBytes, long timeoutMillis, Consumer<Response> to) {
-        Tail tail = new Tail(stream, from, create, windowBytes, deadline(timeoutMillis), timeoutMillis, to);
+        return subscribe(stream, from, false, create, windowBytes, timeoutMillis, to);
+    }
+
+    /** The same. If it {@code resumes} an earlier tail, the stream has reached that position, and a shorter one has lost events. */
+    public Tail subscribe(
+            StreamName stream,
+            long from,
+            boolean resumes,
+            boolean create,
+            int windowBytes,
+            long timeoutMillis,
+            Consumer<Response> to) {
+        Tail tail = new Tail(stream, from, resumes, create, windowBytes, deadline(timeoutMillis), timeoutMillis, to);
         dispatcher.dispatch(tail);
         return tail;
     }

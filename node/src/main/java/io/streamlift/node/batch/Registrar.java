@@ -34,6 +34,8 @@ public final class Registrar {
     /** More than two heartbeats. All nodes count from the start of an outage, so a client that tries several waits only once. */
     private static final long OUT_OF_TOUCH_MILLIS = 1_200;
 
+    private static final long LONG_OUT_OF_TOUCH_MILLIS = 5_000;
+
     /** Is given the stream's record, or null if the registry did not answer and the outcome is unknown. */
     public interface Outcome extends Consumer<@Nullable StreamRecord> {}
 
@@ -45,6 +47,7 @@ public final class Registrar {
     private final Lane<StreamName> lookups;
     private final Lane<StreamName> freshLookups;
     private final Lane<RecordChange> changes;
+    private final Lane<RecordChange> attestations;
     private long heardMillis;
     private boolean silent;
     private boolean closed;
@@ -56,6 +59,7 @@ public final class Registrar {
         this.lookups = new Lane<>(streams -> new NodeRequest.Lookup(streams, false));
         this.freshLookups = new Lane<>(streams -> new NodeRequest.Lookup(streams, true));
         this.changes = new Lane<>(batch -> new NodeRequest.Change(disk.get(), batch));
+        this.attestations = new Lane<>(none -> new NodeRequest.Change(disk.get(), none));
     }
 
     public void lookUp(StreamName stream, Outcome outcome) {
@@ -76,6 +80,11 @@ public final class Registrar {
         changes.add(new Entry<>(null, record -> done.accept(record != null)));
     }
 
+    /** The same for a client that is waiting, so it does not queue behind creations and moves. */
+    void witnessNow(Consumer<Boolean> done) {
+        attestations.add(new Entry<>(null, record -> done.accept(record != null)));
+    }
+
     /** Whether work that can be refused should be. */
     public boolean isOverloaded() {
         return lookups.waiting.size() + freshLookups.waiting.size() + changes.waiting.size() > MAX_WAITING;
@@ -89,6 +98,11 @@ public final class Registrar {
     /** Whether the registry has answered nothing for some heartbeats. */
     public boolean isOutOfTouch() {
         return turn.nowMillis() - heardMillis > OUT_OF_TOUCH_MILLIS;
+    }
+
+    /** Whether it has answered nothing for so long that it takes this node for down. An election of its own is over sooner. */
+    public boolean isLongOutOfTouch() {
+        return turn.nowMillis() - heardMillis > LONG_OUT_OF_TOUCH_MILLIS;
     }
 
     /** How long a request should wait for an answer that is asked for now. */
@@ -107,6 +121,7 @@ public final class Registrar {
         lookups.flush();
         freshLookups.flush();
         changes.flush();
+        attestations.flush();
     }
 
     public void close() {

@@ -15,6 +15,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -304,6 +305,39 @@ class HttpApiTest {
         }
         assertThat(post("/v1/waves", "{\"prefix\": \"\", \"factor\": 6}")).startsWith("400");
         assertThat(post("/v1/waves", "{\"factor\": 3}")).startsWith("400");
+    }
+
+    @Test
+    void aDeletionThatTricklesInIsTimedFromItsFirstByte() throws Exception {
+        try (Socket socket =
+                new Socket(api.address().getAddress(), api.address().getPort())) {
+            // The answer to the first request shows that the node is reading.
+            socket.getOutputStream()
+                    .write("GET /v1/none HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+            assertThat(socket.getInputStream().read()).isEqualTo('H');
+            socket.getOutputStream().write("DELETE /v1/str".getBytes(StandardCharsets.US_ASCII));
+            Thread.sleep(2 * Limits.MAX_UNREAD_MILLIS);
+            socket.getOutputStream()
+                    .write("eams/a HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"
+                            .getBytes(StandardCharsets.US_ASCII));
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII))
+                    .containsAnyOf("took over 2 s to arrive", "waited too long");
+        }
+    }
+
+    @Test
+    void theReplicasOfAStreamAreNotWaitedForAsLongAsTheCluster() throws Exception {
+        try (StreamliftClient unreachable = StreamliftClient.connect("127.0.0.1:1")) {
+            clientIsReady = CompletableFuture.completedFuture(unreachable);
+            assertThat(get("/healthz")).startsWith("200");
+            long begunNanos = System.nanoTime();
+
+            assertThat(get("/v1/streams/a/replicas")).startsWith("503");
+
+            // The cluster's deadline, so that a busy machine cannot fail this.
+            assertThat(Duration.ofNanos(System.nanoTime() - begunNanos)).isLessThan(Duration.ofSeconds(8));
+        }
     }
 
     @Test

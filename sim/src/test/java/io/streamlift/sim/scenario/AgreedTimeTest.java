@@ -9,9 +9,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.sim.check.Append;
+import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
@@ -114,6 +116,41 @@ class AgreedTimeTest {
 
     @ParameterizedTest
     @ValueSource(ints = {365, -365})
+    void norDoesItStampOrHideByIt(int days) {
+        keepFor(ofDays(90));
+        stream.appendAndAwaitAck("before");
+        cluster.nodes().forEach(SimNode::kill);
+        a.skewClock(ofDays(days));
+        cluster.registry().skewClock(ofDays(days));
+        cluster.runFor(ofMinutes(1));
+        a.start();
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(cluster.await(stream.append("alone"))).isNotEqualTo(SimClient.Outcome.STORED);
+        assertThat(stream.tryReadAll()).as("a read").isEmpty();
+
+        cluster.node("b").start();
+        stream.appendAndAwaitAck("beside another");
+        cluster.heal();
+        cluster.runFor(ofMinutes(10));
+        assertThat(stream.readAll()).containsExactly("before", "beside another");
+    }
+
+    @Test
+    void aNodeThatBootsAloneGoesByARegistryThatHasKeptTheAgreedTime() {
+        keepFor(ofDays(90));
+        cluster.runFor(ofSeconds(5));
+        cluster.nodes().forEach(SimNode::kill);
+        cluster.runFor(ofMinutes(1));
+        a.start();
+
+        stream.appendAndAwaitAck("alone");
+
+        assertThat(stream.readAll()).containsExactly("alone");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {365, -365})
     void aStepWhileTheRegistryIsDownLosesNoEvent(int days) {
         keepFor(ofDays(90));
         stream.appendAndAwaitAck("before");
@@ -205,6 +242,9 @@ class AgreedTimeTest {
     void aRetryIsStoredOnceAfterTheDeathOfALeaderThatMissedAStepOfEveryOtherClock() {
         use("a", "b", "c", "d");
         stream.moveAndAwaitSettled("a", "b", "c");
+        // Otherwise a repair would take the stream away from a.
+        cluster.registry()
+                .administer(new AdminRequest.SetGracePeriod(ofHours(24).toMillis()));
         a.endpoint().to(cluster.registry().endpoint()).cut(Wire.Cut.DROPS);
         stepEveryClock(ofHours(1));
         a.skewClock(Duration.ZERO);

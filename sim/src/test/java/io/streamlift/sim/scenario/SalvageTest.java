@@ -123,8 +123,19 @@ class SalvageTest {
     }
 
     @Test
-    void aNodeWhoseCopyAnEarlierRecoveryPassedOverCanBeTheHeir() {
+    void aSecondRecoveryUsesACopyThatWasOnlyShorterThanTheFirstOneChose() {
         PassedOverCopy twiceLost = PassedOverCopy.create();
+        SimStream lost = twiceLost.stream();
+
+        lost.recover(lost.planRecovery(List.of()), twiceLost.cluster().node("b"));
+
+        twiceLost.cluster().healAndVerify();
+        assertThat(lost.readAll()).containsExactly("on all three", "healed");
+    }
+
+    @Test
+    void aNodeWhoseCopyAnEarlierRecoveryPassedOverCanBeTheHeir() {
+        PassedOverCopy twiceLost = PassedOverCopy.forAnEmptyOne();
         assertThat(twiceLost.stream().inspectOn("c").end()).isOne();
 
         twiceLost.stream().salvageOnto("c");
@@ -278,10 +289,11 @@ class SalvageTest {
         for (int i = 0; i < 9; i++) {
             stream.appendAndAwaitAck(LONG);
         }
-        cluster.runFor(ofMinutes(1));
+        cluster.runFor(ofMinutes(5));
         stream.appendAndAwaitAck("in no chunk");
         OldDisk.Copy copy = setAside(a);
-        // A flip may hit a chunk's ids instead, which are not needed. Then the copy must not be called damaged.
+        // A flip may hit a chunk's ids instead, which are too old to be needed. Then the copy must not be called
+        // damaged.
         for (int flips = 0; flips < 20 && b.canReadAllOf(stream); flips++) {
             assertThat(stream.planRecovery(List.of()).isDamaged()).isFalse();
             b.rotHistory();
