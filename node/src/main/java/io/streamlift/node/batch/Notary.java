@@ -20,6 +20,9 @@ public final class Notary {
     /** As long as a request waits, so that one which is turned away would hardly have fared better. */
     private static final long STUCK_MILLIS = 1_500;
 
+    /** What waits keeps a replica and its leader in memory. So that those take about a quarter of it, at most. */
+    private static final int MEMORY_PER_WAITER_BYTES = 8 << 10;
+
     private record Waiter(long question, long sinceMillis, Runnable task) {}
 
     private final Membership membership;
@@ -29,6 +32,7 @@ public final class Notary {
     private final Turn turn;
     private final Stats stats;
     private final int shard;
+    private final long maxWaiters;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private Panel panel;
 
@@ -52,7 +56,9 @@ public final class Notary {
             Registrar registrar,
             Turn turn,
             Stats stats,
-            int shard) {
+            int shard,
+            long memoryBytes) {
+        maxWaiters = memoryBytes / MEMORY_PER_WAITER_BYTES;
         this.membership = membership;
         this.journal = journal;
         this.peers = peers;
@@ -83,9 +89,9 @@ public final class Notary {
                         .allMatch(node -> node.id() == membership.self() || node.state() == NodeInfo.State.RETIRED);
     }
 
-    /** Whether nobody has witnessed anything for so long that requests which need it should be turned away. */
+    /** Whether nobody has witnessed anything for so long, or so much is waiting, that requests which need it should be turned away. */
     public boolean isStuck() {
-        return waitedMillis() >= STUCK_MILLIS;
+        return waitedMillis() >= STUCK_MILLIS || waiters.size() >= maxWaiters;
     }
 
     public long panelVersion() {

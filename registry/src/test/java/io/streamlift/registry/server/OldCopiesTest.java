@@ -157,7 +157,8 @@ class OldCopiesTest {
 
             putBackNewest(members, "a", "b");
             members.start("c");
-            // While it is still loading it does not answer, and two that are vouched for would rightly go on without it.
+            // While it is still loading it does not answer, and two that are vouched for would rightly go on without
+            // it.
             members.standing("c");
             members.start(members.settings("a", false).withVouched(vouched));
             members.start(members.settings("b", false).withVouched(vouched));

@@ -119,7 +119,7 @@ class AgreedTimeTest {
     void norDoesItStampOrHideByIt(int days) {
         keepFor(ofDays(90));
         stream.appendAndAwaitAck("before");
-        cluster.nodes().forEach(SimNode::kill);
+        cluster.nodes().forEach(SimNode::killProcess);
         a.skewClock(ofDays(days));
         cluster.registry().skewClock(ofDays(days));
         cluster.runFor(ofMinutes(1));
@@ -140,7 +140,7 @@ class AgreedTimeTest {
     void aNodeThatBootsAloneGoesByARegistryThatHasKeptTheAgreedTime() {
         keepFor(ofDays(90));
         cluster.runFor(ofSeconds(5));
-        cluster.nodes().forEach(SimNode::kill);
+        cluster.nodes().forEach(SimNode::killProcess);
         cluster.runFor(ofMinutes(1));
         a.start();
 
