@@ -10,8 +10,8 @@ even if it was a prefix of the chosen one.
 Of any other, what it had committed by that ballot is good. The last three recoveries are remembered, and a copy must pass each that came after it, so what one gave up cannot return after the next.
 A copy that is good to its end may also mend others.
 
-A copy that has committed entries of a later ballot than the chosen one is still left out, with a warning: it may have replaced the very tail that the first recovery kept.
+A copy that has committed entries of a later ballot may have replaced the very tail that the first recovery kept. So the record also holds the chosen copy's commit point, and such a copy is good up to there.
 
-**Tests.** The simulator's `SalvageTest.aSecondRecoveryUsesACopyThatWasOnlyShorterThanTheFirstOneChose`, and four cases in `RecoveryPlanTest`.
+**Tests.** The simulator's `SalvageTest.aSecondRecoveryUsesACopyThatWasOnlyShorterThanTheFirstOneChose`, and five cases in `RecoveryPlanTest`.
 
-**Cost.** The record of a recovered stream grows by about 30 bytes for each recovery, in the registry, on nodes and on the wire. Older records and registry logs are read as before, and their recoveries still accept only the chosen copy.
+**Cost.** The record of a recovered stream grows by about 55 bytes for each recovery, in the registry, on nodes and on the wire. Older records and registry logs are read as before, and their recoveries still accept only the chosen copy.

@@ -1,10 +1,15 @@
 package io.streamlift.node.log;
 
 import io.streamlift.protocol.cluster.ForcedRecovery;
+import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.wire.MalformedException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** Says how much of an old copy the stream still has, after the forced recoveries that have come since. */
 final class Lineage {
+    private static final int RANK_BYTES = Point.START.rank().length;
+
     private Lineage() {}
 
     /**
@@ -16,7 +21,7 @@ final class Lineage {
         if (recovery.continues(copyEpoch, last.rank())) {
             return last;
         }
-        Point chosen = chosenBy(recovery);
+        Point chosen = pointIn(recovery, 0);
         ForcedRecovery earlier = recovery.earlier();
         Point prefix;
         if (last.ballot().equals(chosen.ballot())) {
@@ -26,7 +31,8 @@ final class Lineage {
             prefix = sharedEnd(earlier, copyEpoch, last, committed);
         } else {
             // The leader of the chosen ballot had all that was committed until then, but not what was committed later.
-            prefix = committed.ballot().isAbove(chosen.ballot()) ? Point.START : committed;
+            // A later one has all that the chosen copy had committed.
+            prefix = committed.ballot().isAbove(chosen.ballot()) ? pointIn(recovery, 1) : committed;
         }
         Point shared = prefix.position() <= chosen.position() ? prefix : chosen;
         return shared.position() > 0 ? shared : Point.START;
@@ -37,9 +43,20 @@ final class Lineage {
         return sharedEnd(recovery, copyEpoch, last, committed).position() > 0;
     }
 
-    private static Point chosenBy(ForcedRecovery recovery) {
+    /** What a record remembers of the copy that a recovery chooses: two ranks. */
+    static Rank describe(Point end, Point committed) {
+        return Rank.of(ByteBuffer.allocate(2 * RANK_BYTES)
+                .put(end.rank())
+                .put(committed.rank())
+                .array());
+    }
+
+    private static Point pointIn(ForcedRecovery recovery, int index) {
+        byte[] ranks = recovery.end().bytes();
         try {
-            return recovery.end().isKnown() ? Point.ofRank(recovery.end().bytes()) : Point.START;
+            return ranks.length == 2 * RANK_BYTES
+                    ? Point.ofRank(Arrays.copyOfRange(ranks, index * RANK_BYTES, (index + 1) * RANK_BYTES))
+                    : Point.START;
         } catch (MalformedException e) {
             // The registry stores what an admin gave it.
             return Point.START;

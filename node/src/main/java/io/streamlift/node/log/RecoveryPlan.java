@@ -1,7 +1,6 @@
 package io.streamlift.node.log;
 
 import io.streamlift.protocol.cluster.ForcedRecovery;
-import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.EventBlock;
@@ -107,6 +106,14 @@ public final class RecoveryPlan<T> {
 
     /** The events that one copy supplies. */
     public record Share<T>(Copy<T> copy, Stretch stretch) {}
+
+    /** Reads a copy of which only a prefix may be used. Even a running node's cannot go on as it is. */
+    private record PartOf(Source whole) implements Source {
+        @Override
+        public Run read(long from) {
+            return whole.read(from);
+        }
+    }
 
     private final StreamRecord record;
     private final List<Copy<T>> copies;
@@ -282,7 +289,7 @@ public final class RecoveryPlan<T> {
                 firstPosition,
                 nodeId,
                 boot,
-                Rank.of(rank()));
+                Lineage.describe(endPoint(), committed()));
     }
 
     /**
@@ -297,6 +304,16 @@ public final class RecoveryPlan<T> {
 
     private Point last() {
         return top == null ? Point.START : top.last;
+    }
+
+    /** How far the events that are kept are known to have been committed. */
+    private Point committed() {
+        return shares.stream()
+                .map(share -> share.copy.committed.position() < share.stretch.end.position()
+                        ? share.copy.committed
+                        : share.stretch.end)
+                .max(Comparator.comparingLong(Point::position))
+                .orElse(Point.START);
     }
 
     private Point endPoint() {
@@ -334,7 +351,7 @@ public final class RecoveryPlan<T> {
     private Copy<T> cutAt(Copy<T> copy, Point end) {
         long floor = Math.min(copy.floor, record.retention().firstPosition());
         return new Copy<>(
-                copy.holder, copy.epoch, floor, end, end, copy.readableUpTo(end), copy.hidden, copy.source::read);
+                copy.holder, copy.epoch, floor, end, end, copy.readableUpTo(end), copy.hidden, new PartOf(copy.source));
     }
 
     /** The best log if it has no hole. Otherwise a worse one may reach further before its first. */

@@ -6,9 +6,9 @@ import io.streamlift.node.log.RecoveryPlan.Copy;
 import io.streamlift.node.log.RecoveryPlan.Stretch;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
-import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.Arrays;
@@ -160,6 +160,18 @@ class RecoveryPlanTest {
     }
 
     @Test
+    void aBetterCopyThanARecoveryChoseIsUsedAsFarAsThatOneHadCommitted() {
+        Copy<String> stale =
+                copy("stale", 3, 0, new Point(DEPOSED, 60), new Point(DEPOSED, 40), stretch(0, DEPOSED, 60));
+        var first = RecoveryPlan.of(RECORD, List.of(stale)).request(StreamName.of("s"), "heir");
+        ForcedRecovery recovery = ForcedRecovery.NONE.then(4, first.source(), first.end());
+        StreamRecord record = new StreamRecord(4, NodeList.of(4), NodeList.EMPTY, Retention.EVERYTHING, recovery);
+        Copy<String> better = copy("better", 3, 0, END, END, new Stretch(0, END));
+
+        assertThat(shares(RecoveryPlan.of(record, List.of(better)))).containsExactly("better 0-40");
+    }
+
+    @Test
     void whatOneRecoveryGaveUpDoesNotComeBackAfterTheNext() {
         Copy<String> old = copy("old", 3, 0, END, END, new Stretch(0, END));
         Point first = new Point(LATEST, 5);
@@ -179,7 +191,8 @@ class RecoveryPlanTest {
         ForcedRecovery recovery = ForcedRecovery.NONE;
         int epoch = RECORD.epoch();
         for (Point end : ends) {
-            recovery = recovery.then(++epoch, ForcedRecovery.fingerprint(end.rank()), Rank.of(end.rank()));
+            recovery =
+                    recovery.then(++epoch, ForcedRecovery.fingerprint(end.rank()), Lineage.describe(end, Point.START));
         }
         WireWriter out = new WireWriter();
         new StreamRecord(epoch, NodeList.of(4), NodeList.EMPTY, Retention.EVERYTHING, recovery).write(out);

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch that of the record which the recovery made
  * @param source a fingerprint of the chosen copy's rank
- * @param end that rank itself, by which a copy can be seen to be a prefix of the chosen one. Earlier versions did not keep it
+ * @param end that rank itself and its commit point, by which a copy can be seen to be a prefix of the chosen one. Earlier versions did not keep it
  * @param earlier the recovery before this one, if there was one and {@code end} is known
  */
 public record ForcedRecovery(

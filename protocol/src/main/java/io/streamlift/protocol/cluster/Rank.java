@@ -7,11 +7,11 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
-/** Where a log ends, as a value that a record can hold. Only nodes know what the bytes mean. */
+/** Where a log ends and how far it is committed, as a value that a record can hold. Only nodes know what the bytes mean. */
 public final class Rank {
     public static final Rank UNKNOWN = new Rank(new byte[0]);
 
-    private static final int MAX_BYTES = 32;
+    private static final int MAX_BYTES = 64;
 
     private final byte[] bytes;
 

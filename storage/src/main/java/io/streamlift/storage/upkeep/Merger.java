@@ -166,8 +166,8 @@ final class Merger {
             if (job.merge.step(job.isBehind() && hasRuns(BEHIND))) {
                 plan();
                 listener.merged(store.spillsWithCuts() != job.cutsAtStart);
-            } else if (job.merge.obstacle() instanceof Entry chunk) {
-                goRound(job.merge, chunk);
+            } else if (job.merge.obstacle() != null) {
+                goRound(job.merge, job.merge.obstacle());
             } else if (job.merge.uncommittedBytes() > store.sizes().pieceBytes() && spareBytes.getAsLong() < 0) {
                 job.merge.abandon();
                 plan();
