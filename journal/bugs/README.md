@@ -134,10 +134,39 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Two old disks of five proved each other, and lost an event](two-old-disks-prove-each-other.md)
 - [The registry hung on a leader that could not flush, or that the nodes could not reach](registry-hangs-on-its-leader.md)
 - [The survivors of a registry could not be brought back](vouched-survivors-elect-nobody.md)
+- [Any lost stream kept a node from replacing its disk](any-lost-stream-blocks-a-new-disk.md)
+- [`node retire --force` missed a peer that had just died, and counted only afterwards](force-misses-a-peer-that-just-died.md)
+- [Old copies that were vouched for overwrote a newer member that had been out of reach](vouched-copies-overwrite-a-running-member.md)
+- [A slow flush could hide that the registry was old](slow-flush-hides-an-old-registry.md)
+- [The registry stopped with two of three members up](registry-stops-with-two-of-three-up.md)
+- [Streams that served were counted as waiting](serving-stream-counted-as-waiting.md)
 - [Vouching for a registry member could overwrite the newest copy](vouching-overwrote-the-newest-copy.md)
 - [One client's appends overtook each other, with no retry](append-overtakes-an-inquiry.md)
 - [The simulator took "deferred" for an answer](deferred-taken-for-an-answer.md)
+- [A node ran out of memory after every start](large-states-kill-every-start.md)
+- [Large appends exhausted the heap, or overflowed a buffer](large-appends-exhaust-the-heap.md)
+- [A merge needed room for a second copy of its longest stream](merge-needs-room-for-a-whole-stream.md)
+- [A disk that something else filled stopped the node](filled-disk-stops-a-node.md)
+- [A stream that was being written never left a slow disk](written-stream-stays-on-a-slow-disk.md)
 - [A leader that could not commit ran out of memory](uncommitted-grows-with-each-election.md)
 - [A lagging member ran out of memory in its own election](candidate-fetches-without-bound.md)
 - [On a slow link the client stored an append twice](slow-link-stores-twice.md)
 - [Suspicions of lost data, and what became of each](suspicions-of-lost-data.md)
+- [A resumed tail skipped events after its stream got shorter](resumed-tail-skips-new-events.md)
+- [A tail on history that no copy could serve retried for ever](tail-retries-for-ever.md)
+- [A tail was silent while its leader's disk hung](tail-silent-on-a-hung-disk.md)
+- [A tail was silent on a leader that had been replaced](tail-silent-on-a-deposed-leader.md)
+- [After a failover, an idle tail got an event up to 10 s late](held-tail-is-late.md)
+- [Without the registry, a client never found a stream that had moved](moved-stream-is-never-found.md)
+- [A first limit could land after a later deletion had been answered](first-limit-lands-after-a-deletion.md)
+- [A plain append showed as metadata and applied no limits](plain-append-shows-as-metadata.md)
+- [A request that was held up on its way looked new](held-up-request-looks-new.md)
+- [A stream's replicas took 3 to 8 s to show](replicas-are-slow.md)
+- [An append waited for a stalled disk without a deadline](append-waits-for-a-stalled-disk.md)
+- [Checks and tests that had been eased after they failed](checks-that-excused-too-much.md)
+- [Promises that a documented limit took back](promises-that-limits-took-back.md)
+- [HTTP answered late on a node that had just started](http-deadline-starts-late.md)
+- [Callers that do not back off stall a mass failover (open)](eager-callers-stall-a-failover.md)
+- [At factor 1, a slightly old disk passed for a good one](old-disk-passes-for-good.md)
+- [A process that restarted beside a dead peer froze its streams](restart-beside-a-dead-peer.md)
+- [A stream in mid-promotion froze without the registry, and one whose leader was cut off from it was never repaired](moves-need-the-registry.md)

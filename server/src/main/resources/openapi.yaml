@@ -416,7 +416,7 @@ components:
         type: { type: string }
         time: { $ref: "#/components/schemas/Time", description: By the leader's clock. }
         data: { description: If it is JSON. }
-        data_base64: { type: string, contentEncoding: base64, description: If it is not. }
+        data_base64: { type: string, contentEncoding: base64, description: "If it is not, or if data differs from the bytes that were stored, as by a space." }
         metadata: { description: If there is any and it is JSON. }
         metadata_base64: { type: string, contentEncoding: base64 }
 
@@ -480,6 +480,7 @@ components:
             syncing: { $ref: "#/components/schemas/Count", description: Being copied to further nodes. No cause for alarm. }
             degraded: { $ref: "#/components/schemas/Count", description: Serving with a member down. }
             waiting: { $ref: "#/components/schemas/Count", description: Not serving until a node comes back. }
+            unknown: { $ref: "#/components/schemas/Count", description: "Their node runs but cannot reach the registry. They serve, unless they need it just now." }
             lost: { $ref: "#/components/schemas/Count", description: Their majority is retired. }
         nodes:
           type: array

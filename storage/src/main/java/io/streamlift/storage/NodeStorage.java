@@ -1,5 +1,6 @@
 package io.streamlift.storage;
 
+import io.streamlift.protocol.registry.Witness;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.UUID;
@@ -17,7 +18,11 @@ public interface NodeStorage {
     @Nullable
     Identity identity();
 
-    /** Replaces the identity, atomically and durably. May also be called while shards run. */
+    /**
+     * Replaces the identity, atomically and durably. May also be called while shards run.
+     *
+     * @throws NoRoomException if the disk is full, which leaves the identity as it was
+     */
     void save(Identity identity);
 
     /**
@@ -45,6 +50,9 @@ public interface NodeStorage {
 
     /** Moves everything out of the way, deleting nothing, and leaves a blank directory. */
     void setAside();
+
+    /** The most that shards have been given to {@link ShardStorage#witness} of each node. May also be called while they run. */
+    List<Witness> witnessed();
 
     /** Opens one shard's access. Its callbacks run on {@code loop}. */
     ShardStorage openShard(Executor loop);

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.node.log.RecoveryPlan.Copy;
 import io.streamlift.node.log.RecoveryPlan.Stretch;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
@@ -169,6 +171,20 @@ class RecoveryPlanTest {
         Copy<String> better = copy("better", 3, 0, END, END, new Stretch(0, END));
 
         assertThat(shares(RecoveryPlan.of(record, List.of(better)))).containsExactly("better 0-40");
+    }
+
+    @Test
+    void aRunningNodesCopyThatIsCutShortCannotGoOnAsItIs() {
+        byte[] rank = END.rank();
+        Copy<String> live =
+                LiveCopy.examine("live", 2, _ -> new Response.CopyPart(0, 1, 3, 0, rank, rank, rank, EventBlock.EMPTY));
+        Copy<String> longer = new Copy<>(
+                "longer", 3, 0, END, END, List.of(new Stretch(0, END)), RecoveryPlan.Hidden.NOTHING, live.source());
+
+        RecoveryPlan<String> plan = RecoveryPlan.of(recoveredAt(new Point(LATEST, 60)), List.of(longer));
+
+        assertThat(plan.end()).isEqualTo(60);
+        assertThat(plan.survivor()).isNull();
     }
 
     @Test

@@ -5,6 +5,7 @@ import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
+import org.jspecify.annotations.Nullable;
 
 /** A client's message to a node. Its id, unique on the connection, comes back in every answer. */
 public sealed interface Request {
@@ -48,9 +49,23 @@ public sealed interface Request {
     /**
      * Stores the events atomically. {@code expected} is the position the first must get, {@link #ANY_POSITION} or
      * {@link #STREAM_EXISTS}.
+     *
+     * @param setsMetadata the sender puts the limits in these events in force itself, as the gRPC API does. Only such
+     *     an append may go to a stream that {@linkplain StreamName#holdsMetadata holds metadata}
      */
-    record Append(long id, StreamName stream, int epoch, boolean insist, long expected, EventBlock events)
-            implements Routed {}
+    record Append(
+            long id,
+            StreamName stream,
+            int epoch,
+            boolean insist,
+            long expected,
+            EventBlock events,
+            boolean setsMetadata)
+            implements Routed {
+        public Append(long id, StreamName stream, int epoch, boolean insist, long expected, EventBlock events) {
+            this(id, stream, epoch, insist, expected, events, false);
+        }
+    }
 
     /** Asks for up to {@code limit} events starting at {@code from}, inclusive in either direction. */
     record Read(long id, StreamName stream, int epoch, boolean insist, long from, int limit, boolean backward)
@@ -63,6 +78,8 @@ public sealed interface Request {
      * @param create whether a stream that does not exist is created; if not, the tail opens all the same, and waits for it
      * @param lazy whether it resumes a tail, and nobody waits for it to open. The node may then put off an election
      *     for it while there is nothing to deliver
+     * @param after the event that the subscriber was given just before {@code from}, if any. The tail fails as lost if
+     *     the stream keeps another event there
      */
     record Subscribe(
             long id,
@@ -72,15 +89,28 @@ public sealed interface Request {
             long from,
             int creditBytes,
             boolean create,
-            boolean lazy)
+            boolean lazy,
+            @Nullable LastEvent after)
             implements Routed {
+        public Subscribe(
+                long id,
+                StreamName stream,
+                int epoch,
+                boolean insist,
+                long from,
+                int creditBytes,
+                boolean create,
+                boolean lazy) {
+            this(id, stream, epoch, insist, from, creditBytes, create, lazy, null);
+        }
+
         public Subscribe(
                 long id, StreamName stream, int epoch, boolean insist, long from, int creditBytes, boolean create) {
             this(id, stream, epoch, insist, from, creditBytes, create, false);
         }
 
         public Subscribe withoutCreating() {
-            return new Subscribe(id, stream, epoch, insist, from, creditBytes, false, lazy);
+            return new Subscribe(id, stream, epoch, insist, from, creditBytes, false, lazy, after);
         }
     }
 
@@ -131,6 +161,24 @@ public sealed interface Request {
     record Restore(
             long id, StreamName stream, int epoch, byte[] rank, long copyStart, long firstPosition, EventBlock events)
             implements ForStream {}
+
+    /**
+     * When the sender gives up on the changes that follow on this connection. The node begins none of them later, however long
+     * the network has held it up. It may be answered by {@code Clock}.
+     *
+     * @param nodeMillis by the node's own clock, counted from when it accepted the connection. So no two clocks need agree
+     */
+    record Deadline(long nodeMillis) implements Request {
+        @Override
+        public long id() {
+            return 0;
+        }
+
+        /** Admin requests and recoveries need none, since their tickets and epochs already shut out a late copy. */
+        public static boolean appliesTo(Request request) {
+            return request instanceof Append || (request instanceof Retain retain && !retain.onlyAsks());
+        }
+    }
 
     /** Answered by {@code Pong}; shows that the node is alive. */
     record Ping(long id) implements Request {}

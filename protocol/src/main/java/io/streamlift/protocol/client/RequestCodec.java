@@ -26,12 +26,15 @@ final class RequestCodec {
     private static final int RESTORE = 10;
     private static final int RETAIN = 11;
     private static final int READ_COPY = 12;
+    private static final int DEADLINE = 13;
 
     private static final int INSIST = 1;
     private static final int HAS_POSITION = 2;
     private static final int BACKWARD = 4;
     private static final int NO_CREATE = 8;
     private static final int LAZY = 16;
+    private static final int HAS_LAST_EVENT = 128;
+    private static final int SETS_METADATA = 32;
 
     /** A request was read to its end, and breaks a rule. */
     static final class Rejection extends RuntimeException {
@@ -53,19 +56,27 @@ final class RequestCodec {
 
     static void write(Request request, WireWriter out) {
         if (request instanceof Request.Append append) {
-            writeRouted(APPEND, append, 0, append.expected(), out);
+            writeRouted(APPEND, append, append.setsMetadata() ? SETS_METADATA : 0, append.expected(), out);
             append.events().write(out);
         } else if (request instanceof Request.Read read) {
             writeRouted(READ, read, read.backward() ? BACKWARD : 0, read.from(), out);
             out.varint(read.limit());
         } else if (request instanceof Request.Subscribe subscribe) {
+            LastEvent after = subscribe.after();
             writeRouted(
                     SUBSCRIBE,
                     subscribe,
-                    (subscribe.create() ? 0 : NO_CREATE) | (subscribe.lazy() ? LAZY : 0),
+                    (subscribe.create() ? 0 : NO_CREATE)
+                            | (subscribe.lazy() ? LAZY : 0)
+                            | (after == null ? 0 : HAS_LAST_EVENT),
                     subscribe.from(),
                     out);
             out.varint(subscribe.creditBytes());
+            if (after != null) {
+                out.fixed64(after.idHigh());
+                out.fixed64(after.idLow());
+                out.fixed64(after.timeMillis());
+            }
         } else if (request instanceof Request.Retain retain) {
             writeRouted(RETAIN, retain, 0, retain.expected(), out);
             out.varint(retain.ifEpoch());
@@ -86,6 +97,9 @@ final class RequestCodec {
         } else if (request instanceof Request.Administer administer) {
             writeHead(ADMINISTER, administer, out);
             RegistryCodec.writeRequest(administer.request(), out);
+        } else if (request instanceof Request.Deadline deadline) {
+            writeHead(DEADLINE, deadline, out);
+            out.varint(deadline.nodeMillis());
         } else if (request instanceof Request.ForStream) {
             writeHead(request instanceof Request.Inspect ? INSPECT : UNSUBSCRIBE, request, out);
         } else {
@@ -112,6 +126,7 @@ final class RequestCodec {
                 yield new Request.ReadCopy(id, name(id, name), from);
             }
             case PING -> new Request.Ping(id);
+            case DEADLINE -> new Request.Deadline(in.varlong());
             case FETCH_VIEW -> new Request.FetchView(id);
             case ADMINISTER -> readAdminister(id, in);
             default -> throw new MalformedException("unknown kind of request " + kind);
@@ -162,7 +177,8 @@ final class RequestCodec {
         long position = (flags & HAS_POSITION) != 0 ? in.varlong() : Request.END;
         if (kind == APPEND) {
             byte[] events = in.bytes();
-            return new Request.Append(id, name(id, name), epoch, insist, position, events(id, events));
+            return new Request.Append(
+                    id, name(id, name), epoch, insist, position, events(id, events), (flags & SETS_METADATA) != 0);
         }
         int amount = in.varint();
         if (kind == RETAIN) {
@@ -170,8 +186,18 @@ final class RequestCodec {
             return new Request.Retain(id, name(id, name), epoch, insist, amount, position, wanted);
         }
         if (kind == SUBSCRIBE) {
+            LastEvent after =
+                    (flags & HAS_LAST_EVENT) == 0 ? null : new LastEvent(in.fixed64(), in.fixed64(), in.fixed64());
             return new Request.Subscribe(
-                    id, name(id, name), epoch, insist, position, amount, (flags & NO_CREATE) == 0, (flags & LAZY) != 0);
+                    id,
+                    name(id, name),
+                    epoch,
+                    insist,
+                    position,
+                    amount,
+                    (flags & NO_CREATE) == 0,
+                    (flags & LAZY) != 0,
+                    after);
         }
         boolean backward = (flags & BACKWARD) != 0;
         if (amount < 1 || amount > Limits.MAX_READ_EVENTS) {
@@ -204,6 +230,9 @@ final class RequestCodec {
             events = EventBlock.decode(bytes);
         } catch (MalformedException e) {
             throw new Rejection(id, ErrorCode.INVALID, e.getMessage());
+        }
+        if (!events.hasOnlyUtf8Types()) {
+            throw new Rejection(id, ErrorCode.INVALID, "an event's type is not UTF-8");
         }
         for (int offset = 0; bytes.length - offset > Limits.MAX_EVENT_BYTES; offset = events.after(offset)) {
             if (events.after(offset) - offset - EventBlock.HEADER_BYTES > Limits.MAX_EVENT_BYTES) {

@@ -26,6 +26,7 @@ final class ResponseCodec {
     private static final int WINDOW = 13;
     private static final int DEFERRED = 14;
     private static final int COPY_PART = 15;
+    private static final int CLOCK = 16;
 
     private static final ErrorCode[] CODES = ErrorCode.values();
 
@@ -52,6 +53,7 @@ final class ResponseCodec {
             writeHead(SUBSCRIBED, response, out);
             out.varint(subscribed.from());
             subscribed.record().write(out);
+            out.varint(subscribed.end());
         } else if (response instanceof Response.Redirect redirect) {
             writeHead(REDIRECT, response, out);
             redirect.record().write(out);
@@ -96,6 +98,9 @@ final class ResponseCodec {
         } else if (response instanceof Response.Pong pong) {
             writeHead(PONG, response, out);
             out.varint(pong.viewVersion());
+        } else if (response instanceof Response.Clock clock) {
+            writeHead(CLOCK, response, out);
+            out.varint(clock.nodeMillis());
         } else if (response instanceof Response.View view) {
             writeHead(VIEW, response, out);
             view.view().write(out);
@@ -112,7 +117,7 @@ final class ResponseCodec {
             case APPENDED -> new Response.Appended(id, in.varlong(), in.varlong());
             case WRONG_POSITION -> new Response.WrongPosition(id, in.varlong());
             case PAGE -> new Response.Page(id, in.varlong(), EventBlock.read(in));
-            case SUBSCRIBED -> new Response.Subscribed(id, in.varlong(), StreamRecord.read(in));
+            case SUBSCRIBED -> new Response.Subscribed(id, in.varlong(), StreamRecord.read(in), in.varlong());
             case DELIVERY -> new Response.Delivery(id, in.varlong(), EventBlock.read(in));
             case REDIRECT -> new Response.Redirect(id, StreamRecord.read(in), in.varint(), in.bool());
             case FAILURE -> new Response.Failure(id, in.oneOf(CODES), in.string());
@@ -141,6 +146,7 @@ final class ResponseCodec {
             case WINDOW -> new Response.Window(in.varint(), in.varint(), in.bool());
             case DEFERRED -> new Response.Deferred(id, in.bool());
             case PONG -> new Response.Pong(id, in.varlong());
+            case CLOCK -> new Response.Clock(in.varlong());
             case VIEW -> new Response.View(id, ClusterView.read(in));
             case ADMINISTERED -> new Response.Administered(id, RegistryCodec.readReply(in));
             default -> throw new MalformedException("unknown kind of response " + kind);

@@ -53,6 +53,7 @@ final class Life implements Node.Listener {
         this.node = new Node(
                 machine.cluster.cachesAreFull() ? settings.withCacheBytes(0) : settings,
                 machine.disk().open(process, machine.clock, this::escaped),
+                machine.scratchpad,
                 hosts,
                 machine.dice::uuid,
                 this);
@@ -85,9 +86,7 @@ final class Life implements Node.Listener {
     }
 
     long healthySinceNanos() {
-        return !isServing() || stopping || process.isPaused()
-                ? Long.MAX_VALUE
-                : Math.max(runningSinceNanos, machine.disk().soundSinceNanos());
+        return !isServing() || stopping || process.isPaused() ? Long.MAX_VALUE : runningSinceNanos;
     }
 
     void pause() {

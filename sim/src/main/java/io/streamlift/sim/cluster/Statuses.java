@@ -3,6 +3,7 @@ package io.streamlift.sim.cluster;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Checks P9: every status that an operator acts on is true. A status is held against what the replicas say and do, and
@@ -35,10 +35,11 @@ public final class Statuses {
     /** A leader that goes without a word is replaced in 1.6 s at worst, and a move that needed it is aborted as soon. */
     private static final Duration FAILOVER = Duration.ofSeconds(4);
 
-    /** Streams are asked in batches of this many. Thousands at once would test overload, and not the status. */
-    private static final int MAX_STREAMS_ASKED = 400;
-
     private static final Duration RETRY = Duration.ofMillis(250);
+
+    /** More streams are still all asked at once, but less often. Eager retries stall them: see MassFailoverIssues. */
+    private static final int MAX_ASKED_PER_RETRY = 3_000;
+
     private static final Duration PROBE_PATIENCE = Duration.ofSeconds(3);
     private static final Duration POLL = Duration.ofMillis(20);
 
@@ -77,18 +78,11 @@ public final class Statuses {
         }
         takeAway.run();
         cluster.count(quorums.isEmpty() ? "failovers_of_nothing" : "failovers_when_" + status);
-        List<SimStream> all = List.copyOf(quorums.keySet());
-        int batches = Math.ceilDiv(all.size(), MAX_STREAMS_ASKED);
-        for (int batch = 0; batch < batches; batch++) {
-            List<SimStream> asked = IntStream.iterate(batch, i -> i < all.size(), i -> i + batches)
-                    .mapToObj(all::get)
-                    .toList();
-            for (SimStream stream : notServing(asked, FAILOVER)) {
-                // A wave may since have taken it to nodes that the status did not speak of.
-                if (stream.record().quorum().equals(quorums.get(stream))) {
-                    throw new Violation(
-                            "P9", "%s waits for %s, though the status was \"%s\"".formatted(stream, node, status));
-                }
+        for (SimStream stream : notServing(List.copyOf(quorums.keySet()), FAILOVER)) {
+            // A wave may since have taken it to nodes that the status did not speak of.
+            if (stream.record().quorum().equals(quorums.get(stream))) {
+                throw new Violation(
+                        "P9", "%s waits for %s, though the status was \"%s\"".formatted(stream, node, status));
             }
         }
     }
@@ -102,6 +96,7 @@ public final class Statuses {
                 LAG);
         awaitSilenceOfTheDead();
         ClusterStatus status = cluster.registry().status();
+        long counted = status.waiting() + (isAnyDownThoughItRuns(status) ? status.unknown() : 0);
         Set<StreamName> listed = listed(StreamCondition.WAITING);
         // One that has only just become able to serve may have missed the last attempt.
         List<SimStream> stillWaiting = notServing(waiting, FAILOVER).stream()
@@ -109,13 +104,25 @@ public final class Statuses {
                 .toList();
         for (SimStream stream : stillWaiting) {
             cluster.count("streams_shown_waiting");
-            if (!listed.contains(stream.name()) || status.waiting() < stillWaiting.size()) {
+            if (!listed.contains(stream.name()) || counted < stillWaiting.size()) {
                 throw new Violation(
                         "P9",
                         "%s and %d more do not serve, but %d are counted as waiting, and these are listed: %s"
-                                .formatted(stream, stillWaiting.size() - 1, status.waiting(), listed));
+                                .formatted(stream, stillWaiting.size() - 1, counted, listed));
             }
         }
+    }
+
+    /** Only then may the registry say that it does not know whether a stream serves. */
+    private boolean isAnyDownThoughItRuns(ClusterStatus status) {
+        return cluster.nodes().stream().anyMatch(machine -> {
+            Life life = machine.life();
+            return life != null
+                    && !life.process.isPaused()
+                    && status.nodes().stream()
+                            .anyMatch(node -> node.info().id() == machine.id()
+                                    && node.info().state() == NodeInfo.State.DOWN);
+        });
     }
 
     /** The registry counts a node's silence from the last message that it has had, however long that was under way. */
@@ -192,7 +199,7 @@ public final class Statuses {
                             });
                 });
             }
-            cluster.runFor(RETRY);
+            cluster.runFor(RETRY.multipliedBy(Math.ceilDiv(left.size(), MAX_ASKED_PER_RETRY)));
         }
         return List.copyOf(left);
     }

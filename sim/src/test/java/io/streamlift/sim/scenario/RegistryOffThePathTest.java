@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.Selection;
@@ -139,6 +140,7 @@ class RegistryOffThePathTest {
         SimNode node = cluster.addNode("a", new Hardware("zone", 1, 256 << 20, false));
         cluster.startAll();
         SimStream stream = cluster.createStreamOn("a");
+        addAWitness(cluster);
         cluster.registry().slowBy(ofMillis(900));
         EventBlock event = EventBlock.of(stream.prepare(0, "x").events());
         List<Response> interim = new ArrayList<>();
@@ -156,12 +158,40 @@ class RegistryOffThePathTest {
                 .isInstanceOf(Response.Appended.class);
     }
 
+    /** A node admits 8,192 requests at once (docs/limits.md). */
+    @Test
+    void moreCreationsAtOnceThanANodeAdmitsAreEachDeferredOrRefusedAtOnce() {
+        var cluster = SimulatedCluster.of(1);
+        SimNode node = cluster.addNode("a", new Hardware("zone", 1, 256 << 20, false));
+        cluster.startAll();
+        SimStream stream = cluster.createStreamOn("a");
+        cluster.registry().slowBy(ofMillis(900));
+        EventBlock event = EventBlock.of(stream.prepare(0, "x").events());
+        List<Response> answers = new ArrayList<>();
+        List<Response> interim = new ArrayList<>();
+
+        node.door()
+                .connect(answers::add, interim::add)
+                .accept(IntStream.rangeClosed(1, 10_000)
+                        .<Request>mapToObj(id -> new Request.Append(id, StreamName.of("new/" + id), 0, false, 0, event))
+                        .toList());
+        cluster.runFor(ofMillis(20));
+
+        assertThat(interim).filteredOn(Response.Deferred.class::isInstance).hasSize(8_192);
+        assertThat(answers)
+                .hasSize(10_000 - 8_192)
+                .allMatch(answer -> answer instanceof Response.Failure failure && failure.code() == ErrorCode.REFUSED);
+        assertThat(cluster.await(node.door().append(stream, stream.prepare(0, "settled"), false)))
+                .isInstanceOf(Response.Appended.class);
+    }
+
     /** A real client and node, under the load and the bound of the client's own test of this. */
     @Test
     void norDoTheyHoldUpALightLoadUnderTheLeastWindow() {
         var cluster = SimulatedCluster.of(1, "a");
         cluster.client().keepToTheLeastWindow();
         SimStream settled = cluster.createStreamOn("a");
+        addAWitness(cluster);
         cluster.registry().slowBy(ofSeconds(1));
 
         for (int round = 0; round < 200; round++) {
@@ -173,6 +203,12 @@ class RegistryOffThePathTest {
             cluster.runFor(ofMillis(30));
             assertThat(append).as("in round %d", round).isCompletedWithValue(SimClient.Outcome.STORED);
         }
+    }
+
+    /** A lone node's appends wait for the registry. This one joins after the first stream, so it is the home of none. */
+    private static void addAWitness(SimulatedCluster cluster) {
+        cluster.addNode("witness", Hardware.ordinary("zone", 1)).start();
+        cluster.runFor(ofSeconds(2));
     }
 
     private static List<SimStream> settledStreams(SimulatedCluster cluster, int count) {

@@ -1,5 +1,7 @@
 package io.streamlift.storage.upkeep;
 
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.Tree;
 import io.streamlift.storage.table.Entry;
@@ -167,7 +169,7 @@ final class Merger {
                 plan();
                 listener.merged(store.spillsWithCuts() != job.cutsAtStart);
             } else if (job.merge.obstacle() != null) {
-                goRound(job.merge, job.merge.obstacle());
+                goRound(job.merge, requireNonNull(job.merge.obstacle()));
             } else if (job.merge.uncommittedBytes() > store.sizes().pieceBytes() && spareBytes.getAsLong() < 0) {
                 job.merge.abandon();
                 plan();
