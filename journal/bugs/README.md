@@ -140,3 +140,5 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A plain append showed as metadata and applied no limits](plain-append-shows-as-metadata.md)
 - [A request that was held up on its way looked new](held-up-request-looks-new.md)
 - [A stream's replicas took 3 to 8 s to show](replicas-are-slow.md)
+- [A prefix's admin ended a node while the registry was paused](large-admin-requests-pile-up.md)
+- [A flood of small requests ended a small node](flood-of-small-requests.md)

@@ -53,6 +53,7 @@ public final class ReplicaCache {
     private long roundBeganMillis;
     private int leftInRound;
     private int futileSteps;
+    private int loadsThisTurn;
 
     public ReplicaCache(ShardStorage storage, Turn turn, Stats stats, long limitBytes, IdBudget idBudget) {
         this.storage = storage;
@@ -84,6 +85,7 @@ public final class ReplicaCache {
             waiting = new ArrayList<>(2);
             loading.put(stream, waiting);
             toLoad.add(stream);
+            loadsThisTurn++;
             turn.open();
             if (toLoad.size() == LOADS_PER_CALL) {
                 startLoading();
@@ -98,10 +100,12 @@ public final class ReplicaCache {
         startLoading();
         if (sizeBytes > limitBytes && futileSteps < FUTILE_STEPS_PER_TICK) {
             int before = replicas.size();
-            visit(Math.min(VISITS_PER_STEP, clock.size()), true);
+            // One turn can load thousands, and eviction must outpace that.
+            visit(Math.min(Math.max(VISITS_PER_STEP, 2 * loadsThisTurn), clock.size()), true);
             futileSteps += replicas.size() == before ? 1 : 0;
             turn.open();
         }
+        loadsThisTurn = 0;
     }
 
     public void tick() {

@@ -48,6 +48,20 @@ class ReplicaCacheTest {
         assertThat(cache.isSwamped()).isFalse();
     }
 
+    @Test
+    void evictionKeepsUpWithTurnsThatLoadThousands() {
+        for (int turn = 0; turn < 50; turn++) {
+            for (int i = 0; i < 2_000; i++) {
+                cache.with(StreamName.of(turn + "/" + i), _ -> {});
+            }
+            cache.flush();
+            loads.forEach(Runnable::run);
+            loads.clear();
+        }
+
+        assertThat(cache.all()).as("replicas of about 400 bytes").hasSizeLessThan(15_000);
+    }
+
     private static <T> T stub(Class<T> type, InvocationHandler handler) {
         return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
     }

@@ -7,6 +7,7 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.registry.RequestLimits;
 import io.streamlift.protocol.registry.WaveStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,9 @@ import java.util.function.Function;
 final class Errands {
     /** Far below the link's own bound, so that no token can crowd out the node's heartbeats. */
     private static final int MAX_OPEN = 1_024;
+
+    /** A request takes one more place for each so many of its bytes, which bounds their memory too. */
+    private static final int BYTES_A_PLACE = 1 << 10;
 
     private final Function<RegistryRequest, CompletableFuture<RegistryReply>> registry;
     private final Budget room = new Budget(MAX_OPEN);
@@ -31,7 +35,7 @@ final class Errands {
         // A request that the registry has cannot be taken back, so it is pinned, and never evicted.
         Budget.Share slot =
                 (errand.request().scans() ? roomForScans : room).open(() -> {}).identify(caller);
-        if (!slot.pin(1)) {
+        if (!slot.pin(errand.request().scans() ? 1 : 1 + RequestLimits.sizeBytes(errand.request()) / BYTES_A_PLACE)) {
             return CompletableFuture.completedFuture(
                     new Response.Failure(errand.id(), ErrorCode.REFUSED, "too many requests await the registry"));
         }

@@ -14,11 +14,13 @@ import io.streamlift.protocol.client.ClientCodec;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.server.access.Caller;
 import io.streamlift.server.access.Gate;
 import io.streamlift.server.loop.Loop;
 import io.streamlift.server.loop.Sockets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -57,6 +59,9 @@ final class ClientConnection extends Connection implements ClientLink {
     /** A view is asked for in two bytes, and takes tens of thousands. */
     private static final int VIEW_WEIGHT_BYTES = 32 << 10;
 
+    /** What the heap spends on a waiting frame beside its bytes. */
+    private static final int FRAME_OVERHEAD_BYTES = 64;
+
     private static final int MAX_VIEWS_OWED = 16;
 
     static final int READ_BYTES = 64 << 10;
@@ -85,7 +90,11 @@ final class ClientConnection extends Connection implements ClientLink {
     private final AtomicLong unsentBytes = new AtomicLong();
     private final AtomicInteger viewsOwed = new AtomicInteger();
     private final Runnable write = this::write;
-    private final Runnable resume = this::updateReading;
+    private final Runnable resume = this::resume;
+
+    /** Frames that were completed while the loop had no room. As requests they would take twenty times their bytes. */
+    private final Queue<Undecoded> undecoded = new ArrayDeque<>(0);
+
     private volatile boolean closed;
     private Endpoint.@Nullable Session session;
     private int unfinishedBytes;
@@ -93,6 +102,8 @@ final class ClientConnection extends Connection implements ClientLink {
     private boolean writeProgress = true;
 
     private record Unsent(ByteBuf frames, boolean charged) {}
+
+    private record Undecoded(byte[] payload, long arrivedNanos) {}
 
     ClientConnection(
             Channel channel,
@@ -151,9 +162,30 @@ final class ClientConnection extends Connection implements ClientLink {
         readProgress = true;
         slot.touch();
         holdUnfinished(0);
+        if (undecoded.isEmpty() && !intake.isFull()) {
+            serve(payload, arrivals.arrivedNanos());
+        } else if (held.hold(FRAME_OVERHEAD_BYTES + payload.length)) {
+            // Each connection reads once more before it learns that the loop is full, and there may be thousands.
+            undecoded.add(new Undecoded(payload, arrivals.arrivedNanos()));
+        }
+    }
+
+    private void resume() {
+        try {
+            while (!closed && !undecoded.isEmpty() && !intake.isFull() && beforeRead()) {
+                Undecoded next = undecoded.remove();
+                held.release(FRAME_OVERHEAD_BYTES + next.payload().length);
+                serve(next.payload(), next.arrivedNanos());
+            }
+        } catch (MalformedException bad) {
+            onMalformed(String.valueOf(bad.getMessage()));
+        }
+        updateReading();
+    }
+
+    private void serve(byte[] payload, long arrivedNanos) {
         List<Response> rejections = new ArrayList<>();
         List<Request> decoded = ClientCodec.decodeRequests(payload, rejections::add);
-        long arrivedNanos = arrivals.arrivedNanos();
         long waitedNanos = System.nanoTime() - arrivedNanos;
         decoded.removeIf(request -> {
             Response refusal = refusalOf(request, waitedNanos);
@@ -291,7 +323,9 @@ final class ClientConnection extends Connection implements ClientLink {
 
     private void updateReading() {
         if (!closed) {
-            channel.config().setAutoRead(unsentBytes.get() < STOP_READING_BYTES && intake.hasRoom(resume));
+            channel.config()
+                    .setAutoRead(
+                            intake.hasRoom(resume) && undecoded.isEmpty() && unsentBytes.get() < STOP_READING_BYTES);
         }
     }
 
@@ -320,6 +354,7 @@ final class ClientConnection extends Connection implements ClientLink {
 
     private void end() {
         closed = true;
+        undecoded.clear();
         holdUnfinished(0);
         if (session != null) {
             session.close().run();

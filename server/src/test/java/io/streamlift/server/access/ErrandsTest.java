@@ -2,10 +2,16 @@ package io.streamlift.server.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.access.Grant;
+import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RequestLimits;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class ErrandsTest {
@@ -33,5 +39,23 @@ class ErrandsTest {
 
         assertThat(errands.run(greedy, status)).as("refused at once").isCompleted();
         assertThat(errands.run(new Caller("other", List.of()), status)).isNotDone();
+    }
+
+    @Test
+    void onlyAFewLargeRequestsWaitForASilentRegistry() {
+        AtomicInteger passedOn = new AtomicInteger();
+        Errands errands = new Errands(_ -> {
+            passedOn.incrementAndGet();
+            return new CompletableFuture<>();
+        });
+        List<StreamName> names = Collections.nCopies(RequestLimits.MAX_EXPLAINED, StreamName.of("x".repeat(255)));
+        Request.Administer explain = new Request.Administer(1, new AdminRequest.Explain(names));
+        Caller greedy = new Caller("greedy", List.of(new Grant(Right.ADMIN, "x")));
+
+        for (int i = 0; i < 100; i++) {
+            var _ = errands.run(greedy, explain);
+        }
+
+        assertThat(passedOn).hasValueBetween(1, 4);
     }
 }

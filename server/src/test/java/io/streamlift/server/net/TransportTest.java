@@ -225,6 +225,29 @@ class TransportTest {
     }
 
     @Test
+    void aFrameIsNotDecodedUntilItsLoopHasRoom() throws Exception {
+        port.serve(receiver);
+        CountDownLatch release = new CountDownLatch(1);
+        // Clients take the loops in turn, so the third shares the first's.
+        try (Socket busy = greet();
+                Socket _ = greet();
+                Socket other = greet()) {
+            CompletableFuture.runAsync(() -> {}, loops.get(1)).join();
+            fillIntake(busy, release);
+
+            other.getOutputStream().write(pings(100));
+            awaitHeld(bytes -> bytes > 0 || !receiver.batches.isEmpty());
+            assertThat(receiver.batches).isEmpty();
+
+            release.countDown();
+            assertThat(receiver.batches.take()).hasSize(100);
+            awaitHeld(bytes -> bytes == 0);
+        } finally {
+            release.countDown();
+        }
+    }
+
+    @Test
     void aNodeThatIsBehindDoesNotServeAClientThatHasLeft() throws Exception {
         assumeTrue(Epoll.isAvailable());
         port.serve(receiver);
