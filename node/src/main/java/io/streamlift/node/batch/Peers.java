@@ -43,12 +43,14 @@ public final class Peers {
         boolean everAnswered;
         boolean shunned;
         boolean full;
+        boolean reachesRegistry;
         Fitness fitness = Fitness.FIT;
         long watchedUntil;
         long pingedAt = -PING_MILLIS;
         long unansweredSince = -1;
         long echoedMillis = Long.MIN_VALUE;
         long changedAt = -WATCH_MILLIS;
+        long missedUsAt = -WATCH_MILLIS;
 
         /** The value of {@link #returns} when it last came back. */
         long lastReturn;
@@ -90,7 +92,7 @@ public final class Peers {
 
     public void send(int node, PeerMessage message) {
         Peer peer = peer(node);
-        if (peer.shunned && !isSignOfLife(message)) {
+        if (peer.shunned && !isHarmless(message)) {
             return;
         }
         if (peer.frame.size() == 0) {
@@ -109,6 +111,7 @@ public final class Peers {
         Peer peer = peer(sender.node());
         peer.boot = Math.max(peer.boot, sender.boot());
         peer.fitness = sender.fitness();
+        peer.reachesRegistry = sender.reachesRegistry();
         if (peer.full != sender.full()) {
             peer.full = sender.full();
             fullPeers += peer.full ? 1 : -1;
@@ -152,6 +155,11 @@ public final class Peers {
         return node != membership.self() && isAlive(node) && peer(node).full;
     }
 
+    /** Whether the peer last said that the registry answers it. */
+    public boolean reachesRegistry(int node) {
+        return peer(node).reachesRegistry;
+    }
+
     private Fitness fitnessOf(int node) {
         return node == membership.self() ? load.fitness() : peer(node).fitness;
     }
@@ -173,6 +181,16 @@ public final class Peers {
     /** Whether the node has been alive, with no break, for that long. */
     public boolean isSteady(int node, long millis) {
         return isAlive(node) && awakeMillis - peer(node).changedAt >= millis;
+    }
+
+    /** Notes that the peer has taken this node for down. A node that was paused, or whose disk stalled, sees no break itself. */
+    public void missedBy(int node) {
+        peer(node).missedUsAt = awakeMillis;
+    }
+
+    /** Whether each of the two nodes has seen the other alive, with no break, for that long. */
+    public boolean isSteadyBothWays(int node, long millis) {
+        return isSteady(node, millis) && awakeMillis - peer(node).missedUsAt >= millis;
     }
 
     /** Whether the node, which is not alive, was so less than that long ago and may be again. */
@@ -245,6 +263,8 @@ public final class Peers {
             peer.down = false;
             peer.changedAt = awakeMillis;
             peer.lastReturn = ++returns;
+            // The pings that told it that it was missed may have been lost.
+            peer.watchedUntil = Math.max(peer.watchedUntil, awakeMillis + STEADY_MILLIS);
         }
     }
 
@@ -283,7 +303,8 @@ public final class Peers {
             if (peer.unansweredSince < 0) {
                 peer.unansweredSince = awakeMillis;
             }
-            send(peer.id, new PeerMessage.Ping(shard, turn.nowMillis()));
+            boolean missed = peer.down || peer.shunned || awakeMillis - peer.changedAt < STEADY_MILLIS;
+            send(peer.id, new PeerMessage.Ping(shard, turn.nowMillis(), missed));
         }
     }
 
@@ -333,7 +354,11 @@ public final class Peers {
         return peer;
     }
 
-    private static boolean isSignOfLife(PeerMessage message) {
-        return message instanceof PeerMessage.Ping || message instanceof PeerMessage.Pong;
+    /** Whether the message is about no stream, so that a shunned peer may have it. */
+    private static boolean isHarmless(PeerMessage message) {
+        return message instanceof PeerMessage.Ping
+                || message instanceof PeerMessage.Pong
+                || message instanceof PeerMessage.Attest
+                || message instanceof PeerMessage.Attested;
     }
 }

@@ -41,6 +41,12 @@ final class Move {
     /** The same in all, for a long stream. An abort would throw its copy away, since none may be kept across plans. */
     private static final long LONG_CLIENT_STALL_MILLIS = 1_000;
 
+    /**
+     * A client also waits for this node's own disk: for the flush under way, the promise, and the mark. An abort would spare it
+     * none of those, and a stream on a slow disk would never get away from it.
+     */
+    private static final int OWN_FLUSHES = 3;
+
     /** A long stream goes joint no sooner than this after its sync nodes first caught up, by when they have stored what they were sent. */
     private static final long LONG_STEADY_MILLIS = 1_000;
 
@@ -109,11 +115,15 @@ final class Move {
     }
 
     /** Enters the phase for a ballot of that kind, and says if it may be taken now. If not, the registry is being asked. */
-    boolean prepareFor(boolean joint) {
+    boolean prepareFor(boolean joint, boolean alreadyJoint) {
         // An unproven replica may have forgotten a joint ballot, so it must not take a plain one.
         if (inherited || (!joint && !shard.membership.needs(replica.state()).isEmpty())) {
             abort(inherited ? RESTARTED : "its leader has crashed, and is yet to be vouched for");
             return false;
+        }
+        // Nothing else can serve under a plan that has gone joint, and its first joint ballot had the plan witnessed.
+        if (alreadyJoint && phase == Phase.WITNESSING) {
+            phase = Phase.SYNCING;
         }
         ask();
         if (joint && phase == Phase.SYNCING) {
@@ -121,7 +131,7 @@ final class Move {
             jointSinceMillis = shard.nowMillis();
             shard.stats.count(Stat.MOVES_JOINT);
         }
-        return !joint || phase == Phase.JOINT || phase == Phase.PROMOTING;
+        return !joint || alreadyJoint || phase == Phase.JOINT || phase == Phase.PROMOTING;
     }
 
     /** Takes the next step that the term allows, and says whether that is to go joint. */
@@ -172,6 +182,8 @@ final class Move {
     void tick(@Nullable Term term, long clientWaitMillis) {
         long jointMillis = phase == Phase.JOINT ? shard.nowMillis() - jointSinceMillis : 0;
         if (phase == Phase.SYNCING && term != null) {
+            // A member may die after the move has begun.
+            term.setSyncUrgent(isRepair());
             askToVerify(term);
             dismiss(node -> term.members().stalledMillis(node) >= SYNC_STALL_MILLIS, " took nothing for a long time");
             dismiss(node -> isFallingBehind(node, term), " could not keep up with its appends");
@@ -196,7 +208,8 @@ final class Move {
             abort(shard.membership.names(plan.next().filter(node -> !isWithinReach(node))) + " did not answer");
         }
         long patienceMillis = isLong() ? LONG_CLIENT_STALL_MILLIS : (isFromLoneOwner() ? 1 : 2) * CLIENT_STALL_MILLIS;
-        if (jointMillis > JOINT_STALL_MILLIS || clientWaitMillis > patienceMillis) {
+        long ownDiskMillis = OWN_FLUSHES * shard.journal.lastWaitMillis();
+        if (jointMillis > JOINT_STALL_MILLIS || clientWaitMillis - ownDiskMillis > patienceMillis) {
             if (phase == Phase.JOINT && shard.setbacks.count(replica.stream()) >= SETBACKS_BEFORE_BLAME) {
                 dismiss(
                         node -> !plan.quorum().contains(node)

@@ -1,6 +1,7 @@
 package io.streamlift.protocol.registry;
 
 import io.streamlift.protocol.access.Grant;
+import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.registry.AdminRequest.AddMember;
 import io.streamlift.protocol.registry.AdminRequest.CancelWave;
 import io.streamlift.protocol.registry.AdminRequest.CheckRestart;
@@ -39,6 +40,9 @@ import io.streamlift.protocol.wire.WireReader;
 final class AdminRequestCodec {
     /** Set in the epoch of a recovery that names a boot. Those in a log from an earlier version do not. */
     private static final int HAS_BOOT = Integer.MIN_VALUE;
+
+    /** Likewise, set in the boot of one that says where its copy ends. */
+    private static final long HAS_END = 1L << 31;
 
     private static final int FORCE = 1;
     private static final int ACCEPT_DATA_LOSS = 2;
@@ -86,6 +90,7 @@ final class AdminRequestCodec {
         codec.add(35, Retire.class, AdminRequestCodec::readRetire, (retire, out) -> {
             out.string(retire.node());
             out.u8((retire.force() ? FORCE : 0) | (retire.acceptDataLoss() ? ACCEPT_DATA_LOSS : 0));
+            out.fixed64(retire.maxStreams());
         });
         codec.add(36, CheckRestart.class, in -> new CheckRestart(in.string(), in.varlong()), (ask, out) -> {
             out.string(ask.node());
@@ -106,7 +111,7 @@ final class AdminRequestCodec {
         if (flags > (FORCE | ACCEPT_DATA_LOSS)) {
             throw new MalformedException("unknown options " + flags + " of a retirement");
         }
-        return new Retire(node, (flags & FORCE) != 0, (flags & ACCEPT_DATA_LOSS) != 0);
+        return new Retire(node, (flags & FORCE) != 0, (flags & ACCEPT_DATA_LOSS) != 0, in.fixed64());
     }
 
     private static void addWaves(Union<RegistryRequest> codec) {
@@ -160,7 +165,8 @@ final class AdminRequestCodec {
             out.fixed64(recover.source());
             out.varint(recover.firstPosition());
             out.varint(recover.nodeId());
-            out.varint(recover.boot());
+            out.varint(recover.boot() | HAS_END);
+            recover.end().write(out);
         });
         codec.add(
                 81,
@@ -209,9 +215,19 @@ final class AdminRequestCodec {
     private static Recover readRecover(WireReader in) {
         StreamName stream = StreamName.read(in);
         int epoch = in.fixed32();
-        return (epoch & HAS_BOOT) == 0
-                ? new Recover(stream, epoch, in.string(), in.fixed64(), in.varlong())
-                : new Recover(
-                        stream, epoch & ~HAS_BOOT, in.string(), in.fixed64(), in.varlong(), in.varint(), in.varint());
+        String node = in.string();
+        long source = in.fixed64();
+        long firstPosition = in.varlong();
+        if ((epoch & HAS_BOOT) == 0) {
+            return new Recover(stream, epoch, node, source, firstPosition);
+        }
+        int nodeId = in.varint();
+        long boot = in.varlong();
+        if (boot < 0 || boot >= 2 * HAS_END) {
+            throw new MalformedException("no boot has the number " + boot);
+        }
+        Rank end = (boot & HAS_END) == 0 ? Rank.UNKNOWN : Rank.read(in);
+        return new Recover(
+                stream, epoch & ~HAS_BOOT, node, source, firstPosition, nodeId, (int) (boot & ~HAS_END), end);
     }
 }

@@ -32,7 +32,7 @@ final class Dependents {
     /** Streams that were being copied to it from a lone owner that has crashed, and may have forgotten what this disk has. */
     long unasked;
 
-    /** At most how many lost streams it still has a copy of, from before they left it. */
+    /** Lost streams that it still has a copy of, from before they left it. */
     long leftOver;
 
     /** Whether that number cannot be told until the peers have reported again. */
@@ -40,16 +40,23 @@ final class Dependents {
 
     private final NodeTable nodes;
     private final NodeEntry node;
-    private final long nowMillis;
+    private final long lastAliveMillis;
     private final Set<Integer> unvouched = new TreeSet<>();
 
-    Dependents(Tables tables, NodeEntry node) {
+    /** The request was first made at that time, by the registry's clock. */
+    Dependents(Tables tables, NodeEntry node, long askedMillis) {
         this.node = node;
         nodes = tables.nodes;
-        nowMillis = tables.globals.nowMillis;
+        lastAliveMillis = Math.min(node.heardMillis, askedMillis);
         tables.census.forEach(this::add);
-        leftOver = Math.min(
-                node.toDrop, tables.census.sum(shape -> !shape.lists(node.id()) && nodes.isLost(shape.quorum())));
+        // The counts by shape cannot tell whose copies the node has, but they nearly always spare the reading.
+        if (node.toDrop > 0
+                && tables.census.sum(shape -> !shape.lists(node.id()) && nodes.isLost(shape.quorum())) > 0) {
+            leftOver = tables.drops.count(
+                    node.id(),
+                    stream ->
+                            nodes.isLost(tables.records.current(stream).record().quorum()));
+        }
     }
 
     long total() {
@@ -123,11 +130,12 @@ final class Dependents {
         return !peer.isUp() && !(health.audited() && (stoppedCleanly || peer.shunned.contains(node.id())));
     }
 
-    /** Nodes that fail together all look up and proven for some seconds, so only later heartbeats count. */
+    /**
+     * Nodes that fail together all look up and proven for some seconds, so only later heartbeats count: later than the node's last,
+     * or, if it runs on, later than the request.
+     */
     private boolean hasReported(NodeEntry peer) {
-        boolean outlived = node.mayBeRunning(nowMillis)
-                ? peer.mayBeRunning(nowMillis)
-                : peer.heardMillis - node.heardMillis >= NodeEntry.SILENCE_MILLIS;
+        boolean outlived = peer.heardMillis - lastAliveMillis >= NodeEntry.SILENCE_MILLIS;
         // The audit lags behind the comparison, and finds the replicas that it has left in doubt.
         return !peer.isUp()
                 || (outlived

@@ -6,10 +6,15 @@ import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.registry.RequestLimits;
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.stream.StreamName;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -57,5 +62,21 @@ class ErrandsTest {
         }
 
         assertThat(passedOn).hasValueBetween(1, 4);
+    }
+
+    @Test
+    void aWaveIsItsCallersWhateverItClaims() {
+        List<RegistryRequest> asked = new ArrayList<>();
+        Errands recording = new Errands(request -> {
+            asked.add(request);
+            return new CompletableFuture<>();
+        });
+        Caller guest = new Caller(7, "guest", List.of(new Grant(Right.ADMIN, "guest/")));
+        WaveSpec spec = WaveSpec.of(Selection.ofPrefix("guest/"), 3);
+        UUID token = new UUID(1, 1);
+
+        var _ = recording.run(guest, new Request.Administer(1, new AdminRequest.StartWave(token, spec)));
+
+        assertThat(asked).containsExactly(new AdminRequest.StartWave(token, spec.withDelegate(7)));
     }
 }
