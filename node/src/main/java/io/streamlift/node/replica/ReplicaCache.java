@@ -69,6 +69,7 @@ public final class ReplicaCache {
     private long roundBeganMillis;
     private int leftInRound;
     private int futileSteps;
+    private int loadsThisTurn;
 
     public ReplicaCache(ShardStorage storage, Turn turn, Stats stats, long limitBytes, IdBudget idBudget) {
         this.storage = storage;
@@ -101,6 +102,7 @@ public final class ReplicaCache {
             waiting = new ArrayList<>(2);
             loading.put(stream, waiting);
             toLoad.add(stream);
+            loadsThisTurn++;
             turn.open();
             if (toLoad.size() == LOADS_PER_CALL) {
                 startLoading();
@@ -118,10 +120,12 @@ public final class ReplicaCache {
         }
         if (sizeBytes > limitBytes && futileSteps < FUTILE_STEPS_PER_TICK) {
             int before = replicas.size();
-            visit(Math.min(VISITS_PER_STEP, clock.size()), true);
+            // One turn can load thousands, and eviction must outpace that.
+            visit(Math.min(Math.max(VISITS_PER_STEP, 2 * loadsThisTurn), clock.size()), true);
             futileSteps += replicas.size() == before ? 1 : 0;
             turn.open();
         }
+        loadsThisTurn = 0;
     }
 
     /** Loads the next few replicas whose states are large, unless the last few have yet to arrive. */
