@@ -12,6 +12,7 @@ import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.sim.check.Append;
+import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
@@ -64,15 +65,20 @@ class RetentionIssues {
 
     @Test
     void anEventThatACountHasHiddenStaysHiddenAfterARecovery() {
-        stream.moveAndAwaitSettled("a", "b");
+        cluster.addNode("c", Hardware.ordinary("zone", 1));
+        cluster.startAll();
+        stream.moveAndAwaitSettled("a", "b", "c");
         stream.retainAndAwait(limits(UNLIMITED, 1));
         stream.appendAndAwaitAck("hidden");
         cluster.runFor(ofSeconds(3));
-        stream.moveAndAwaitSettled("a");
+        cluster.isolate("b");
         stream.appendAndAwaitAck("last");
         assumeTrue(!stream.readAll().contains("hidden"));
 
-        a.wipeDisk();
+        for (SimNode lost : List.of(a, cluster.node("c"))) {
+            lost.wipeDisk();
+            lost.retire();
+        }
         cluster.healAndVerify();
         stream.recoverOn("b");
 
