@@ -7,6 +7,9 @@ The documents took that back for a stalled disk, and the simulator stopped its c
 
 **Fix.** `Router` and `Inquiries` time those calls out too, with a redirect that says that nothing was stored. The simulator now times a node whatever its disk does.
 
-**Test.** `SlowNodeTest.anAppendDoesNotWaitForItsReplicaToBeLoadedFromAStalledDisk`.
+The first fix missed a conditional append whose expected position is read from the disk before it is told of a conflict (seed 5501079). That times out too, and further ones are refused while the read is stuck.
+A read of history still waits for the disk, so that it succeeds on a very slow one.
+
+**Tests.** `SlowNodeTest.anAppendDoesNotWaitForItsReplicaToBeLoadedFromAStalledDisk`, and the test after it.
 
 **Cost.** A call whose load takes over 1.5 s is sent again by its client, where it used to be served late.

@@ -10,6 +10,9 @@ import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.StreamRecord;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Bounds a shard's unanswered requests: by their memory, and by how long they would take. A request that waits until
@@ -38,6 +41,10 @@ public final class Intake {
     final Turn turn;
     final NodeLoad load;
     final Subscribers subscribers = new Subscribers();
+
+    /** See {@link Call#keepDeadline}. */
+    final List<Call> unattended = new ArrayList<>();
+
     private final Replies replies;
     private final long limitBytes;
     private final SlowCalls slowCalls;
@@ -103,6 +110,10 @@ public final class Intake {
         mostActiveCalls = 0;
         refused = false;
         return sample;
+    }
+
+    public void timeOutUnattended(long nowMillis) {
+        unattended.removeIf(call -> call.isAnswered() || call.timeOutIfOverdue(nowMillis, StreamRecord.NONE));
     }
 
     public long heldBytes() {

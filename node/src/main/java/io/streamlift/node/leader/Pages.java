@@ -51,10 +51,18 @@ final class Pages {
             long toExclusive,
             boolean backward,
             Consumer<EventBlock> found) {
-        if (shard.history.isSwamped(replica, from)) {
+        // An append is owed an answer even if the disk stalls (P4). Its bytes stay in the read's queue, so no more may
+        // follow.
+        boolean timed =
+                call.request() instanceof Request.Append && from < replica.log().memoryStart();
+        if (shard.history.isSwamped(replica, from)
+                || (timed && shard.history.openReads.stuckMillis() >= Call.DEADLINE_MILLIS)) {
             shard.stats.count(Stat.REQUESTS_OVERLOADED);
             call.fail(ErrorCode.REFUSED, "too many reads are waiting for this node's disk");
             return;
+        }
+        if (timed) {
+            call.keepDeadline();
         }
         StreamLog log = replica.log();
         shard.history.events(
@@ -63,8 +71,13 @@ final class Pages {
                 toExclusive,
                 backward,
                 Limits.PAGE_BYTES,
-                () -> !call.timeOutIfOverdue(shard.nowMillis(), replica.record()) && isTakingAnswers(call),
+                () -> !call.isAnswered()
+                        && !call.timeOutIfOverdue(shard.nowMillis(), replica.record())
+                        && isTakingAnswers(call),
                 events -> {
+                    if (call.isAnswered()) {
+                        return;
+                    }
                     if (!log.equals(replica.log()) || (events.count() == 0 && from < log.floor())) {
                         call.redirect(replica.record(), NodeList.NOBODY);
                     } else if (events.count() == 0) {

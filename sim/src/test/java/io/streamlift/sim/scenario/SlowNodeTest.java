@@ -209,6 +209,20 @@ class SlowNodeTest {
         assertThat(stream.readAll()).doesNotContain("never");
     }
 
+    @Test
+    void norDoesAConflictWaitForItsPlaceToBeReadFromOne() {
+        stream.appendAndAwaitAck("x".repeat(20_000));
+        cluster.runFor(ofSeconds(30));
+        stream.appendAndAwaitAck("recent");
+        a.disk().stall();
+
+        var answer = a.door().append(stream, stream.prepare(0, "rival"), true);
+        cluster.runFor(ofSeconds(2));
+
+        assertThat(answer.getNow(null)).isInstanceOf(Response.Redirect.class);
+        cluster.healAndVerify();
+    }
+
     private static long count(SimNode node, String name) {
         return node.stats().getOrDefault(name, 0L);
     }
