@@ -97,7 +97,7 @@ class AgreedTimeTest {
     void aNodeThatBootsAloneBesideTheRegistryDeletesNothingByTheirClock() {
         keepFor(ofDays(90));
         stream.appendAndAwaitAck("before");
-        cluster.nodes().forEach(SimNode::kill);
+        cluster.nodes().forEach(SimNode::killProcess);
         a.skewClock(ofDays(365));
         cluster.registry().skewClock(ofDays(365));
         cluster.runFor(ofSeconds(10));

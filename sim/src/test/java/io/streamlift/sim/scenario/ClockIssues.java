@@ -39,7 +39,7 @@ class ClockIssues {
     void whatANodeStoresAloneBesideTheRegistryDoesNotExpireEarlyUnderALaterLimit() {
         var cluster = SimulatedCluster.of(1, "a", "b", "c");
         SimStream stream = cluster.createStreamOn("a");
-        cluster.nodes().forEach(node -> node.kill());
+        cluster.nodes().forEach(node -> node.killProcess());
         cluster.registry().skewClock(ofDays(-365));
         cluster.node("a").skewClock(ofDays(-365));
         cluster.runFor(ofMinutes(1));
