@@ -131,6 +131,6 @@ public final class Acceptor {
         Runnable send = () -> shard.send(to, replica, body);
         boolean needsWitness =
                 body instanceof StreamMessage.Ack ack && shard.standsAlone(replica.record(), ack.ballot());
-        shard.replicas.afterDurable(replica, needsWitness ? () -> shard.notary.afterWitnessed(send) : send);
+        shard.replicas.afterDurable(replica, needsWitness ? shard.notary.onceWitnessed(send) : send);
     }
 }

@@ -123,7 +123,7 @@ public final class Term {
             own.caughtUp |= end >= committed;
             advance();
         };
-        shard.replicas.afterDurable(replica, needsWitness ? () -> shard.notary.afterWitnessed(held) : held);
+        shard.replicas.afterDurable(replica, needsWitness ? shard.notary.onceWitnessed(held) : held);
     }
 
     /** Whether the mark, and the events before this position, are committed. */

@@ -40,6 +40,7 @@ public final class Notary {
     private long[] answers;
 
     private long position;
+    private long awaitingFlush;
     private long asked;
     private long askedMillis;
     private boolean due;
@@ -70,10 +71,14 @@ public final class Notary {
         answers = new long[panel.members().size()];
     }
 
-    /** Runs the task once all that is durable now has been witnessed. Tasks run in order. */
-    public void afterWitnessed(Runnable task) {
-        position = journal.durablePosition();
-        afterConfirmed(task);
+    /** Returns what to run after a flush, for the task to run once all that is durable by then has been witnessed. Tasks run in order. */
+    public Runnable onceWitnessed(Runnable task) {
+        awaitingFlush++;
+        return () -> {
+            awaitingFlush--;
+            position = journal.durablePosition();
+            afterConfirmed(task);
+        };
     }
 
     /** Runs the task once witnesses have answered a question that leaves after now. They need not flush for it. */
@@ -91,7 +96,7 @@ public final class Notary {
 
     /** Whether nobody has witnessed anything for so long, or so much is waiting, that requests which need it should be turned away. */
     public boolean isStuck() {
-        return waitedMillis() >= STUCK_MILLIS || waiters.size() >= maxWaiters;
+        return waitedMillis() >= STUCK_MILLIS || awaitingFlush + waiters.size() >= maxWaiters;
     }
 
     public long panelVersion() {

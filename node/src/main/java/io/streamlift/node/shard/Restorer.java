@@ -87,8 +87,7 @@ final class Restorer {
                         refuse.accept("the node is overloaded");
                     } else {
                         store(copy, part, replica);
-                        shard.replicas.afterDurable(
-                                replica, () -> shard.notary.afterWitnessed(() -> stored.accept(replica)));
+                        shard.replicas.afterDurable(replica, shard.notary.onceWitnessed(() -> stored.accept(replica)));
                     }
                 }));
     }
