@@ -13,3 +13,6 @@ It ends as `overruled`, with a number and a non-zero exit from `--watch`, if any
 
 **Later.** A drain still said "done" if a node was retired after a stream had been moved to it. A drain now notes the nodes that are retired while it is active, and waits until no stream lists one
 (`WavesTest.aDrainIsNotDoneWhileAStreamThatHasLeftCountsARetiredNode`). It cannot tell its own streams from others on those nodes, so it waits for their repair too.
+
+**A bug that this caused.** Of two overlapping waves to the same factor, the earlier ended as `overruled` if it was a moment quicker than the later, which then brought every stream to the goal. `WorkloadTest` failed on that once.
+It now waits while such a wave is running (`WavesTest.aWaveWaitsForALaterOneThatTakesItsStreamsToTheSameGoal`).

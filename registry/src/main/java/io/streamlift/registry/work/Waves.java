@@ -237,7 +237,11 @@ public final class Waves {
         active.stream().filter(wave -> !wave.counted).findFirst().ifPresent(this::sweep);
         for (Wave wave : active) {
             if (wave.counted && remaining(wave, this::isAlive) == 0 && awaitingRepair(wave) == 0) {
-                setState(wave, wave.overruled.sum(this::isAlive) == 0 ? State.DONE : State.OVERRULED);
+                if (wave.overruled.sum(this::isAlive) == 0) {
+                    setState(wave, State.DONE);
+                } else if (active.stream().noneMatch(later -> mayFinish(later, wave))) {
+                    setState(wave, State.OVERRULED);
+                }
             }
         }
         endWindingDown();
@@ -312,6 +316,15 @@ public final class Waves {
         return shape -> isAlive(shape)
                 && (shape.quorum().count(id -> tables.nodes.get(id).isRetired()) > 0
                         || (wave.kind == Kind.UPGRADE && zones.isCrowded(shape.quorum())));
+    }
+
+    /** Whether a later upgrade is taking streams that it took over to the factor that the earlier one wanted. */
+    private static boolean mayFinish(Wave later, Wave earlier) {
+        return later.id > earlier.id
+                && later.kind == Kind.UPGRADE
+                && later.state == State.RUNNING
+                && later.spec.factor() == earlier.spec.factor()
+                && !later.range.intersect(earlier.range).isEmpty();
     }
 
     private boolean isAlive(Shape shape) {

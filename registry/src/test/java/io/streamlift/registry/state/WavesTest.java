@@ -201,6 +201,20 @@ class WavesTest {
     }
 
     @Test
+    void aWaveWaitsForALaterOneThatTakesItsStreamsToTheSameGoal() {
+        scene.createAtHome("s", 20);
+        long first = scene.startWave(to("s", 3));
+        long second = scene.startWave(to("s", 3));
+        scene.pass(5_000);
+        assertThat(scene.wave(first).state()).isEqualTo(WaveStatus.State.RUNNING);
+
+        scene.settle();
+
+        assertDone(first, 20);
+        assertDone(second, 20);
+    }
+
+    @Test
     void aWaveIsNotDoneBecauseADuplicateTookItsStreamsAndWasCancelled() {
         scene.createAtHome("s", 20);
         long first = scene.startWave(to("s", 3));
