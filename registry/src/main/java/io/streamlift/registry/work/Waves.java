@@ -318,13 +318,20 @@ public final class Waves {
                         || (wave.kind == Kind.UPGRADE && zones.isCrowded(shape.quorum())));
     }
 
-    /** Whether a later upgrade is taking streams that it took over to the factor that the earlier one wanted. */
-    private static boolean mayFinish(Wave later, Wave earlier) {
+    /** Whether a later upgrade is taking streams that it took over to the factor that the earlier one wanted, and has the nodes for it. */
+    private boolean mayFinish(Wave later, Wave earlier) {
+        Targets targets = new Targets(tables.nodes, this);
         return later.id > earlier.id
                 && later.kind == Kind.UPGRADE
                 && later.state == State.RUNNING
                 && later.spec.factor() == earlier.spec.factor()
-                && !later.range.intersect(earlier.range).isEmpty();
+                && !later.range.intersect(earlier.range).isEmpty()
+                && remaining(
+                                later,
+                                shape -> isAlive(shape)
+                                        && !shape.isMoving()
+                                        && !targets.canAdvance(later, shape.quorum()))
+                        == 0;
     }
 
     private boolean isAlive(Shape shape) {
