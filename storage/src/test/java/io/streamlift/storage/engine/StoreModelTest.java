@@ -11,7 +11,13 @@ import io.streamlift.storage.Seal;
 import io.streamlift.storage.SealedState;
 import io.streamlift.storage.ShardStorage;
 import io.streamlift.storage.ShuffledTasks;
+import io.streamlift.storage.Stored;
 import io.streamlift.storage.memory.MemoryDisk;
+import io.streamlift.storage.sealed.SealedStore;
+import io.streamlift.storage.sealed.Tree;
+import io.streamlift.storage.table.Entry;
+import io.streamlift.storage.table.Kind;
+import io.streamlift.storage.table.StoreSizes;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -68,6 +74,21 @@ class StoreModelTest {
         }
     }
 
+    /** Merges are also abandoned inside a stream, or leave out what is stored twice. The files stay sound, so nothing may be lost. */
+    @Test
+    void andOneWhoseChunksCannotBeReadForAWhile() {
+        for (int seed = 0; seed < SEEDS / 4; seed++) {
+            try {
+                Run run = new Run(seed);
+                run.longStreams = true;
+                run.misreads = true;
+                run.play();
+            } catch (AssertionError | RuntimeException e) {
+                throw new AssertionError("seed " + seed, e);
+            }
+        }
+    }
+
     /** Its state is the number of the last call that sealed it. */
     private record Replica(int call, boolean unsettled, long end, List<Chunk> chunks) {}
 
@@ -81,6 +102,7 @@ class StoreModelTest {
         int applied;
         int durable;
         boolean longStreams;
+        boolean misreads;
 
         Run(int seed) {
             random = new Random(new SplittableRandom(seed).nextLong());
@@ -99,6 +121,7 @@ class StoreModelTest {
                     disk.crash(random);
                 }
                 disk.folder().stopFailing();
+                readWell();
             }
         }
 
@@ -122,8 +145,13 @@ class StoreModelTest {
             storage.finishReplay();
 
             ShardStorage shard = storage.openShard(tasks.newLoop());
-            shard.scrub(range -> failures.add(new AssertionError(range)));
+            shard.scrub(range -> {
+                if (!misreads) {
+                    failures.add(new AssertionError(range));
+                }
+            });
             STREAMS.forEach(stream -> read(shard, stream));
+            STREAMS.forEach(stream -> readEachPosition(shard, stream));
             tasks.drain();
             if (random.nextBoolean()) {
                 disk.folder().failAfter(random.nextInt(1500));
@@ -135,11 +163,59 @@ class StoreModelTest {
                         int sealed = models.size() - 1;
                         shard.afterSealsDurable(() -> durable = Math.max(durable, sealed));
                     }
-                    case 4, 5 -> read(shard, STREAMS.get(random.nextInt(longStreams ? 3 : STREAMS.size())));
+                    case 4, 5 -> {
+                        if (misreads) {
+                            misread();
+                        } else {
+                            read(shard, STREAMS.get(random.nextInt(longStreams ? 3 : STREAMS.size())));
+                        }
+                    }
                     case 6 -> scan(shard);
                     case 7, 8, 9, 10, 11, 12 -> tasks.fireNextTimer();
                     default -> tasks.step();
                 }
+            }
+        }
+
+        /** Hits one stored chunk, or all the copies of it. */
+        void misread() {
+            if (random.nextInt(10) == 0) {
+                readWell();
+            }
+            try (SealedStore store = new SealedStore(disk.folder(), StoreSizes.TINY)) {
+                List<Entry> chunks = Stored.entries(store.runs(Tree.HISTORY)).stream()
+                        .filter(entry -> entry.kind() == Kind.CHUNK)
+                        .toList();
+                if (chunks.isEmpty()) {
+                    return;
+                }
+                Entry hit = chunks.get(random.nextInt(chunks.size()));
+                for (Entry copy : chunks) {
+                    if (copy.compareKeys(hit) == 0 && random.nextInt(4) > 0) {
+                        int times = random.nextInt(8) == 0 ? Integer.MAX_VALUE : random.nextInt(8);
+                        disk.folder().misread(copy.table().toString(), copy.offset(), times);
+                    }
+                }
+            }
+        }
+
+        void readWell() {
+            disk.folder().list().forEach(name -> disk.folder().misread(name, 0, 0));
+        }
+
+        /** Also beyond the end, where a cut that was lost would show. */
+        void readEachPosition(ShardStorage shard, StreamName stream) {
+            Replica replica = possible(applied, stream).getFirst();
+            for (long at = 0; longStreams && replica.call() > 0 && at < replica.end() + 40; at++) {
+                List<String> expected = describe(page(replica, at, at + 1, false));
+                shard.readHistory(
+                        stream,
+                        at,
+                        at + 1,
+                        false,
+                        1,
+                        false,
+                        chunks -> assertThat(describe(chunks)).as("%s", stream).isEqualTo(expected));
             }
         }
 
@@ -177,7 +253,12 @@ class StoreModelTest {
                     end = added.getLast().endPosition();
                 }
                 long floor = random.nextInt(12) == 0 ? random.nextLong(end + 1) : 0;
+                int mendFrom = misreads && !kept.isEmpty() && random.nextInt(3) == 0 ? random.nextInt(kept.size()) : -1;
+                List<Chunk> mends = mendFrom < 0
+                        ? List.of()
+                        : List.copyOf(kept.subList(mendFrom, Math.min(kept.size(), mendFrom + 4)));
                 kept.addAll(added);
+                added.addAll(0, mends);
                 kept.removeIf(chunk -> chunk.endPosition() <= floor);
                 seals.add(new Seal(stream, state, discardAbove, floor, added, random.nextInt(4) == 0));
                 model.put(stream, new Replica(call, seals.getLast().unsettled(), end, kept));
