@@ -7,10 +7,11 @@ The second recovery found no copy, began the stream empty on that very node, and
 even if it was a prefix of the chosen one.
 
 **Fix.** The record holds the chosen end itself: the ballot of the last entry, and the position. `Lineage` compares an old copy with it, as Raft matches logs. A copy that ends in the same ballot is good up to the shorter of the two ends.
-Of any other, what it had committed by that ballot is good. The last three recoveries are remembered, and a copy must pass each that came after it, so what one gave up cannot return after the next.
+Of any other, what it had committed in that ballot is good. The last three recoveries are remembered, and a copy must pass each that came after it, so what one gave up cannot return after the next.
 A copy that is good to its end may also mend others.
 
-A copy that has committed entries of a later ballot may have replaced the very tail that the first recovery kept. So the record also holds the chosen copy's commit point, and such a copy is good up to there.
+A copy whose commit point is in another ballot may have replaced the very tail that the first recovery kept. So the record also holds the chosen copy's commit point, and such a copy is good as far as both had committed
+(see [a commit that came later than its ballot](recovery-trusts-a-late-commit.md)).
 
 **Tests.** The simulator's `SalvageTest.aSecondRecoveryUsesACopyThatWasOnlyShorterThanTheFirstOneChose`, and five cases in `RecoveryPlanTest`.
 

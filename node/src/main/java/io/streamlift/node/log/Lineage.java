@@ -30,12 +30,22 @@ final class Lineage {
             // What this recovery chose is part of what the one before went on with, or continues that.
             prefix = sharedEnd(earlier, copyEpoch, last, committed);
         } else {
-            // The leader of the chosen ballot had all that was committed until then, but not what was committed later.
-            // A later one has all that the chosen copy had committed.
-            prefix = committed.ballot().isAbove(chosen.ballot()) ? pointIn(recovery, 1) : committed;
+            prefix = agreement(committed, chosen, pointIn(recovery, 1));
         }
-        Point shared = prefix.position() <= chosen.position() ? prefix : chosen;
+        Point shared = shorter(prefix, chosen);
         return shared.position() > 0 ? shared : Point.START;
+    }
+
+    /**
+     * How far a copy that is committed to that point is known to have the events of another log. An entry of an earlier
+     * ballot than the other's last may have been committed only after that ballot, in place of the other's tail.
+     */
+    static Point agreement(Point committed, Point otherLast, Point otherCommitted) {
+        return shorter(committed, committed.ballot().equals(otherLast.ballot()) ? otherLast : otherCommitted);
+    }
+
+    private static Point shorter(Point one, Point other) {
+        return one.position() < other.position() ? one : other;
     }
 
     /** Whether any event of the copy is known to be the stream's. */

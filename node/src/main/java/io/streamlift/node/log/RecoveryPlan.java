@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Copies rank as in an election, by the ballot of the last entry and then by length. A longer log of a lower ballot
  * has only a deposed leader's tail to add, which was never acknowledged. A hole in one copy is filled from any other
- * that is known to have the same events there: one that ends in the same ballot, or has them as committed.
+ * that is known to have the same events there: one that ends in the same ballot, or has them as committed too.
  *
  * @param <T> what holds a copy
  */
@@ -398,16 +398,11 @@ public final class RecoveryPlan<T> {
         return runs;
     }
 
-    /**
-     * How far two logs are known to have the same events. Whoever led the last ballot of one had all that was committed
-     * in that ballot or before, but not what was committed later.
-     */
+    /** How far two logs are known to have the same events. */
     private static <T> Point agreement(Copy<T> copy, Copy<T> log) {
-        if (copy.last.ballot().equals(log.last.ballot())) {
-            return copy.last.min(log.last);
-        }
-        Point bound = copy.committed.ballot().isAbove(log.last.ballot()) ? log.committed : log.last;
-        return copy.committed.position() < bound.position() ? copy.committed : bound;
+        return copy.last.ballot().equals(log.last.ballot())
+                ? copy.last.min(log.last)
+                : Lineage.agreement(copy.committed, log.last, log.committed);
     }
 
     /** Of two that reach as far, a copy that ends there can go on as it is. */

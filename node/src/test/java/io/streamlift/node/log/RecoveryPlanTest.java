@@ -149,7 +149,29 @@ class RecoveryPlanTest {
         Copy<String> stale =
                 copy("stale", 3, 0, new Point(DEPOSED, 60), new Point(DEPOSED, 40), stretch(0, DEPOSED, 60));
 
-        assertThat(shares(RecoveryPlan.of(recoveredAt(END), List.of(stale)))).containsExactly("stale 0-40");
+        assertThat(shares(RecoveryPlan.of(recoveredFrom(END, END), List.of(stale))))
+                .containsExactly("stale 0-40");
+    }
+
+    /** A third leader committed the first one's tail, and the copy had been sent that much of its log. */
+    @Test
+    void whatWasCommittedOnlyAfterTheChosenBallotDoesNotComeBack() {
+        Point late = new Point(DEPOSED, 60);
+        Copy<String> catchingUp = copy("catchingUp", 3, 0, late, late, new Stretch(0, late));
+
+        assertThat(shares(RecoveryPlan.of(recoveredFrom(END, new Point(DEPOSED, 40)), List.of(catchingUp))))
+                .containsExactly("catchingUp 0-40");
+    }
+
+    @Test
+    void norIsItSplicedIntoTheTailThatItReplaced() {
+        Point late = new Point(DEPOSED, 60);
+        Copy<String> catchingUp = copy("catchingUp", 3, 0, late, late, new Stretch(0, late));
+        Copy<String> damaged =
+                copy("damaged", 3, 0, END, new Point(DEPOSED, 40), stretch(0, DEPOSED, 5), new Stretch(8, END));
+
+        assertThat(shares(RecoveryPlan.of(RECORD, List.of(catchingUp, damaged))))
+                .containsExactly("catchingUp 0-40", "damaged 40-100");
     }
 
     @Test
@@ -200,6 +222,12 @@ class RecoveryPlanTest {
                         .abandoned())
                 .as("once the first is too long ago to be remembered")
                 .containsExactly(old);
+    }
+
+    private static StreamRecord recoveredFrom(Point end, Point committed) {
+        ForcedRecovery recovery =
+                ForcedRecovery.NONE.then(4, ForcedRecovery.fingerprint(end.rank()), Lineage.describe(end, committed));
+        return new StreamRecord(4, NodeList.of(4), NodeList.EMPTY, Retention.EVERYTHING, recovery);
     }
 
     /** The record after recoveries that chose these ends, from epoch 4 on, as it is read from a disk. */
