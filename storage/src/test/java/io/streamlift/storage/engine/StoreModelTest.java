@@ -164,7 +164,11 @@ class StoreModelTest {
                         shard.afterSealsDurable(() -> durable = Math.max(durable, sealed));
                     }
                     case 4, 5 -> {
-                        if (misreads) {
+                        if (misreads && random.nextInt(10) == 0) {
+                            readWell();
+                            STREAMS.forEach(stream -> readEachPosition(shard, stream));
+                            tasks.drain();
+                        } else if (misreads) {
                             misread();
                         } else {
                             read(shard, STREAMS.get(random.nextInt(longStreams ? 3 : STREAMS.size())));
@@ -179,9 +183,6 @@ class StoreModelTest {
 
         /** Hits one stored chunk, or all the copies of it. */
         void misread() {
-            if (random.nextInt(10) == 0) {
-                readWell();
-            }
             try (SealedStore store = new SealedStore(disk.folder(), StoreSizes.TINY)) {
                 List<Entry> chunks = Stored.entries(store.runs(Tree.HISTORY)).stream()
                         .filter(entry -> entry.kind() == Kind.CHUNK)
@@ -205,17 +206,13 @@ class StoreModelTest {
 
         /** Also beyond the end, where a cut that was lost would show. */
         void readEachPosition(ShardStorage shard, StreamName stream) {
-            Replica replica = possible(applied, stream).getFirst();
-            for (long at = 0; longStreams && replica.call() > 0 && at < replica.end() + 40; at++) {
-                List<String> expected = describe(page(replica, at, at + 1, false));
-                shard.readHistory(
-                        stream,
-                        at,
-                        at + 1,
-                        false,
-                        1,
-                        false,
-                        chunks -> assertThat(describe(chunks)).as("%s", stream).isEqualTo(expected));
+            List<Replica> replicas = possible(applied, stream);
+            long end = replicas.getFirst().end();
+            for (long at = 0; longStreams && replicas.getFirst().call() > 0 && at < end + 40; at++) {
+                long from = at;
+                shard.readHistory(stream, from, from + 1, false, 1, false, chunks -> assertThat(replicas)
+                        .as("%s at %d gave %s", stream, from, describe(chunks))
+                        .anyMatch(replica -> describe(page(replica, from, from + 1, false)).equals(describe(chunks))));
             }
         }
 

@@ -356,6 +356,36 @@ class UpkeepTest {
         assertThat(store.runs(Tree.HISTORY)).hasSize(2);
     }
 
+    /** Each misreads its own copy, at a time when the other's reads well. */
+    @Test
+    void twoMergesDoNotEachLeaveOutOneOfTwoCopies() {
+        seal(Samples.adding(STREAM, chunks(0, 1)));
+        seal(Samples.adding(STREAM, chunks(1, 2)));
+        seal(Samples.adding(STREAM, chunks(0, 1)));
+        seal(Samples.adding(STREAM, chunks(2, 20)));
+        List<SortedRun> runs = store.runs(Tree.HISTORY);
+        var ofNewer = new LeftOut(Stream::empty);
+        Merge newer = misreadingItsFirstChunk(runs.subList(0, 2), ofNewer);
+        assertThat(newer.step(false)).isFalse();
+        assertThat(newer.obstacle()).isNull();
+
+        Merge older = misreadingItsFirstChunk(runs.subList(2, 4), new LeftOut(() -> Stream.of(ofNewer)));
+        for (Merge merge : List.of(older, newer)) {
+            for (boolean over = false; !over; ) {
+                over = merge.step(false) || merge.obstacle() != null;
+            }
+        }
+
+        assertThat(readFrom(0)).hasSize(20);
+    }
+
+    private Merge misreadingItsFirstChunk(List<SortedRun> inputs, LeftOut leftOut) {
+        Entry first = Stored.entries(inputs).getFirst();
+        folder.misread(first.table().toString(), first.offset(), 3);
+        var findings = new Findings(store, new Lane(tasks, tasks), A_SCRUB_MILLIS);
+        return new Merge(store, Tree.HISTORY, inputs, null, nowMillis, findings, leftOut);
+    }
+
     /** No table holds that stream alone, so none can be freed before the merge has been through all of it. */
     @Test
     void aMergeWhoseRoomIsTakenGivesBackWhatItHasWritten() {
