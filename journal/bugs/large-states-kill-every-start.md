@@ -8,6 +8,6 @@
 It counts their uncommitted events, evicts the idle ones once those take a quarter of memory, and beyond that lets the node lead no more of them. A follower's loads never wait for that bound, or nodes
 that were each full of their own streams would wait for each other. The journal's replay checks its memory after each change instead of after each batch.
 
-**Tests.** `StorageEngineTest.scansAndLoadsOfLargeStatesAreBoundedInBytes`, the two tests of large tails in `EventsInMemoryTest`, and `LargeAppendsTest.replicasWhoseStatesFillManyPagesAreAllScannedAndServed`.
+**Tests.** `StorageEngineTest.scansAndLoadsOfLargeStatesAreBoundedInBytes`, the two tests of large tails in `EventsInMemoryTest`, and `LargeAppendsTest.replicasWhoseStatesFillManyPagesAreAllScannedAndServed` and `aRollbackIsFoundBeyondPagesOfLargeStates`.
 
 **Cost.** A replica with a large state takes a second trip to storage to load, and scans of such states take more pages. No format changed.

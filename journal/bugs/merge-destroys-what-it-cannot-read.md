@@ -9,6 +9,6 @@ Such runs do not count towards the number at which spills stop, so damage cannot
 
 **Tests.** `MisreadTest.aChunkThatIsMisreadThroughoutAMergeIsKept`, and `UpkeepTest.mergesGoRoundASectorThatStaysBadAndKeepItsBytes` and `damageInManyRunsDoesNotStopTheSpills`.
 They replace two tests that required the chunk to be carried along as damaged.
-`StoreModelTest.andOneWhoseChunksCannotBeReadForAWhile` abandons merges inside long streams, among mends, deletions and power cuts.
+`UpkeepTest.twoMergesDoNotEachLeaveOutOneOfTwoCopies` shows the second bug. `StoreModelTest.andOneWhoseChunksCannotBeReadForAWhile` abandons merges inside long streams, among mends, deletions and power cuts.
 
 **Cost.** While a damaged chunk has no mend, deleted history in its table (about 32 MiB) is not freed, and reads search about two more runs. The format is unchanged.

@@ -4,12 +4,14 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.sim.cluster.Backup;
 import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Trace;
 import io.streamlift.sim.world.World;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -48,6 +50,43 @@ class LargeAppendsTest {
         cluster.runFor(ofSeconds(40));
 
         assertThat(cluster.node("b").stats()).containsEntry("replicas_scanned_total", 20L);
+        cluster.healAndVerify();
+    }
+
+    /** A page that its bytes cut short, on either side, must not end the comparison that finds what a disk has forgotten. */
+    @Test
+    void aRollbackIsFoundBeyondPagesOfLargeStates() {
+        start("a", "b", "c");
+        SimNode a = cluster.node("a");
+        SimNode b = cluster.node("b");
+        List<SimStream> large = create(14).stream()
+                .sorted(Comparator.comparing(SimStream::name))
+                .toList();
+        SimStream last = cluster.stream("z");
+        last.appendAndAwaitAck("on all three");
+        last.moveAndAwaitSettled("a");
+        last.moveAndAwaitSettled("a", "b", "c");
+        // Only a follower's state is large. So the first half ends a page of a's, and the second a page of b's.
+        for (SimStream stream : large.subList(0, 7)) {
+            stream.moveAndAwaitSettled("c");
+            stream.moveAndAwaitSettled("c", "b", "a");
+        }
+        large.subList(7, 14).forEach(stream -> stream.moveAndAwaitSettled("a", "b", "c"));
+        last.appendAndAwaitAck("on all three too");
+        large.forEach(stream -> stream.appendAndAwaitAck(LARGE));
+        cluster.cut(a.endpoint(), cluster.node("c").endpoint());
+        cluster.cut(b.endpoint(), cluster.registry().endpoint());
+        Backup backup = b.backUp();
+        last.appendAndAwaitAck("only on a and b");
+        b.restore(backup);
+        b.endpoint().to(cluster.registry().endpoint()).mend();
+        cluster.registry().endpoint().to(b.endpoint()).mend();
+        b.start();
+        cluster.runUntil(() -> b.stats().getOrDefault("peers_compared_total", 0L) == 2);
+
+        a.crash();
+
+        assertThat(last.tryReadAll()).isEmpty();
         cluster.healAndVerify();
     }
 

@@ -210,9 +210,17 @@ class StoreModelTest {
             long end = replicas.getFirst().end();
             for (long at = 0; longStreams && replicas.getFirst().call() > 0 && at < end + 40; at++) {
                 long from = at;
-                shard.readHistory(stream, from, from + 1, false, 1, false, chunks -> assertThat(replicas)
-                        .as("%s at %d gave %s", stream, from, describe(chunks))
-                        .anyMatch(replica -> describe(page(replica, from, from + 1, false)).equals(describe(chunks))));
+                shard.readHistory(
+                        stream,
+                        from,
+                        from + 1,
+                        false,
+                        1,
+                        false,
+                        chunks -> assertThat(replicas)
+                                .as("%s at %d gave %s", stream, from, describe(chunks))
+                                .anyMatch(replica -> describe(page(replica, from, from + 1, false))
+                                        .equals(describe(chunks))));
             }
         }
 
