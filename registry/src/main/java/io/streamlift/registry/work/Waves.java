@@ -235,7 +235,8 @@ public final class Waves {
     /** Sweeps a little further, and ends the waves that have nothing left but lost streams. */
     public void tick() {
         active.stream().filter(wave -> !wave.counted).findFirst().ifPresent(this::sweep);
-        for (Wave wave : active) {
+        // The latest first, since an earlier one may wait for it.
+        for (Wave wave : List.copyOf(active).reversed()) {
             if (wave.counted && remaining(wave, this::isAlive) == 0 && awaitingRepair(wave) == 0) {
                 if (wave.overruled.sum(this::isAlive) == 0) {
                     setState(wave, State.DONE);
