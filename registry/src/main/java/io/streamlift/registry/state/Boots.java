@@ -70,7 +70,8 @@ final class Boots {
         if (predecessor != null && !predecessor.isRetired()) {
             Dependents dependents = new Dependents(tables, predecessor, tables.globals.nowMillis);
             requireDispensable(predecessor, dependents, boot.replacesLostDisk());
-            if (dependents.pending || (!boot.replacesLostDisk() && !isOutlived(predecessor))) {
+            if (dependents.pending
+                    || (!boot.replacesLostDisk() && (dependents.witnessPending || !isOutlived(predecessor)))) {
                 return new Unavailable("the peers of node '" + boot.name()
                         + "' may have stopped with it, and have yet to show that they have not");
             }
@@ -101,8 +102,9 @@ final class Boots {
                         + " start again. If the disk is gone for good, "
                         + (replacesLostDisk ? "" : "start once with --replace-lost-disk, or ")
                         + "run `streamlift node retire " + old.name() + " --force` first");
+        // What a lost disk had witnessed is gone, whether or not its id is retired.
         require(
-                dependents.total() == dependents.doomed,
+                dependents.total() == dependents.doomed + (replacesLostDisk ? dependents.witnessed : 0),
                 "this is not the data directory that node '" + old.name() + "' last ran on, and that one is needed: "
                         + dependents.describe()
                         + ". If its volume is not mounted, mount it and start again. If the disk"

@@ -57,7 +57,8 @@ final class ClusterCommands {
             requireHarmless(node, dependents);
         }
         // One who accepts any loss at all needs no exact count.
-        if (dependents.pending && !(request.acceptDataLoss() && request.maxStreams() == Long.MAX_VALUE)) {
+        if ((dependents.pending || dependents.witnessPending)
+                && !(request.acceptDataLoss() && request.maxStreams() == Long.MAX_VALUE)) {
             return new RegistryReply.Unavailable("the peers of node '" + node.name()
                     + "' have yet to report whether they need it to vouch for them");
         }
@@ -72,7 +73,7 @@ final class ClusterCommands {
     }
 
     private static String consequences(Dependents dependents, boolean acceptDataLoss) {
-        long goingOn = dependents.unasked + (acceptDataLoss ? dependents.unproven : 0);
+        long goingOn = dependents.unasked + dependents.witnessed + (acceptDataLoss ? dependents.unproven : 0);
         long lost = dependents.total() - goingOn;
         return (lost == 0
                         ? ""

@@ -32,11 +32,17 @@ final class Dependents {
     /** Streams that were being copied to it from a lone owner that has crashed, and may have forgotten what this disk has. */
     long unasked;
 
+    /** Streams at factor 1 on nodes that are down, whose disks only this one can show to be old. */
+    long witnessed;
+
     /** Lost streams that it still has a copy of, from before they left it. */
     long leftOver;
 
     /** Whether that number cannot be told until the peers have reported again. */
     boolean pending;
+
+    /** The same for {@link #witnessed}. */
+    boolean witnessPending;
 
     private final NodeTable nodes;
     private final NodeEntry node;
@@ -60,7 +66,7 @@ final class Dependents {
     }
 
     long total() {
-        return doomed + lost + unproven + unasked + leftOver;
+        return doomed + lost + unproven + unasked + witnessed + leftOver;
     }
 
     /** The members of the {@link #unproven} streams that need the node's word. */
@@ -87,6 +93,10 @@ final class Dependents {
             counts.add(unasked + " streams were being copied to " + name
                     + " when their only node crashed, and may have events that are only there");
         }
+        if (witnessed > 0) {
+            counts.add(witnessed + " streams at factor 1 are on nodes that are down, and only their witness " + name
+                    + " can tell whether those nodes' disks have all their events");
+        }
         if (leftOver > 0) {
             counts.add(name + " may have the last copy of " + leftOver
                     + " lost streams that had left it, which `streamlift stream recover` can use");
@@ -97,6 +107,7 @@ final class Dependents {
     private void add(Shape shape, long streams) {
         NodeList quorum = shape.quorum();
         if (!shape.lists(node.id())) {
+            addIfWitnessed(quorum, streams);
             return;
         }
         if (nodes.isLost(quorum)) {
@@ -116,6 +127,17 @@ final class Dependents {
             }
         } else if (quorum.size() == 1 && needsItsWord(nodes.get(quorum.get(0)))) {
             unasked += streams;
+        } else {
+            addIfWitnessed(quorum, streams);
+        }
+    }
+
+    /** An owner that looks up may have stopped together with the node. */
+    private void addIfWitnessed(NodeList quorum, long streams) {
+        NodeEntry owner = nodes.get(quorum.get(0));
+        if (quorum.size() == 1 && Panels.hingesOn(nodes, owner, node.id())) {
+            witnessed += owner.isUp() ? 0 : streams;
+            witnessPending |= owner.isUp() && owner.heardMillis - lastAliveMillis < NodeEntry.SILENCE_MILLIS;
         }
     }
 

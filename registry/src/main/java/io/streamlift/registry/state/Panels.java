@@ -10,7 +10,9 @@ import io.streamlift.registry.table.Tables;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,18 @@ final class Panels {
         return silent.size() < panel.needed()
                 ? NodeList.EMPTY
                 : silent.filter(id -> !nodes.get(id).isRetired());
+    }
+
+    /** Whether the owner's next boot, should it have crashed, could be admitted on an old disk if the member's were given up. */
+    static boolean hingesOn(NodeTable nodes, NodeEntry owner, int member) {
+        IntPredicate unheard = id ->
+                (id == member || nodes.get(id).isRetired()) && !(owner.isPanelClosed() && owner.testified.contains(id));
+        return !owner.farewell
+                && !owner.isRetired()
+                && unheard.test(member)
+                && Stream.of(owner.panel, owner.formerPanel)
+                        .anyMatch(panel -> panel.members().contains(member)
+                                && panel.members().count(unheard) >= panel.needed());
     }
 
     /** Takes what a member that is about to boot has on its disk. It witnesses nothing until it is told of every closing. */

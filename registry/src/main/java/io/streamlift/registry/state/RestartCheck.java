@@ -51,6 +51,8 @@ final class RestartCheck {
         tables.census.forEach((shape, _) -> {
             if (shape.lists(node)) {
                 shape.nodes().stream().forEach(member -> peers.putIfAbsent(member, new TreeSet<>()));
+            } else if (isWitnessedBy(tables.nodes, shape, node)) {
+                peers.putIfAbsent(shape.quorum().get(0), new TreeSet<>());
             }
         });
         tables.census.forEach((shape, _) -> {
@@ -112,6 +114,12 @@ final class RestartCheck {
 
     private void add(Shape shape, long streams) {
         if (!shape.lists(node)) {
+            if (isWitnessedBy(nodes, shape, node)) {
+                NodeEntry owner = nodes.get(shape.quorum().get(0));
+                boolean unheard = owner.health.probe() < probe;
+                pending |= owner.isUp() && unheard;
+                unreplicated += !owner.isUp() || unheard ? streams : 0;
+            }
             return;
         }
         // A move may be promoted at any moment, so the stream must be able to do without the node in both quorums.
@@ -120,6 +128,12 @@ final class RestartCheck {
         } else if (!canSpare(shape.quorum()) || !canSpare(shape.next())) {
             atRisk += streams;
         }
+    }
+
+    /** Whether the stream's only node, if it has stopped, needs this one's disk to prove its own. */
+    private static boolean isWitnessedBy(NodeTable nodes, Shape shape, int node) {
+        return shape.quorum().size() == 1
+                && Panels.hingesOn(nodes, nodes.get(shape.quorum().get(0)), node);
     }
 
     private boolean isIndispensable(NodeList quorum) {

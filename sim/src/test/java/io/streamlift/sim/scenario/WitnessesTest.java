@@ -9,6 +9,7 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.sim.cluster.Backup;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
@@ -121,6 +122,50 @@ class WitnessesTest {
         cluster.runUntil(a::isServing);
 
         assertThat(stream.readAll()).containsExactly("base");
+    }
+
+    @Test
+    void theOnlyPeerThatWitnessedIsNotReplacedWhileItsVolumeIsUnmounted() {
+        SimNode c = cluster.node("c");
+        putBackADiskThatOnlyCKnowsToBeOld();
+        Runnable mount = c.unmount();
+        c.start();
+        a.start();
+        cluster.runFor(ofMinutes(1));
+        assertThat(a.isServing()).isFalse();
+
+        mount.run();
+        c.start();
+
+        requireLostOnceStarted();
+    }
+
+    @Test
+    void norIsItRetiredWithoutForce() {
+        putBackADiskThatOnlyCKnowsToBeOld();
+        cluster.node("c").crash();
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(cluster.registry().administer(new AdminRequest.Retire("c", false)))
+                .isInstanceOfSatisfying(
+                        RegistryReply.Rejected.class,
+                        refusal -> assertThat(refusal.reason()).contains("1 streams", "witness"));
+    }
+
+    @Test
+    void norIsItSafeToWipeUntilItsWordIsNotNeeded() {
+        SimNode c = cluster.node("c");
+        cluster.registry().administer(new AdminRequest.SetDefaultFactor(3));
+        assertThat(cluster.statuses().checkRestart(c).isSafe(false)).isTrue();
+
+        a.crash();
+        assertThat(cluster.statuses().checkRestart(c).isSafe(false)).isFalse();
+        cluster.runFor(ofSeconds(10));
+        assertThat(cluster.statuses().checkRestart(c).isSafe(false)).isFalse();
+
+        a.start();
+        cluster.runUntil(a::isServing);
+        assertThat(cluster.statuses().checkRestart(c).isSafe(false)).isTrue();
     }
 
     @Test
@@ -271,6 +316,16 @@ class WitnessesTest {
         created.appendAndAwaitAck("base");
         cluster.runFor(ofSeconds(2));
         return created;
+    }
+
+    private void putBackADiskThatOnlyCKnowsToBeOld() {
+        cluster.registry().stop();
+        cluster.node("b").crash();
+        Backup backup = a.backUp();
+        stream.appendAndAwaitAck("known to c");
+        a.restore(backup);
+        cluster.registry().start();
+        cluster.node("b").start();
     }
 
     private void requireLostOnceStarted() {
