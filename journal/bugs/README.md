@@ -170,5 +170,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [HTTP answered late on a node that had just started](http-deadline-starts-late.md)
 - [Callers that do not back off stall a mass failover (open)](eager-callers-stall-a-failover.md)
 - [At factor 1, a slightly old disk passed for a good one](old-disk-passes-for-good.md)
+- [A sound witness was given up without force, and an old disk then passed for a good one](retirement-throws-away-a-testimony.md)
+- [A process that a copy of its disk had displaced could still answer, or keep a tail silent](displaced-process-slips-past-its-fence.md)
 - [A process that restarted beside a dead peer froze its streams](restart-beside-a-dead-peer.md)
 - [A stream in mid-promotion froze without the registry, and one whose leader was cut off from it was never repaired](moves-need-the-registry.md)

@@ -9,7 +9,7 @@ their positions got second winners, and the cluster called itself healthy. A sna
 to find that position, and each stops witnessing before it testifies, which fences the last process. The rule also covers joint ballots of a lone owner, and of a node that is to become one.
 A stream whose disk is exposed says "lost". Its events are gone unless some copy has them.
 
-**Tests.** `WitnessesTest`, `LateAbortTest`, `WitnessFileTest`, and the model's "witnessed" runs, of which three weakenings fail. The simulator now excuses an unnoticed rollback only if a second disk was harmed.
+**Tests.** `WitnessesTest`, `LateAbortTest`, `WitnessFileTest`, and the model's "witnessed" runs, of which three weakenings fail. The simulator now excuses an unnoticed rollback only if the disk of a witness was harmed too.
 
 **Cost.**
 - An append at factor 1 takes two flushes in a row and a round trip, and a read takes a round trip. Each batch causes a flush on up to three peers.

@@ -56,7 +56,7 @@ public final class Term {
         pieces = new PieceReader(shard, replica);
         own = members.own;
         standsAlone = shard.standsAlone(replica.record(), ballot);
-        if (standsAlone && !shard.notary.isAlone()) {
+        if (standsAlone) {
             own.round = 0;
         }
         for (int i = 0; i < members.voters.nodes().size(); i++) {
@@ -347,21 +347,23 @@ public final class Term {
             for (Shipper shipper : members.shippers) {
                 shipper.pump(wantedRound);
             }
+            confirmOwnRound();
             if (confirmedRound < wantedRound || ballot.joint()) {
                 advance();
             }
-            confirmOwnRound();
         }
     }
 
     /** P2: no member would tell a lone owner that a copy of its disk has been started in its place. */
     private void confirmOwnRound() {
-        if (own.round < wantedRound && !confirming) {
+        if (own.round < wantedRound && shard.notary.isAlone()) {
+            own.round = wantedRound;
+        } else if (own.round < wantedRound && !confirming) {
             confirming = true;
             long round = wantedRound;
             shard.notary.afterConfirmed(() -> {
                 confirming = false;
-                own.round = round;
+                own.round = Math.max(own.round, round);
                 pumpSoon();
             });
         }

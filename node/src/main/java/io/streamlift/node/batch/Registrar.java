@@ -1,6 +1,7 @@
 package io.streamlift.node.batch;
 
 import io.streamlift.node.host.Host;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RecordChange;
@@ -44,6 +45,7 @@ public final class Registrar {
 
     private final Host host;
     private final Turn turn;
+    private final Supplier<Witness> disk;
     private final Lane<StreamName> lookups;
     private final Lane<StreamName> freshLookups;
     private final Lane<RecordChange> changes;
@@ -55,6 +57,7 @@ public final class Registrar {
     public Registrar(Host host, Turn turn, Supplier<Witness> disk) {
         this.host = host;
         this.turn = turn;
+        this.disk = disk;
         this.heardMillis = turn.nowMillis();
         this.lookups = new Lane<>(streams -> new NodeRequest.Lookup(streams, false));
         this.freshLookups = new Lane<>(streams -> new NodeRequest.Lookup(streams, true));
@@ -63,12 +66,26 @@ public final class Registrar {
     }
 
     public void lookUp(StreamName stream, Outcome outcome) {
-        lookups.add(new Entry<>(stream, outcome));
+        lookups.add(new Entry<>(stream, unlessDisplaced(outcome)));
     }
 
-    /** As {@link #lookUp}, but the answer is never stale. */
+    /** As {@link #lookUp}, but the answer is never stale, and is not passed through {@link #unlessDisplaced}. */
     public void lookUpFresh(StreamName stream, Outcome outcome) {
         freshLookups.add(new Entry<>(stream, outcome));
+    }
+
+    /**
+     * Anyone's lookup is answered, and a boot with no stream at factor 1 does not wait for the last one's witnesses to stop. So a
+     * record that names this node alone may be meant for a copy of its disk, unless the registry still takes this boot's word.
+     */
+    public Outcome unlessDisplaced(Outcome outcome) {
+        return record -> {
+            if (record != null && record.quorum().equals(NodeList.of(disk.get().node()))) {
+                witnessNow(current -> outcome.accept(current ? record : null));
+            } else {
+                outcome.accept(record);
+            }
+        };
     }
 
     public void change(RecordChange change, Outcome outcome) {

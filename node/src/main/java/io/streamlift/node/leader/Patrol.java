@@ -14,6 +14,9 @@ import java.util.Map;
  * <p>Whoever votes for another leader tells the last one, unless it takes that for down, and then its pings say so. So a
  * leader that has been in touch with a majority all along, as both ends see it, has heard, and only the others confirm
  * often. They are kept by quorum, so that one dead peer costs no work for each stream.
+ *
+ * <p>A lone owner is displaced only by a copy of its disk, which the registry would tell it of. While it does not hear the
+ * registry, one question to its witnesses does for all its streams.
  */
 final class Patrol {
     private static final long CONFIRM_MILLIS = 60_000;
@@ -31,6 +34,7 @@ final class Patrol {
 
     private final ShardContext shard;
     private final Map<NodeList, Beat> beats = new LinkedHashMap<>();
+    private boolean askingWitnesses;
 
     Patrol(ShardContext shard) {
         this.shard = shard;
@@ -41,9 +45,7 @@ final class Patrol {
         NodeList quorum = leader.record().quorum();
         if (leader.hasTails() && !quorum.equals(leader.patrolledIn)) {
             leader.patrolledIn = quorum;
-            if (quorum.size() > 1) {
-                beats.computeIfAbsent(quorum, _ -> new Beat()).leaders.add(leader);
-            }
+            beats.computeIfAbsent(quorum, _ -> new Beat()).leaders.add(leader);
         }
     }
 
@@ -52,13 +54,27 @@ final class Patrol {
         for (Map.Entry<NodeList, Beat> entry : List.copyOf(beats.entrySet())) {
             NodeList quorum = entry.getKey();
             Beat beat = entry.getValue();
-            boolean steady =
-                    quorum.majority(node -> node == shard.self() || shard.peers.isSteadyBothWays(node, TROUBLE_MILLIS));
+            boolean steady = shard.isOnlyMember(quorum)
+                    ? checkWitnesses()
+                    : quorum.majority(
+                            node -> node == shard.self() || shard.peers.isSteadyBothWays(node, TROUBLE_MILLIS));
             beat.visitsDue += (double) beat.leaders.size() / (steady ? ROUND_TICKS : TROUBLED_ROUND_TICKS);
             for (; beat.visitsDue >= 1 && !beat.leaders.isEmpty(); beat.visitsDue--) {
                 visit(beat, quorum, steady);
             }
         }
+    }
+
+    /** Says whether this node can still take itself for the only process with its id. */
+    private boolean checkWitnesses() {
+        if (!shard.registrar.isOutOfTouch() || shard.notary.isAlone()) {
+            return true;
+        }
+        if (!askingWitnesses) {
+            askingWitnesses = true;
+            shard.notary.afterConfirmed(() -> askingWitnesses = false);
+        }
+        return !shard.notary.isStuck();
     }
 
     private void visit(Beat beat, NodeList quorum, boolean steady) {
@@ -71,6 +87,9 @@ final class Patrol {
             return;
         }
         beat.leaders.add(leader);
+        if (steady && quorum.size() == 1) {
+            return;
+        }
         long sinceMillis = shard.nowMillis() - leader.confirmedMillis;
         if (sinceMillis > (steady ? CONFIRM_MILLIS : TROUBLED_CONFIRM_MILLIS)
                 || !quorum.majority(shard.peers::isAlive)) {

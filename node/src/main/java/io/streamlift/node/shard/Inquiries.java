@@ -152,7 +152,7 @@ final class Inquiries {
         Registrar.Outcome outcome = record -> shard.cache.with(stream, loaded -> resolve(inquiry, loaded, record));
         switch (question) {
             case LOOK_UP -> shard.registrar.lookUp(stream, outcome);
-            case LOOK_UP_FRESH -> shard.registrar.lookUpFresh(stream, outcome);
+            case LOOK_UP_FRESH -> shard.registrar.lookUpFresh(stream, shard.registrar.unlessDisplaced(outcome));
             case CREATE -> {
                 shard.stats.count(Stat.STREAM_CREATIONS);
                 shard.registrar.change(new RecordChange.Create(stream), outcome);

@@ -5,6 +5,7 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.DamagedException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,8 +34,13 @@ final class Excuses {
     /** Replicas that a harmed disk holds less of than it did, and where they now end, until that disk boots. */
     private final Map<Replica, Long> shortened = new LinkedHashMap<>();
 
+    /** The peers that have witnessed for each id since it booted, or since the cluster was last whole. */
+    private final Map<Integer, Set<Integer>> witnesses = new HashMap<>();
+
+    /** The ids for which one of those can no longer speak. */
+    private final Set<Integer> bereft = new HashSet<>();
+
     private long lastHarmNanos = Long.MIN_VALUE;
-    private boolean witnessIsLost;
 
     Excuses(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -45,13 +51,25 @@ final class Excuses {
     void diskLost(int node) {
         lastHarmNanos = cluster.world().nowNanos();
         harmed.add(node);
+        witnessLost(node);
         cluster.streams().stream()
                 .filter(stream -> stream.record().lists(node))
                 .forEach(stream -> heldWhenHarmed.add(new Replica(node, stream.name())));
     }
 
-    void witnessLost() {
-        witnessIsLost = true;
+    void witnessed(int node, int witness) {
+        witnesses.computeIfAbsent(node, _ -> new HashSet<>()).add(witness);
+        if (isHarmed(witness) && cluster.registry().view().isRetired(witness)) {
+            bereft.add(node);
+        }
+    }
+
+    void witnessLost(int witness) {
+        witnesses.forEach((node, peers) -> {
+            if (peers.contains(witness)) {
+                bereft.add(node);
+            }
+        });
     }
 
     void directoryWiped(UUID token) {
@@ -84,7 +102,8 @@ final class Excuses {
 
     /** At factor 1, an old disk passes for good only if a disk that witnessed for it has been harmed as well. */
     void booted(int node) {
-        boolean witnessIsHarmed = witnessIsLost || harmed.stream().anyMatch(other -> other != node);
+        boolean witnessIsHarmed = bereft.remove(node);
+        witnesses.remove(node);
         shortened.forEach((replica, ownEnd) -> {
             if (witnessIsHarmed && replica.node == node && isOnlyCopy(replica)) {
                 long end = Math.max(ownEnd, endOnSyncNodes(cluster.stream(replica.stream)));
@@ -134,6 +153,8 @@ final class Excuses {
     void clusterIsWhole() {
         harmed.removeIf(
                 node -> !damaged.contains(node) && !cluster.registry().view().isRetired(node));
+        witnesses.clear();
+        bereft.clear();
         heldWhenHarmed.removeIf(replica -> !isHarmed(replica.node));
     }
 

@@ -44,7 +44,7 @@ final class Life implements Node.Listener {
         }
         String name = machine.name();
         NodeSettings settings = new NodeSettings(
-                name,
+                machine.nodeName,
                 machine.hardware.zone(),
                 name,
                 "http://" + name,

@@ -35,6 +35,9 @@ public final class SimNode implements CopyHolder {
 
     SimScratchpad scratchpad = new SimScratchpad();
 
+    /** What its node is called. That is the machine's own name, unless it runs a copy of another. */
+    String nodeName;
+
     private final World world;
     private final String name;
     private final Network.Endpoint endpoint;
@@ -48,6 +51,7 @@ public final class SimNode implements CopyHolder {
         this.cluster = cluster;
         this.world = cluster.world();
         this.name = name;
+        this.nodeName = name;
         this.hardware = hardware;
         this.dice = world.forkDice();
         this.clock = new Clock(world, dice);
@@ -172,6 +176,14 @@ public final class SimNode implements CopyHolder {
         return disk.backUp();
     }
 
+    /** Adds a machine, not yet started, that has a snapshot of this one's disk and will run under its node's name. */
+    public SimNode cloneAs(String machine) {
+        SimNode clone = cluster.addNode(machine, hardware);
+        clone.nodeName = nodeName;
+        clone.disk.replaceWith(backUp().image);
+        return clone;
+    }
+
     /** Cuts the power, and puts that old disk in. */
     public void restore(Backup backup) {
         crash();
@@ -191,7 +203,7 @@ public final class SimNode implements CopyHolder {
     public void forgetWhatItWitnessed() {
         crash();
         world.note(this, "forgets what it witnessed");
-        cluster.excuses().witnessLost();
+        cluster.excuses().witnessLost(id);
         if (disk.files().list().contains("witnessed")) {
             disk.files().delete("witnessed");
         }

@@ -131,7 +131,7 @@ public final class SimulatedCluster {
 
     /** The machine that has, or once had, this id. */
     public SimNode machineOf(int id) {
-        return node(requireNonNull(registry.view().node(id)).name());
+        return node(requireNonNull(registry.view().node(id)).address());
     }
 
     /** Adds a client with a temper of its own: some give up early, and some remember few routes. */
@@ -296,9 +296,12 @@ public final class SimulatedCluster {
     }
 
     void sentTo(SimNode target, byte[] frame) {
-        for (PeerMessage message : PeerFrame.decode(frame).messages()) {
+        PeerFrame decoded = PeerFrame.decode(frame);
+        for (PeerMessage message : decoded.messages()) {
             if (message instanceof StreamMessage aboutStream) {
                 eavesdroppers.forEach(listener -> listener.accept(target, aboutStream));
+            } else if (message instanceof PeerMessage.Attested) {
+                excuses.witnessed(target.id(), decoded.sender().node());
             }
         }
     }

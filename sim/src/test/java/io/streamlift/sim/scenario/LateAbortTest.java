@@ -21,9 +21,9 @@ import org.junit.jupiter.api.Test;
  * Nobody hears of that, so appends go on under the joint ballot, each on three disks. Then a comes back on a disk that lacks them.
  */
 class LateAbortTest {
-    private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c");
+    final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c");
     private final SimNode a = cluster.node("a");
-    private final SimStream stream = cluster.createStreamOn("a");
+    final SimStream stream = cluster.createStreamOn("a");
 
     @Test
     void theOldDiskIsExposedAndTheEventsAreRecoveredFromACopyThatHasLeft() {
@@ -53,7 +53,7 @@ class LateAbortTest {
                         .contains("new"));
     }
 
-    private void rollBackPastAJointAppend(String text, boolean witnessesForget) {
+    void rollBackPastAJointAppend(String text, boolean witnessesForget) {
         stream.appendAndAwaitAck("before");
         cluster.runFor(ofSeconds(3));
         AtomicBoolean asked = new AtomicBoolean();

@@ -1,0 +1,190 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.sim.cluster.Hardware;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimTail;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A snapshot of a is started elsewhere while a is frozen. Then a wakes, and the registry cannot tell it. */
+class CloneTest {
+    private SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c");
+    private SimNode a = cluster.node("a");
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4, 5})
+    void theOriginalAnswersNothing(int nodes) {
+        use(nodes);
+        SimStream stream = begin();
+        SimNode clone = displace();
+        appendTo(clone, stream);
+
+        requireFenced(stream);
+    }
+
+    @Test
+    void notEvenIfNoWitnessHearsThatTheCopyHasStarted() {
+        requireFencedByTheClosingAlone(false);
+    }
+
+    @Test
+    void norIfThatWitnessHasRestartedSinceItTestified() {
+        requireFencedByTheClosingAlone(true);
+    }
+
+    @Test
+    void aTailLeavesTheOriginalOrEnds() {
+        SimStream stream = begin();
+        SimTail tail = stream.subscribe(0);
+        cluster.runUntil(() -> tail.nextPosition() == 1);
+        cluster.isolate("a");
+        cluster.cut(a.endpoint(), cluster.registry().endpoint());
+        SimNode clone = a.cloneAs("clone");
+        clone.start();
+        cluster.runUntil(clone::isServing);
+        appendTo(clone, stream);
+
+        cluster.runUntil(() -> tail.nextPosition() == 2 || tail.errors() > 0);
+    }
+
+    @Test
+    void norOfAStreamThatItHasLedSinceItWasTheOnlyNode() {
+        use(1);
+        SimStream stream = begin();
+        SimTail keepsTheLeader = stream.subscribe(0);
+        cluster.runUntil(() -> keepsTheLeader.nextPosition() == 1);
+        cluster.addNode("b", Hardware.ordinary("zone", 1)).start();
+        cluster.runFor(ofSeconds(3));
+        SimNode clone = displace();
+        appendTo(clone, stream);
+
+        requireFenced(stream);
+    }
+
+    /** The copy had no stream at factor 1 when it started, so it did not wait for the witnesses. */
+    @Test
+    void norOfAStreamThatTheCopyHasCreated() {
+        cluster.runFor(ofSeconds(2));
+        cluster.cut(cluster.node("c").endpoint(), cluster.registry().endpoint());
+        SimNode clone = displace();
+        SimStream stream = cluster.stream("new");
+        appendTo(clone, stream);
+        appendTo(clone, stream);
+        // As when a lookup overtakes the heartbeat that would end the original.
+        cluster.registry().loseHeartbeats();
+        a.endpoint().to(cluster.registry().endpoint()).mend();
+        cluster.registry().endpoint().to(a.endpoint()).mend();
+
+        requireFenced(stream);
+    }
+
+    @Test
+    void aCopyThatIsNotAdmittedLeavesTheOriginalItsWitnesses() {
+        SimStream stream = begin();
+        a.pause();
+        SimNode clone = a.cloneAs("clone");
+        cluster.runFor(ofSeconds(10));
+        cluster.node("c").pause();
+        clone.start();
+        cluster.runFor(ofSeconds(10));
+        assertThat(clone.isServing()).isFalse();
+        clone.crash();
+        a.resume();
+        cluster.runFor(ofSeconds(3));
+
+        cluster.registry().stop();
+
+        stream.appendAndAwaitAck("witnessed by b");
+    }
+
+    /** A witness that has not heard of the copy's address still sends its answers to the original. */
+    private void requireFencedByTheClosingAlone(boolean witnessRestarts) {
+        use(2);
+        SimStream stream = begin();
+        SimNode b = cluster.node("b");
+        SimNode clone = freezeAndClone();
+        cluster.cut(cluster.registry().endpoint(), clone.endpoint());
+        // The copy asks once, which closes the panel.
+        cluster.runFor(ofSeconds(7));
+        clone.endpoint().to(cluster.registry().endpoint()).mend();
+        clone.start();
+        cluster.runFor(ofSeconds(2));
+        if (witnessRestarts) {
+            b.killProcess();
+            b.start();
+            cluster.runUntil(b::isServing);
+        }
+        cluster.cut(cluster.registry().endpoint(), b.endpoint());
+        cluster.registry().endpoint().to(clone.endpoint()).mend();
+        cluster.runUntil(clone::isServing);
+        appendTo(clone, stream);
+
+        requireFenced(stream);
+    }
+
+    private void use(int nodes) {
+        cluster = SimulatedCluster.of(
+                1, List.of("a", "b", "c", "d", "e").subList(0, nodes).toArray(String[]::new));
+        a = cluster.node("a");
+    }
+
+    private SimStream begin() {
+        SimStream stream = cluster.createStreamOn("a");
+        stream.appendAndAwaitAck("base");
+        cluster.runFor(ofSeconds(2));
+        return stream;
+    }
+
+    /** No peer ever hears from the copy, which would tell it that the original's boot is not the latest. */
+    private SimNode freezeAndClone() {
+        a.pause();
+        cluster.cut(a.endpoint(), cluster.registry().endpoint());
+        SimNode clone = a.cloneAs("clone");
+        cluster.isolate("clone");
+        return clone;
+    }
+
+    private SimNode displace() {
+        SimNode clone = freezeAndClone();
+        clone.start();
+        cluster.runUntil(clone::isServing);
+        cluster.runFor(ofSeconds(1));
+        return clone;
+    }
+
+    private void appendTo(SimNode clone, SimStream stream) {
+        assertThat(cluster.await(clone.door().append(stream, stream.prepare(Request.ANY_POSITION, "new"), true)))
+                .isInstanceOf(Response.Appended.class);
+    }
+
+    /** Reads come first, since they would otherwise be turned away behind the append. */
+    private void requireFenced(SimStream stream) {
+        a.resume();
+        cluster.runFor(ofSeconds(1));
+        List<Response> answers = new ArrayList<>();
+        a.door()
+                .connect(answers::add)
+                .accept(List.of(new Request.Read(1, stream.name(), 0, true, Request.END, 1, true)));
+        cluster.runFor(ofMillis(200));
+        var conflict = a.door().append(stream, stream.prepare(2, "not a conflict"), true);
+        var append = a.door().append(stream, stream.prepare(Request.ANY_POSITION, "fork"), true);
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(a.isServing()).isTrue();
+        answers.addAll(List.of(cluster.await(conflict), cluster.await(append)));
+        assertThat(answers)
+                .hasSize(3)
+                .allMatch(answer -> answer instanceof Response.Failure || answer instanceof Response.Redirect);
+    }
+}
