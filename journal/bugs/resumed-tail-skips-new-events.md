@@ -5,11 +5,13 @@
 **Cause.** A resumed tail named only a position, and one beyond the end simply waited.
 
 **Fix.** The client sends the id and time of its last event, and the leader compares them with the event that it keeps there before it opens the tail. The leader also says where the stream ends, and the client ends a tail that had reached a later position.
-A tail that has been given nothing, such as one from the end, has no event to compare, so it ends if the record shows a new forced recovery. All of these end with "lost". An event that has been deleted or has expired is not compared, since all before it have gone too.
+A tail that has been given nothing, such as one from the end, has no event to compare, so it ends if the record shows a new forced recovery. All of these end with "lost". So does one whose last event has been deleted, or may have expired.
 The HTTP and gRPC tails resume through the same client. A `Last-Event-ID` beyond the end is answered "lost" as well.
 
 A new subscription knows only its position. It cannot tell that a stream has shrunk and grown past that position again, and one that is asked to start beyond the end still waits, as stock KurrentDB clients expect.
 
+**A hole in the first fix.** An event that had gone was not compared, and the tail was let through. On a stream that keeps only its last events, a subscriber thus went on after a recovery with no word that the events it had been given were lost.
+
 **Test.** `ResumedTailTest`, and `HttpTest` for `Last-Event-ID`.
 
-**Cost.** `Subscribe` and `Subscribed` changed on the wire. Each resumed tail reads one event, from the disk if the stream is idle. If that event is damaged in every copy, the tail ends with an error, where it used to go on.
+**Cost.** `Subscribe` and `Subscribed` changed on the wire. Each resumed tail reads one event, from the disk if the stream is idle. If that event is damaged in every copy, the tail ends with an error, where it used to go on. A forced recovery ends every tail of a stream that has an age limit, even if it lost nothing.

@@ -5,6 +5,7 @@ import io.streamlift.protocol.client.LastEvent;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ForcedRecovery;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -181,15 +182,22 @@ public final class Tail extends StreamCall {
         return setbacks < SETBACKS_OF_A_LONG_OUTAGE ? super.maxPauseMillis() : LONG_OUTAGE_PAUSE_MILLIS;
     }
 
-    /** The node has compared the last event, if there is one. Without it, any recovery may have put others before this position. */
+    /** Unless the node has compared the last event, any recovery may have put others before this position. */
     private boolean mayHaveLostItsPlace(Response.Subscribed subscribed) {
-        if (!reached || nextPosition <= 0 || subscribed.from() > nextPosition) {
+        if (!reached || nextPosition <= 0) {
             return false;
         }
         return subscribed.end() < nextPosition
-                || (announced
-                        && lastEvent == null
-                        && !subscribed.record().recovery().equals(recovery));
+                || (announced && !subscribed.record().recovery().equals(recovery) && !wasSurelyCompared(subscribed));
+    }
+
+    /** A node compares only an event that it keeps, and only the node knows what has expired. */
+    private boolean wasSurelyCompared(Response.Subscribed subscribed) {
+        Retention retention = subscribed.record().retention();
+        return lastEvent != null
+                && subscribed.from() == nextPosition
+                && retention.firstKept(subscribed.end()) < nextPosition
+                && retention.maxAgeMillis() == Retention.UNLIMITED;
     }
 
     private void opened(Response.Subscribed subscribed, Link on) {

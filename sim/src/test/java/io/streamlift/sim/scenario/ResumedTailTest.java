@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** P7: a tail that was away while its stream lost events must not go on as if nothing had happened. */
 class ResumedTailTest {
@@ -34,6 +37,27 @@ class ResumedTailTest {
         stream.appendAndAwaitAck("new 0", "new 1", "new 2");
 
         assertThat(comeBack(heard)).containsExactly("open at 0", "0+2", "LOST");
+    }
+
+    @ParameterizedTest
+    @MethodSource
+    void oneWhoseLastEventWasReplacedIsToldThoughTheReplacementHasGone(RetentionChange change) {
+        List<Response> heard = listenAndLeave(0);
+        loseAndRecover();
+        stream.appendAndAwaitAck("new 0", "new 1");
+        cluster.runFor(ofSeconds(5));
+        stream.appendAndAwaitAck("new 2");
+        stream.retainAndAwait(change);
+
+        assertThat(comeBack(heard)).containsExactly("open at 0", "0+2", "LOST");
+    }
+
+    static List<RetentionChange> oneWhoseLastEventWasReplacedIsToldThoughTheReplacementHasGone() {
+        return List.of(
+                new RetentionChange(2, null, false),
+                new RetentionChange(3, null, false),
+                new RetentionChange(0, new RetentionChange.Limits(Retention.UNLIMITED, 1), false),
+                new RetentionChange(0, new RetentionChange.Limits(4_000, Retention.UNLIMITED), false));
     }
 
     @Test
