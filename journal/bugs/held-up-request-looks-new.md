@@ -8,7 +8,9 @@
 The result errs early, so the node begins nothing after the call has ended, and no two clocks need agree. This covers the Java client, the command line, and the hop from an HTTP or gRPC port to the stream's leader. Admin changes already had [tickets](stale-admin-request.md).
 An HTTP change is refused if its first byte is 2 s older than its last, or 60 s for an append. A gRPC change's deadline runs from its headers, or in a batch from its first part.
 
-**Tests.** `StaleRequestsTest.anAppendThatTheNetworkHeldUpIsNotStoredBesideItsRetry`, `NodeClockTest`, `HttpApiTest.aDeletionThatTricklesInIsTimedFromItsFirstByte`, `RequesterTest` and `SlowArrivalTest`. The simulator no longer excuses a second copy that the network held up.
+The first fix missed the start of a pipelined HTTP request that came in one read with the end of the request before it, so such a `DELETE` was still served 4 s late. That start now counts too.
+
+**Tests.** `StaleRequestsTest.anAppendThatTheNetworkHeldUpIsNotStoredBesideItsRetry`, `NodeClockTest`, `HttpApiTest.aDeletionThatTricklesInIsTimedFromItsFirstByte` and the case after it, `RequesterTest` and `SlowArrivalTest`. The simulator no longer excuses a second copy that the network held up.
 
 **Cost.** The native protocol has a new request and a new response, and a change takes up to about 7 more bytes. A change that used to be made late is refused. The largest HTTP append needs a link of about 1 Mbit/s.
 

@@ -152,8 +152,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             @Override
             public void channelRead(ChannelHandlerContext context, Object input) {
                 // HTTP allows empty lines between requests.
-                if (input instanceof ByteBuf bytes && bytes.forEachByte(ByteProcessor.FIND_NON_CRLF) >= 0) {
-                    begin();
+                if (input instanceof ByteBuf bytes) {
+                    int last = bytes.forEachByteDesc(ByteProcessor.FIND_NON_CRLF);
+                    if (last >= 0) {
+                        // Any request that ends before that byte ends first, so the byte counts for the next one.
+                        context.fireChannelRead(bytes.readRetainedSlice(last - bytes.readerIndex()));
+                        begin();
+                    }
                 }
                 context.fireChannelRead(input);
             }

@@ -327,6 +327,23 @@ class HttpApiTest {
     }
 
     @Test
+    void soIsOneWhoseFirstBytesCameWithTheRequestBeforeIt() throws Exception {
+        try (Socket socket =
+                new Socket(api.address().getAddress(), api.address().getPort())) {
+            socket.getOutputStream()
+                    .write("GET /v1/none HTTP/1.1\r\nHost: localhost\r\n\r\nDELETE /v1/streams/a HTTP/1.1\r\n"
+                            .getBytes(StandardCharsets.US_ASCII));
+            assertThat(socket.getInputStream().read()).isEqualTo('H');
+            Thread.sleep(2 * Limits.MAX_UNREAD_MILLIS);
+            socket.getOutputStream()
+                    .write("Host: localhost\r\nConnection: close\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII))
+                    .containsAnyOf("took over 2 s to arrive", "waited too long");
+        }
+    }
+
+    @Test
     void theReplicasOfAStreamAreNotWaitedForAsLongAsTheCluster() throws Exception {
         try (StreamliftClient unreachable = StreamliftClient.connect("127.0.0.1:1")) {
             clientIsReady = CompletableFuture.completedFuture(unreachable);
