@@ -8,4 +8,4 @@
 
 **Tests.** `ChangeInDoubtTest.aFirstLimitThatEndedUnknownDoesNotLandAfterADeletion` and `StreamsTest.deletingAStreamThatDoesNotExistTakesANewEpoch`.
 
-**Cost.** Deleting a stream that never existed leaves an empty one, which HTTP and the Java client then read as empty and not as missing. A truncation before 0 needs the admin right and the registry, like any other.
+**Cost.** Deleting a stream that never existed leaves a record of it. A read still finds no such stream, but a description of it succeeds. A truncation before 0 needs the admin right and the registry, like any other.
