@@ -7,17 +7,17 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 
-/** A shard's subscriptions by whom they are charged to. They never end by themselves, so one caller could keep them all. */
-final class Subscribers {
+/** Subscriptions that share a bound, by whom they are charged to. They never end by themselves, so one caller could keep them all. */
+public final class Subscribers {
     private final Map<Object, SequencedSet<Subscription>> byIdentity = new LinkedHashMap<>();
 
-    void added(Subscription subscription) {
+    public void added(Subscription subscription) {
         byIdentity
                 .computeIfAbsent(subscription.caller.identity, _ -> new LinkedHashSet<>())
                 .add(subscription);
     }
 
-    void removed(Subscription subscription) {
+    public void removed(Subscription subscription) {
         SequencedSet<Subscription> held = byIdentity.get(subscription.caller.identity);
         if (held != null && held.remove(subscription) && held.isEmpty()) {
             byIdentity.remove(subscription.caller.identity);
@@ -25,7 +25,7 @@ final class Subscribers {
     }
 
     /** Ends the newest subscription of whoever holds the most, if that is over twice what the caller does. */
-    boolean makeRoomFor(Caller caller) {
+    public boolean makeRoomFor(Caller caller) {
         SequencedSet<Subscription> own = byIdentity.get(caller.identity);
         int toBeat = 2 * (own == null ? 0 : own.size());
         Subscription victim = null;

@@ -1,6 +1,7 @@
 package io.streamlift.node.shard;
 
 import io.streamlift.node.call.Caller;
+import io.streamlift.node.call.Subscribers;
 import io.streamlift.node.call.Subscription;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.stats.Stat;
@@ -41,6 +42,8 @@ final class WaitingTails implements Subscription.Source {
     /** The name that has gone longest without a lookup is first. */
     private final LinkedHashMap<StreamName, Set<Subscription>> waiting = new LinkedHashMap<>();
 
+    private final Subscribers subscribers = new Subscribers();
+
     private long polledMillis;
     private int lookupsOut;
     private long viewVersion;
@@ -54,22 +57,34 @@ final class WaitingTails implements Subscription.Source {
 
     /** Opens the tail as on an empty stream. The registry must have said, since it arrived, that there is no stream. */
     void add(Subscription tail) {
-        if (waiting.size() >= MAX_NAMES && !waiting.containsKey(tail.request().stream())) {
+        if (tail.isEnded()) {
+            tail.discard();
+        } else if (!waiting.containsKey(tail.request().stream()) && !makeRoomFor(tail.caller())) {
             shard.stats.count(Stat.REQUESTS_OVERLOADED);
             tail.fail(ErrorCode.REFUSED, "too many tails are waiting for streams that do not exist");
-        } else if (tail.isEnded()) {
-            tail.discard();
         } else {
+            subscribers.added(tail);
             waiting.computeIfAbsent(tail.request().stream(), _ -> LinkedHashSet.newLinkedHashSet(1))
                     .add(tail);
             tail.open(this, 0, 0, StreamRecord.NONE);
         }
     }
 
+    /** Says whether there is room for one more name, if need be at the cost of a caller that has far more tails here. */
+    private boolean makeRoomFor(Caller caller) {
+        while (waiting.size() >= MAX_NAMES) {
+            if (!subscribers.makeRoomFor(caller)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** This node has learned a record of the stream, so its tails can be routed like any others. */
     void created(StreamName stream) {
         Set<Subscription> tails = waiting.remove(stream);
         if (tails != null) {
+            tails.forEach(subscribers::removed);
             // Later, because whoever brought the record is still acting on it.
             shard.host.execute(() -> {
                 for (Subscription tail : tails) {
@@ -101,6 +116,7 @@ final class WaitingTails implements Subscription.Source {
 
     @Override
     public void ended(Subscription tail) {
+        subscribers.removed(tail);
         StreamName stream = tail.request().stream();
         Set<Subscription> tails = waiting.get(stream);
         if (tails != null && tails.remove(tail) && tails.isEmpty()) {

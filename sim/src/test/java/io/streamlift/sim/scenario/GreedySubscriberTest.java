@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
@@ -40,5 +41,35 @@ class GreedySubscriberTest {
 
         assertThat(tail.nextPosition()).isEqualTo(stream.history().knownEnd());
         assertThat(node.stats().get("subscriptions")).isEqualTo(held);
+    }
+
+    @Test
+    void aCallerThatWaitsForEveryMissingStreamGivesWayToAnother() {
+        SimulatedCluster cluster = SimulatedCluster.of(1);
+        SimNode node = cluster.addNode("a", new Hardware("zone", 1, 64 << 20, false));
+        cluster.startAll();
+        List<Response> answers = new ArrayList<>();
+        var greedy = node.door().connectAs("greedy", answers::add, _ -> {});
+        for (long first = 1; first < 12_500; first += 100) {
+            greedy.accept(LongStream.range(first, first + 100)
+                    .<Request>mapToObj(id -> waitFor(id, "greedy/" + id))
+                    .toList());
+            cluster.runFor(ofMillis(50));
+        }
+        assertThat(answers)
+                .anyMatch(answer -> answer instanceof Response.Failure failure
+                        && failure.message().contains("streams that do not exist"));
+        Long held = node.stats().get("subscriptions");
+
+        List<Response> heard = new ArrayList<>();
+        node.door().connectAs("modest", heard::add, _ -> {}).accept(List.of(waitFor(1, "modest")));
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(heard).last().isInstanceOf(Response.Subscribed.class);
+        assertThat(node.stats().get("subscriptions")).isEqualTo(held);
+    }
+
+    private static Request waitFor(long id, String stream) {
+        return new Request.Subscribe(id, StreamName.of(stream), 0, false, 0, 0, false);
     }
 }
