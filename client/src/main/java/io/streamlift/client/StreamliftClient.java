@@ -55,13 +55,16 @@ public final class StreamliftClient implements AutoCloseable {
     private final long timeoutMillis;
     private final boolean waitsForRoom;
     private final Consent consent;
+    private final long user;
 
-    private StreamliftClient(List<Lane> lanes, ClientOptions options, boolean waitsForRoom, Consent consent) {
+    private StreamliftClient(
+            List<Lane> lanes, ClientOptions options, boolean waitsForRoom, Consent consent, long user) {
         this.lanes = lanes;
         this.options = options;
         this.timeoutMillis = options.deadline().toMillis();
         this.waitsForRoom = waitsForRoom;
         this.consent = consent;
+        this.user = user;
     }
 
     public static StreamliftClient connect(String... seeds) {
@@ -74,7 +77,7 @@ public final class StreamliftClient implements AutoCloseable {
                 .mapToObj(index -> new Lane(options, index))
                 .toList();
         lanes.forEach(lane -> lane.loop.start());
-        return new StreamliftClient(lanes, options, false, Consent.ALWAYS);
+        return new StreamliftClient(lanes, options, false, Consent.ALWAYS, 0);
     }
 
     /** Stores the events, all or none, at the stream's end. The first append creates the stream. */
@@ -179,7 +182,7 @@ public final class StreamliftClient implements AutoCloseable {
             throw new StreamliftException(ErrorCode.INVALID, "a subscription cannot start at " + from);
         }
         Subscription subscription = new Subscription(laneOf(name).loop, listener);
-        subscription.start(name, from, resumes, create, options.subscriptionWindowBytes(), timeoutMillis);
+        subscription.start(name, from, resumes, create, user, options.subscriptionWindowBytes(), timeoutMillis);
         return subscription;
     }
 
@@ -269,12 +272,12 @@ public final class StreamliftClient implements AutoCloseable {
 
     /** This client, with the same connections, under another deadline. */
     public StreamliftClient withDeadline(Duration deadline) {
-        return new StreamliftClient(lanes, options.withDeadline(deadline), waitsForRoom, consent);
+        return new StreamliftClient(lanes, options.withDeadline(deadline), waitsForRoom, consent, user);
     }
 
     /** This client, with the same connections, under another {@link ClientOptions#maxReadBytes}. */
     public StreamliftClient withMaxReadBytes(int bytes) {
-        return new StreamliftClient(lanes, options.withMaxReadBytes(bytes), waitsForRoom, consent);
+        return new StreamliftClient(lanes, options.withMaxReadBytes(bytes), waitsForRoom, consent, user);
     }
 
     /**
@@ -282,7 +285,7 @@ public final class StreamliftClient implements AutoCloseable {
      * {@link ClientOptions#maxBytesInFlight} instead of refusing at once, and waiting its turn at an overloaded node. Suits a bulk load.
      */
     public StreamliftClient waitingForRoom() {
-        return new StreamliftClient(lanes, options, true, consent);
+        return new StreamliftClient(lanes, options, true, consent, user);
     }
 
     /**
@@ -290,7 +293,17 @@ public final class StreamliftClient implements AutoCloseable {
      * at an append, a change of retention or an admin request is sent without the consent.
      */
     public StreamliftClient withConsent(Consent given) {
-        return new StreamliftClient(lanes, options, waitsForRoom, given);
+        return new StreamliftClient(lanes, options, waitsForRoom, given, user);
+    }
+
+    /**
+     * This client, with the same connections, for a server that subscribes on behalf of its own callers. Nodes give each
+     * caller its own share of their room for subscriptions, if this client is the cluster's admin.
+     *
+     * @param caller is told from others by its hash code
+     */
+    public StreamliftClient onBehalfOf(Object caller) {
+        return new StreamliftClient(lanes, options, waitsForRoom, consent, caller.hashCode());
     }
 
     /** Cuts every connection and makes none for so long, as an outage would. Requests and subscriptions carry on. */

@@ -33,9 +33,16 @@ public final class Subscription implements AutoCloseable {
         withTail(Tail::cancel);
     }
 
-    void start(StreamName stream, long from, boolean resumes, boolean create, int windowBytes, long timeoutMillis) {
-        loop.execute(
-                core -> tail = core.subscribe(stream, from, resumes, create, windowBytes, timeoutMillis, this::hear));
+    void start(
+            StreamName stream,
+            long from,
+            boolean resumes,
+            boolean create,
+            long user,
+            int windowBytes,
+            long timeoutMillis) {
+        loop.execute(core ->
+                tail = core.subscribe(stream, from, resumes, create, user, windowBytes, timeoutMillis, this::hear));
     }
 
     void release(int bytes) {

@@ -44,7 +44,8 @@ final class SubscribeCall implements SubscriptionListener {
         fromEnd = from == StreamliftClient.END;
         boolean create = streams.pass().allows(Right.APPEND, source.stream());
         try {
-            call.whenGone(streams.client().subscribe(source.stream(), from, create, this)::close);
+            StreamliftClient client = streams.client().onBehalfOf(streams.pass().identity(call.remoteAddress()));
+            call.whenGone(client.subscribe(source.stream(), from, create, this)::close);
         } catch (StreamliftException invalid) {
             throw Problem.from(invalid);
         }

@@ -101,7 +101,7 @@ public final class ClientCore {
      */
     public Tail subscribe(
             StreamName stream, long from, boolean create, int windowBytes, long timeoutMillis, Consumer<Response> to) {
-        return subscribe(stream, from, false, create, windowBytes, timeoutMillis, to);
+        return subscribe(stream, from, false, create, 0, windowBytes, timeoutMillis, to);
     }
 
     /** The same. If it {@code resumes} an earlier tail, the stream has reached that position, and a shorter one has lost events. */
@@ -110,10 +110,12 @@ public final class ClientCore {
             long from,
             boolean resumes,
             boolean create,
+            long user,
             int windowBytes,
             long timeoutMillis,
             Consumer<Response> to) {
-        Tail tail = new Tail(stream, from, resumes, create, windowBytes, deadline(timeoutMillis), timeoutMillis, to);
+        Tail tail =
+                new Tail(stream, from, resumes, create, user, windowBytes, deadline(timeoutMillis), timeoutMillis, to);
         dispatcher.dispatch(tail);
         return tail;
     }

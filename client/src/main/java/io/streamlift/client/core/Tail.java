@@ -27,6 +27,7 @@ public final class Tail extends StreamCall {
     private static final int FIRST_WINDOW_BYTES = 128 << 10;
 
     private final boolean create;
+    private final long user;
     private final int mostWindowBytes;
     private final long timeoutMillis;
     private int windowBytes;
@@ -65,6 +66,7 @@ public final class Tail extends StreamCall {
             long from,
             boolean resumes,
             boolean create,
+            long user,
             int mostWindowBytes,
             long deadlineMillis,
             long timeoutMillis,
@@ -73,6 +75,7 @@ public final class Tail extends StreamCall {
         this.nextPosition = from;
         this.reached = resumes;
         this.create = create;
+        this.user = user;
         this.mostWindowBytes = mostWindowBytes;
         this.windowBytes = Math.min(mostWindowBytes, FIRST_WINDOW_BYTES);
         this.timeoutMillis = timeoutMillis;
@@ -99,7 +102,7 @@ public final class Tail extends StreamCall {
         id = attemptId;
         creditBytes = Math.max(0, windowBytes - heldBytes);
         return new Request.Subscribe(
-                id, stream, route.epoch(), insist, nextPosition, (int) creditBytes, create, isLazy(), lastEvent);
+                id, stream, route.epoch(), insist, nextPosition, (int) creditBytes, create, isLazy(), lastEvent, user);
     }
 
     @Override

@@ -47,6 +47,10 @@ public final class Call {
         begunNanos = arrivedNanos;
     }
 
+    public SocketAddress remoteAddress() {
+        return stream.remoteAddress();
+    }
+
     /** {@code /service/method}. */
     public String path() {
         return header(":path");

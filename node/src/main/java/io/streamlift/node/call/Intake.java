@@ -121,10 +121,10 @@ public final class Intake {
     }
 
     /** Says whether there is room for the subscription that was just accepted, if need be at another caller's cost. */
-    public boolean admitSubscriptionOf(Caller caller) {
+    public boolean admitSubscription(Subscription newcomer) {
         long most = Math.max(MIN_SUBSCRIPTIONS, 2 * limitBytes / SUBSCRIPTION_BYTES);
         // One that is ended to make room still counts until it has left every queue.
-        return subscriptions <= most || (subscriptions <= most + most / 8 && subscribers.makeRoomFor(caller));
+        return subscriptions <= most || (subscriptions <= most + most / 8 && subscribers.makeRoomFor(newcomer));
     }
 
     void countSubscriptions(int change) {

@@ -9,24 +9,30 @@ import java.util.SequencedSet;
 
 /** Subscriptions that share a bound, by whom they are charged to. They never end by themselves, so one caller could keep them all. */
 public final class Subscribers {
-    private final Map<Object, SequencedSet<Subscription>> byIdentity = new LinkedHashMap<>();
+    private record Account(Object identity, long user) {
+        Account(Subscription subscription) {
+            this(subscription.caller.identity, subscription.user());
+        }
+    }
+
+    private final Map<Account, SequencedSet<Subscription>> byIdentity = new LinkedHashMap<>();
 
     public void added(Subscription subscription) {
         byIdentity
-                .computeIfAbsent(subscription.caller.identity, _ -> new LinkedHashSet<>())
+                .computeIfAbsent(new Account(subscription), _ -> new LinkedHashSet<>())
                 .add(subscription);
     }
 
     public void removed(Subscription subscription) {
-        SequencedSet<Subscription> held = byIdentity.get(subscription.caller.identity);
+        SequencedSet<Subscription> held = byIdentity.get(new Account(subscription));
         if (held != null && held.remove(subscription) && held.isEmpty()) {
-            byIdentity.remove(subscription.caller.identity);
+            byIdentity.remove(new Account(subscription));
         }
     }
 
-    /** Ends the newest subscription of whoever holds the most, if that is over twice what the caller does. */
-    public boolean makeRoomFor(Caller caller) {
-        SequencedSet<Subscription> own = byIdentity.get(caller.identity);
+    /** Ends the newest subscription of whoever holds the most, if that is over twice what the newcomer's caller does. */
+    public boolean makeRoomFor(Subscription newcomer) {
+        SequencedSet<Subscription> own = byIdentity.get(new Account(newcomer));
         int toBeat = 2 * (own == null ? 0 : own.size());
         Subscription victim = null;
         for (SequencedSet<Subscription> held : byIdentity.values()) {

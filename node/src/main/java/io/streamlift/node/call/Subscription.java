@@ -83,6 +83,10 @@ public final class Subscription extends Call {
         return LastEvent.of(events).equals(((Request.Subscribe) request()).after());
     }
 
+    long user() {
+        return ((Request.Subscribe) request()).user();
+    }
+
     public boolean isLazy() {
         return ((Request.Subscribe) request()).lazy();
     }
@@ -103,13 +107,14 @@ public final class Subscription extends Call {
                 asked.creditBytes(),
                 asked.create(),
                 false,
-                asked.after());
+                asked.after(),
+                user());
     }
 
     /** The request that would continue this open subscription, under the same id and with the credit that it has. */
     public Request.Subscribe continuation() {
         int credit = Math.clamp(creditBytes, 0, Integer.MAX_VALUE);
-        return new Request.Subscribe(id(), request().stream(), 0, false, next, credit, false);
+        return new Request.Subscribe(id(), request().stream(), 0, false, next, credit, false, false, null, user());
     }
 
     /** Passes over events that are gone, and tells the client. */

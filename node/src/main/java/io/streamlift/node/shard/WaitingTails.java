@@ -59,7 +59,7 @@ final class WaitingTails implements Subscription.Source {
     void add(Subscription tail) {
         if (tail.isEnded()) {
             tail.discard();
-        } else if (!waiting.containsKey(tail.request().stream()) && !makeRoomFor(tail.caller())) {
+        } else if (!waiting.containsKey(tail.request().stream()) && !makeRoomFor(tail)) {
             shard.stats.count(Stat.REQUESTS_OVERLOADED);
             tail.fail(ErrorCode.REFUSED, "too many tails are waiting for streams that do not exist");
         } else {
@@ -71,9 +71,9 @@ final class WaitingTails implements Subscription.Source {
     }
 
     /** Says whether there is room for one more name, if need be at the cost of a caller that has far more tails here. */
-    private boolean makeRoomFor(Caller caller) {
+    private boolean makeRoomFor(Subscription tail) {
         while (waiting.size() >= MAX_NAMES) {
-            if (!subscribers.makeRoomFor(caller)) {
+            if (!subscribers.makeRoomFor(tail)) {
                 return false;
             }
         }

@@ -80,6 +80,7 @@ public sealed interface Request {
      *     for it while there is nothing to deliver
      * @param after the event that the subscriber was given just before {@code from}, if any. The tail fails as lost if
      *     the stream keeps another event there
+     * @param user tells apart the callers for which a server subscribes, so that each has its own share; otherwise 0
      */
     record Subscribe(
             long id,
@@ -90,7 +91,8 @@ public sealed interface Request {
             int creditBytes,
             boolean create,
             boolean lazy,
-            @Nullable LastEvent after)
+            @Nullable LastEvent after,
+            long user)
             implements Routed {
         public Subscribe(
                 long id,
@@ -101,7 +103,7 @@ public sealed interface Request {
                 int creditBytes,
                 boolean create,
                 boolean lazy) {
-            this(id, stream, epoch, insist, from, creditBytes, create, lazy, null);
+            this(id, stream, epoch, insist, from, creditBytes, create, lazy, null, 0);
         }
 
         public Subscribe(
@@ -109,8 +111,9 @@ public sealed interface Request {
             this(id, stream, epoch, insist, from, creditBytes, create, false);
         }
 
-        public Subscribe withoutCreating() {
-            return new Subscribe(id, stream, epoch, insist, from, creditBytes, false, lazy, after);
+        /** As a token that is not the cluster's admin may ask it. That has one share, whatever users it names. */
+        public Subscribe restricted(boolean mayCreate) {
+            return new Subscribe(id, stream, epoch, insist, from, creditBytes, create && mayCreate, lazy, after, 0);
         }
     }
 

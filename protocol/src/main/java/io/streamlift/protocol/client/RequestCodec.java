@@ -35,6 +35,7 @@ final class RequestCodec {
     private static final int LAZY = 16;
     private static final int HAS_LAST_EVENT = 128;
     private static final int SETS_METADATA = 32;
+    private static final int HAS_USER = 64;
 
     /** A request was read to its end, and breaks a rule. */
     static final class Rejection extends RuntimeException {
@@ -68,7 +69,8 @@ final class RequestCodec {
                     subscribe,
                     (subscribe.create() ? 0 : NO_CREATE)
                             | (subscribe.lazy() ? LAZY : 0)
-                            | (after == null ? 0 : HAS_LAST_EVENT),
+                            | (after == null ? 0 : HAS_LAST_EVENT)
+                            | (subscribe.user() == 0 ? 0 : HAS_USER),
                     subscribe.from(),
                     out);
             out.varint(subscribe.creditBytes());
@@ -76,6 +78,9 @@ final class RequestCodec {
                 out.fixed64(after.idHigh());
                 out.fixed64(after.idLow());
                 out.fixed64(after.timeMillis());
+            }
+            if (subscribe.user() != 0) {
+                out.fixed64(subscribe.user());
             }
         } else if (request instanceof Request.Retain retain) {
             writeRouted(RETAIN, retain, 0, retain.expected(), out);
@@ -188,6 +193,7 @@ final class RequestCodec {
         if (kind == SUBSCRIBE) {
             LastEvent after =
                     (flags & HAS_LAST_EVENT) == 0 ? null : new LastEvent(in.fixed64(), in.fixed64(), in.fixed64());
+            long user = (flags & HAS_USER) == 0 ? 0 : in.fixed64();
             return new Request.Subscribe(
                     id,
                     name(id, name),
@@ -197,7 +203,8 @@ final class RequestCodec {
                     amount,
                     (flags & NO_CREATE) == 0,
                     (flags & LAZY) != 0,
-                    after);
+                    after,
+                    user);
         }
         boolean backward = (flags & BACKWARD) != 0;
         if (amount < 1 || amount > Limits.MAX_READ_EVENTS) {

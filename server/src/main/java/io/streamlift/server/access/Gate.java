@@ -114,8 +114,10 @@ public final class Gate {
                 boolean recovers = request instanceof Request.Restore || request instanceof Request.ReadCopy;
                 StreamName stream = request instanceof Request.ForStream about && !recovers ? about.stream() : null;
                 if (stream != null && caller.may(needed, stream)) {
-                    boolean mustNotCreate = request instanceof Request.Subscribe && !caller.may(Right.APPEND, stream);
-                    allowed.add(mustNotCreate ? ((Request.Subscribe) request).withoutCreating() : request);
+                    allowed.add(
+                            request instanceof Request.Subscribe tail
+                                    ? tail.restricted(caller.may(Right.APPEND, stream))
+                                    : request);
                 } else {
                     String reason =
                             caller.lacks(needed, Objects.toString(stream, "")).reason();

@@ -70,9 +70,10 @@ final class EventStream implements SubscriptionListener {
     void start(Reply.Tail tail) {
         fromEnd = tail.from() == StreamliftClient.END;
         try {
+            StreamliftClient client = tail.client().onBehalfOf(tail.caller().identity(channel.remoteAddress()));
             Subscription subscription = tail.resumes()
-                    ? tail.client().resume(tail.stream(), tail.from(), tail.create(), this)
-                    : tail.client().subscribe(tail.stream(), tail.from(), tail.create(), this);
+                    ? client.resume(tail.stream(), tail.from(), tail.create(), this)
+                    : client.subscribe(tail.stream(), tail.from(), tail.create(), this);
             Runnable forget = tail.caller().onRevoked(() -> channel.eventLoop().execute(() -> revoked(tail.caller())));
             ChannelFutureListener unsubscribe = _ -> {
                 subscription.close();

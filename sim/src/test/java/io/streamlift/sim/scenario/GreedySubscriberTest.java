@@ -69,6 +69,32 @@ class GreedySubscriberTest {
         assertThat(node.stats().get("subscriptions")).isEqualTo(held);
     }
 
+    @Test
+    void soDoesOneOfTheCallersThatAServerSubscribesFor() {
+        SimulatedCluster cluster = SimulatedCluster.of(1);
+        SimNode node = cluster.addNode("a", new Hardware("zone", 1, 2 << 20, false));
+        cluster.startAll();
+        SimStream stream = cluster.createStreamOn("a");
+        List<Response> answers = new ArrayList<>();
+        var server = node.door().connectAs("server", answers::add, _ -> {});
+        for (long first = 1; first < 2_000; first += 100) {
+            server.accept(LongStream.range(first, first + 100)
+                    .mapToObj(id -> tailFor(1, id, stream))
+                    .toList());
+            cluster.runFor(ofMillis(100));
+        }
+        assertThat(answers).anyMatch(Response.Failure.class::isInstance);
+
+        server.accept(List.of(tailFor(2, 9_999, stream)));
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(answers).anyMatch(answer -> answer instanceof Response.Subscribed && answer.id() == 9_999);
+    }
+
+    private static Request tailFor(long user, long id, SimStream stream) {
+        return new Request.Subscribe(id, stream.name(), 0, false, Request.END, 0, false, false, null, user);
+    }
+
     private static Request waitFor(long id, String stream) {
         return new Request.Subscribe(id, StreamName.of(stream), 0, false, 0, 0, false);
     }

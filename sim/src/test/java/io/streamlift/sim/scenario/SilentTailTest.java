@@ -77,7 +77,7 @@ class SilentTailTest {
                 .door()
                 .connect(answers::add)
                 .accept(List.of(new Request.Subscribe(
-                        1, stream.name(), 0, false, EVENTS, 1, false, false, new LastEvent(0, 0, 0))));
+                        1, stream.name(), 0, false, EVENTS, 1, false, false, new LastEvent(0, 0, 0), 0)));
         cluster.runFor(ofSeconds(2));
 
         assertThat(answers).singleElement().isInstanceOf(Response.Redirect.class);
