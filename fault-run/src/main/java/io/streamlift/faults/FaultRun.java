@@ -142,7 +142,7 @@ public final class FaultRun {
                 traffic.createStreams(more.streams(), more.seeds());
             }
             Load load = new Load(population, waves, gateway, survey);
-            Nemesis nemesis = cluster == null ? null : new Nemesis(cluster, operator, load, recorder);
+            Nemesis nemesis = cluster == null ? null : new Nemesis(cluster, operator, load, recorder, options.seed());
             try {
                 gateway.subscribe();
                 waves.start(random.split());

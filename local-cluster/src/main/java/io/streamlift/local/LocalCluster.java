@@ -180,6 +180,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Deletes the data of a process that has been stopped, and leaves it out of the cluster from now on. */
     public synchronized void remove(LocalProcess process) {
         process.wipe();
+        process.clearSharedMemory();
         layout = layout.without(process.name());
         layout.save(dir);
         processes.remove(process);
@@ -222,13 +223,14 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Kills every process, and keeps the files. */
+    /** Kills every process, as a reboot would, and keeps the files. */
     @Override
     public void close() {
         kill(processes);
         if (reaper != null) {
             reaper.close();
         }
+        processes.stream().filter(process -> !process.isRunning()).forEach(LocalProcess::clearSharedMemory);
     }
 
     /** Kills every process, and deletes the directory with everything in it. */

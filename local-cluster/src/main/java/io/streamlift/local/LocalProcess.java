@@ -22,6 +22,7 @@ public final class LocalProcess {
     private final LocalCluster cluster;
     private final Layout.Entry entry;
     private final Path home;
+    private final SharedMemory sharedMemory;
     private volatile @Nullable ProcessHandle handle;
     private double earlierCpuSeconds;
     private double currentCpuSeconds;
@@ -32,6 +33,7 @@ public final class LocalProcess {
         this.cluster = cluster;
         this.entry = entry;
         this.home = cluster.dir().resolve(entry.name());
+        this.sharedMemory = new SharedMemory(home);
         this.handle = findRunning(home);
     }
 
@@ -111,6 +113,7 @@ public final class LocalProcess {
     /** Throws, with the end of its log, if it exits or takes minutes. */
     public void awaitServing() {
         await(this::isServing);
+        running().ifPresent(sharedMemory::noteFilesOf);
     }
 
     /** Sends SIGKILL, and returns once it has ended. What it wrote without a flush survives in the page cache. */
@@ -131,6 +134,12 @@ public final class LocalProcess {
 
     public void resume() {
         running().ifPresent(process -> Os.signal(process, "CONT"));
+    }
+
+    /** Deletes what it kept in {@code /dev/shm}, as a reboot would. The page cache still survives. It must not be running. */
+    public void clearSharedMemory() {
+        requireStopped();
+        sharedMemory.clear();
     }
 
     /** Deletes its data directory. It must not be running. */
@@ -189,11 +198,13 @@ public final class LocalProcess {
     }
 
     void signalKill() {
+        running().ifPresent(sharedMemory::noteFilesOf);
         cpuSeconds();
         running().ifPresent(ProcessHandle::destroyForcibly);
     }
 
     void signalStop() {
+        running().ifPresent(sharedMemory::noteFilesOf);
         cpuSeconds();
         running().ifPresent(ProcessHandle::destroy);
         if (isPaused()) {

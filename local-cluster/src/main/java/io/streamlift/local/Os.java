@@ -1,5 +1,6 @@
 package io.streamlift.local;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -41,6 +42,20 @@ final class Os {
     static long residentBytes(ProcessHandle process) {
         String kib = status(process, "VmRSS").replace("kB", "").strip();
         return kib.isEmpty() ? 0 : Long.parseLong(kib) << 10;
+    }
+
+    /** Empty where there is no /proc. */
+    static List<String> openFiles(ProcessHandle process) {
+        File[] descriptors = new File("/proc/" + process.pid() + "/fd").listFiles();
+        List<String> files = new ArrayList<>();
+        for (File descriptor : descriptors == null ? new File[0] : descriptors) {
+            try {
+                files.add(Files.readSymbolicLink(descriptor.toPath()).toString());
+            } catch (IOException closed) {
+                // It is no longer open.
+            }
+        }
+        return files;
     }
 
     /** The cores that this process may run on, in order. */

@@ -8,7 +8,6 @@ import io.streamlift.faults.history.Entry.Finished;
 import io.streamlift.faults.history.Entry.Note;
 import io.streamlift.faults.history.Entry.OfStream;
 import io.streamlift.faults.history.Entry.Read;
-import io.streamlift.faults.history.Entry.Rollback;
 import io.streamlift.faults.history.Entry.TailEnded;
 import io.streamlift.faults.history.Outcome;
 import io.streamlift.faults.history.Promise;
@@ -128,7 +127,6 @@ public final class Checker {
                     verdict.count("events delivered", delivery.seen().size());
                 case TailEnded ended ->
                     verdict.count(ended.error().isEmpty() ? "tails closed" : "tails ended by an error", 1);
-                case Rollback _ -> verdict.count("streams exposed to a moment's rollback at factor 1", 1);
                 case Entry.Surveyed surveyed ->
                     verdict.count(Verdict.SURVEYED + surveyed.status() + ": " + surveyed.claim(), 1);
                 case Entry.Recovery recovery

@@ -5,7 +5,6 @@ import io.streamlift.faults.history.Entry.Append;
 import io.streamlift.faults.history.Entry.Delivery;
 import io.streamlift.faults.history.Entry.Read;
 import io.streamlift.faults.history.Entry.Recovery;
-import io.streamlift.faults.history.Entry.Rollback;
 import io.streamlift.faults.history.Entry.TailOpened;
 import io.streamlift.faults.history.Outcome;
 import java.util.ArrayList;
@@ -15,7 +14,7 @@ import java.util.function.Predicate;
 /**
  * The entries of one stream, in the order they were recorded.
  *
- * <p>A rollback at factor 1 may fork a history, and so may a recovery from a copy that lacks events. Neither branch is
+ * <p>A recovery from a copy that lacks events may fork a history. Neither branch is
  * excused from making sense: {@link #until} gives the one that was cut off, and {@link #after} the one that went on.
  */
 record History(List<Entry> entries) {
@@ -23,20 +22,18 @@ record History(List<Entry> entries) {
         return entries.stream().filter(kind::isInstance).map(kind::cast).toList();
     }
 
-    /** The rollbacks and recoveries that may have forked it. */
-    List<Entry> forks() {
-        return entries.stream()
-                .filter(entry -> entry instanceof Rollback
-                        || (entry instanceof Recovery recovery && recovery.succeeded() && !recovery.whole()))
+    /** The recoveries that may have forked it. */
+    List<Recovery> forks() {
+        return all(Recovery.class).stream()
+                .filter(recovery -> recovery.succeeded() && !recovery.whole())
                 .toList();
     }
 
     /** What had been answered when the stream came back. Appends and changes that were answered later were in doubt. */
-    History until(Entry fork) {
-        long time = fork instanceof Recovery recovery ? recovery.start() : fork.end();
+    History until(Recovery fork) {
         List<Entry> kept = new ArrayList<>();
         for (Entry entry : entries) {
-            if (entry.end() <= time) {
+            if (entry.end() <= fork.start()) {
                 kept.add(entry);
             } else if (entry instanceof Append call) {
                 kept.add(call.inDoubt());
@@ -47,21 +44,10 @@ record History(List<Entry> entries) {
         return new History(kept);
     }
 
-    /**
-     * A rollback takes back what the owner answered between the copy of its disk and its death. A recovery takes back
-     * what was answered before it, but for the appends that lie within the length that it reported.
-     */
-    History after(Entry fork) {
-        return switch (fork) {
-            case Rollback rollback ->
-                without(entry -> entry.end() >= rollback.start() && entry.end() <= rollback.end());
-            case Recovery recovery ->
-                without(entry -> entry.end() <= recovery.start()
-                        && !(entry instanceof Append call
-                                && call.outcome() == Outcome.OK
-                                && call.next() <= recovery.length()));
-            default -> throw new IllegalArgumentException("not a fork: " + fork);
-        };
+    /** A recovery takes back what was answered before it, but for the appends that lie within the length that it reported. */
+    History after(Recovery fork) {
+        return without(entry -> entry.end() <= fork.start()
+                && !(entry instanceof Append call && call.outcome() == Outcome.OK && call.next() <= fork.length()));
     }
 
     private History without(Predicate<Entry> takenBack) {

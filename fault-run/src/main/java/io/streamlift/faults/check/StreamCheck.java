@@ -117,7 +117,7 @@ final class StreamCheck {
 
     private Sequence checkKept() {
         History surviving = history;
-        for (Entry fork : history.forks()) {
+        for (Recovery fork : history.forks()) {
             checkAnswers(surviving.until(fork), false);
             surviving = surviving.after(fork);
         }
@@ -128,7 +128,7 @@ final class StreamCheck {
 
     /** The documents leave open what is kept of a history that has forked, so it is checked only up to the fork. */
     private Sequence checkTrimmed() {
-        List<Entry> forks = history.forks();
+        List<Recovery> forks = history.forks();
         History branch =
                 RetentionChecks.withoutEmptyConflicts(forks.isEmpty() ? history : history.until(forks.getFirst()));
         Sequence sequence = new Sequence(branch, false, findings);

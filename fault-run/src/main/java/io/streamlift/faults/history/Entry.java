@@ -125,9 +125,6 @@ public sealed interface Entry {
     record Ending(String stream, long end, List<Integer> quorum, boolean moving, List<String> behind)
             implements OfStream {}
 
-    /** The stream was at factor 1 when its owner's disk was put back to {@code start}, a moment before it was killed. */
-    record Rollback(String stream, long start, long end) implements OfStream {}
-
     /**
      * {@code stream recover} was run on a lost stream.
      *

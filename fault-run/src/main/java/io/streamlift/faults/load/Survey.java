@@ -56,8 +56,16 @@ public final class Survey implements AutoCloseable {
 
     /** Appends to every steady stream, so that a node that is away falls behind on all that it holds. */
     public void appendToSteadyStreams() throws InterruptedException {
+        appendToEach(streams(Survey::isSteady));
+    }
+
+    public void appendTo(Set<String> names) throws InterruptedException {
+        appendToEach(streams(stream -> names.contains(stream.name())));
+    }
+
+    private void appendToEach(List<Stream> streams) throws InterruptedException {
         Tasks tasks = new Tasks(recorder, AT_ONCE);
-        for (Stream stream : streams(Survey::isSteady)) {
+        for (Stream stream : streams) {
             tasks.put(() -> lastAppends.put(stream, clients.append(api, stream, Entry.NOWHERE, 1)));
         }
         await(tasks);

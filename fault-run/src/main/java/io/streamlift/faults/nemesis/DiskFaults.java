@@ -8,8 +8,8 @@ import io.streamlift.faults.load.Waves;
 import io.streamlift.local.LocalProcess;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
-import io.streamlift.protocol.registry.StreamEntry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +23,7 @@ import java.util.SplittableRandom;
 
 /** The episodes that harm a disk. Each harms one, on a cluster that has repaired and proven everything since the last. */
 final class DiskFaults {
-    /** Many heartbeats, so that the limit about the last half second is no excuse. */
+    /** Many heartbeats, so that the registry itself must know that the disk is old. */
     private static final long PLAINLY_OLD_MICROS = 10_000_000;
 
     /** How long a peer stays paused after the start on a slightly old disk. */
@@ -137,11 +137,32 @@ final class DiskFaults {
         // A heartbeat follows a pause at once and gives the rollback away, unless the registry cannot hear it.
         boolean unheard = random.nextInt(4) > 0;
         int millis = random.nextInt(20, unheard ? 1_500 : 400);
+        if (unheard && random.nextInt(3) > 0) {
+            hideFromWitnesses(quorum.get(0), quorum.get(2));
+        }
         rollBack(quorum.get(0), unheard, () -> Thread.sleep(millis), () -> stage.pause(quorum.get(2)));
         Thread.sleep(PAUSED_MILLIS);
     }
 
-    /** Makes the victim's disk forget a moment. Returns once the network is mended and the victim serves again. */
+    /**
+     * Leaves the victim one peer, with which it can commit at factor 3. Its streams at factor 1 lack a second witness, and acknowledge
+     * nothing. So if that peer cannot testify when the victim starts, a disk that forgets this time passes for a good one.
+     */
+    void hideFromWitnesses(LocalProcess victim, LocalProcess peer) {
+        stage.say("cut " + victim + " from the registry, and from every node but " + peer);
+        // First, or it would be given that peer as its only witness.
+        stage.cluster.faults().cutFromRegistry(victim);
+        for (LocalProcess other : stage.cluster.nodes()) {
+            if (!other.equals(victim) && !other.equals(peer)) {
+                stage.cluster.faults().cutOneWay(victim, other);
+                stage.cluster.faults().cutOneWay(other, victim);
+            }
+        }
+    }
+
+    /**
+     * Makes the victim's disk forget a moment. If that passes for a good disk, nothing is excused. Returns once the network is mended and the victim serves again.
+     */
     void rollBack(LocalProcess victim, boolean unheard, Waves.Procedure moment, Runnable whileDead)
             throws InterruptedException, IOException {
         int id = stage.operator.idOf(victim.name());
@@ -152,32 +173,51 @@ final class DiskFaults {
         }
         Path copy = copies.resolve("moment");
         stage.say("copy the disk of " + victim);
-        long copied = copyWhilePaused(victim, copy);
+        copyWhilePaused(victim, copy);
         moment.run();
         stage.kill(List.of(victim));
         whileDead.run();
-        List<StreamEntry> held = stage.operator.streamsOn(id);
         stage.say("put back the disk of " + victim + " as it was a moment before");
         victim.restoreDataFrom(copy);
-        // Answers that the victim sent before it died must have reached the record before the excuse ends.
         Thread.sleep(1_000);
         long restarted = recorder.now();
         stage.cluster.faults().healAll();
-        long logBytes = Files.size(victim.log());
-        startAndAwait(victim);
-        if (!victim.isRunning()) {
-            startAgainIfRightlyRefused(victim, id, logBytes);
-        }
+        startBesideThePaused(victim, id);
         if (stage.operator.idOf(victim.name()) == id) {
             recorder.note("episode", "SLIGHTLY_OLD_DISK that passed for a good one");
-            held.stream()
-                    .filter(entry -> entry.record().factor() == 1
-                            && stage.load.population().owns(entry.stream().toString()))
-                    .forEach(entry ->
-                            recorder.add(new Entry.Rollback(entry.stream().toString(), copied, restarted)));
         } else {
+            recorder.note("episode", "SLIGHTLY_OLD_DISK that was recognised");
             suspect.add(id);
             recorder.add(new Entry.Harm(restarted, id));
+        }
+    }
+
+    /** With one of four nodes cut off, the victim had only two witnesses, and must hear both. With more nodes it may wait for none. */
+    private void startBesideThePaused(LocalProcess victim, int id) throws InterruptedException, IOException {
+        List<LocalProcess> paused =
+                stage.cluster.nodes().stream().filter(LocalProcess::isPaused).toList();
+        List<String> names = paused.stream().map(LocalProcess::name).toList();
+        long logBytes = Files.size(victim.log());
+        stage.launch(victim);
+        Operator.Condition ended = () -> !victim.isRunning() || victim.isServing();
+        if (stage.cluster.nodes().size() <= 4) {
+            Operator.eventually(() -> ended.holds() || Refusal.awaitsOnly(logSince(victim, logBytes), names));
+            if (!Operator.within(Duration.ofMillis(PAUSED_MILLIS), ended)) {
+                stage.say("resume " + paused + ", whose testimony " + victim + " awaits");
+                paused.forEach(LocalProcess::resume);
+            }
+        }
+        Operator.asSoonAs(Operator.PATIENCE, ended);
+        if (!victim.isRunning() && Refusal.isOnlyFor(logSince(victim, logBytes), names)) {
+            startAgainAfterRefusal(victim, id, paused);
+        }
+    }
+
+    private static String logSince(LocalProcess process, long bytes) {
+        try {
+            return Files.readString(process.log(), StandardCharsets.ISO_8859_1).substring(Math.toIntExact(bytes));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -190,16 +230,8 @@ final class DiskFaults {
      * A paused peer looks like one that has crashed, and may need the word of the disk that is to be replaced. So that start may be
      * refused, if it names only such peers and changes nothing. Once they are back it must succeed. Any other exit is a violation.
      */
-    private void startAgainIfRightlyRefused(LocalProcess victim, int id, long logBytes)
-            throws InterruptedException, IOException {
-        List<LocalProcess> paused =
-                stage.cluster.nodes().stream().filter(LocalProcess::isPaused).toList();
-        String log = Files.readString(victim.log(), StandardCharsets.ISO_8859_1);
-        if (!Refusal.isOnlyFor(
-                log.substring(Math.toIntExact(logBytes)),
-                paused.stream().map(LocalProcess::name).toList())) {
-            return;
-        }
+    private void startAgainAfterRefusal(LocalProcess victim, int id, List<LocalProcess> paused)
+            throws InterruptedException {
         stage.excuseExit(victim);
         recorder.note("episode", "SLIGHTLY_OLD_DISK that was not replaced beside a paused peer");
         Thread.sleep(PAUSED_MILLIS);

@@ -136,7 +136,7 @@ final class Maintenance {
             setGracePeriod(Duration.ofHours(1).toMillis());
             List<LocalProcess> two = Stage.some(stage.busyQuorum(), 2, random);
             int kind = random.nextInt(3);
-            stage.kill(kind == 0 ? two.subList(0, 1) : two);
+            stage.cutPower(kind == 0 ? two.subList(0, 1) : two);
             if (kind == 0) {
                 stage.say("cut " + two.getLast() + " from the nodes");
                 stage.cluster.faults().cutFromNodes(two.getLast());

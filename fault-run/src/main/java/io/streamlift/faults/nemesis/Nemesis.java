@@ -37,9 +37,9 @@ public final class Nemesis {
     private final Map<String, Integer> ids = new TreeMap<>();
 
     /** It takes the copies that will come back as old disks, pausing each process to do so. */
-    public Nemesis(LocalCluster cluster, Operator operator, Load load, Recorder recorder)
+    public Nemesis(LocalCluster cluster, Operator operator, Load load, Recorder recorder, long seed)
             throws InterruptedException, IOException {
-        this.stage = new Stage(cluster, operator, load, recorder);
+        this.stage = new Stage(cluster, operator, load, recorder, seed);
         this.cluster = cluster;
         this.recorder = recorder;
         this.salvage = new Salvage(stage);
@@ -116,7 +116,7 @@ public final class Nemesis {
                 List<LocalProcess> quorum = stage.busyQuorum();
                 hold(millis / 3, () -> stage.kill(quorum));
             }
-            case KILL_EVERYTHING -> hold(millis / 3, () -> stage.kill(cluster.processes()));
+            case KILL_EVERYTHING -> hold(millis / 3, () -> stage.cutPower(cluster.processes()));
             case LONG_OUTAGE -> longOutage(random);
             case STORM -> storm(random);
             case EMPTY_DISK -> disks.empty(node);

@@ -2,10 +2,11 @@ package io.streamlift.faults.nemesis;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Reads from a node's log why the registry would not let it replace its disk. */
+/** Reads from a node's log why the registry would not let it start, or replace its disk. */
 final class Refusal {
     private static final Pattern NEEDED = Pattern.compile("that one is needed: (.*)\\. If its volume");
     private static final Pattern UNVOUCHED = Pattern.compile(
@@ -18,7 +19,16 @@ final class Refusal {
     /** It is listed too, but the start accepts it. */
     private static final Pattern ACCEPTED = Pattern.compile("\\d+ streams would be lost with node '[^']+'");
 
+    private static final Pattern WITNESSES = Pattern.compile("only its witnesses can tell .* have been retired: (.*)");
+
     private Refusal() {}
+
+    /** Whether the start was last told to wait for the testimony of some of these peers, and of no other. */
+    static boolean awaitsOnly(String log, List<String> peers) {
+        List<MatchResult> waits = WITNESSES.matcher(log).results().toList();
+        return !waits.isEmpty()
+                && peers.containsAll(List.of(waits.getLast().group(1).split(", ", -1)));
+    }
 
     /** Whether the start was refused, and for no other reason than that some of these peers may need the old disk's word. */
     static boolean isOnlyFor(String log, List<String> peers) {

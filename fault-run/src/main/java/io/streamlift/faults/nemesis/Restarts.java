@@ -1,15 +1,21 @@
 package io.streamlift.faults.nemesis;
 
+import io.streamlift.faults.history.Entry;
 import io.streamlift.faults.history.Promise;
 import io.streamlift.faults.load.Operator;
 import io.streamlift.faults.load.Waves;
 import io.streamlift.local.LocalProcess;
 import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.RegistryReply;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 
 /**
  * The episodes that test "safe", "proven" and "healthy". Each takes a process out at the first instant that the status
@@ -71,8 +77,26 @@ final class Restarts {
         LocalProcess node = quorum.get(2);
         stage.stop(laggard);
         Thread.sleep(1_000);
-        disks.rollBack(quorum.get(0), true, stage.load.survey()::appendToSteadyStreams, () -> stage.launch(laggard));
+        LocalProcess victim = quorum.get(0);
+        int victimId = operator.idOf(victim.name());
+        if (random.nextBoolean()) {
+            disks.rollBack(victim, true, stage.load.survey()::appendToSteadyStreams, () -> stage.launch(laggard));
+        } else {
+            Set<String> shared = steadyStreamsOf(quorum);
+            disks.hideFromWitnesses(victim, node);
+            disks.rollBack(victim, true, () -> stage.load.survey().appendTo(shared), () -> {
+                stage.pause(node);
+                stage.launch(laggard);
+            });
+            stage.say("resume " + node);
+            node.resume();
+        }
         whenSafe(node, TIMED_MILLIS, () -> disks.remove(node));
+        if (operator.idOf(victim.name()) != victimId) {
+            // Streams were lost with the old disk. The removed one may have their last copy, so only force gives it up.
+            stage.say("retire " + node);
+            operator.ask(new AdminRequest.Retire(node.name(), true), RegistryReply.Done.class);
+        }
     }
 
     /** "Proven" promises that the node's votes count, and nothing about its speed, so requests are not timed. */
@@ -119,6 +143,18 @@ final class Restarts {
             }
             stage.launch(member);
         }
+    }
+
+    private Set<String> steadyStreamsOf(List<LocalProcess> quorum) throws InterruptedException {
+        Set<Integer> ids = new HashSet<>();
+        for (LocalProcess member : quorum) {
+            ids.add(operator.idOf(member.name()));
+        }
+        return operator.streamsOn(ids.iterator().next()).stream()
+                .filter(entry -> entry.record().quorum().stream().allMatch(ids::contains))
+                .map(entry -> entry.stream().toString())
+                .filter(name -> name.contains(Entry.STEADY))
+                .collect(Collectors.toSet());
     }
 
     private void whenSafe(LocalProcess node, int millis, Waves.Procedure takeOut)

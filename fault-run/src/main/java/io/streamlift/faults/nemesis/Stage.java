@@ -26,7 +26,11 @@ final class Stage {
     final Load load;
     private final Set<LocalProcess> mayBeDown = new HashSet<>();
 
-    Stage(LocalCluster cluster, Operator operator, Load load, Recorder recorder) {
+    /** Decides which kills are reboots. It is apart from the episodes' draws, so it changes no seed's deck or victims. */
+    private final SplittableRandom reboots;
+
+    Stage(LocalCluster cluster, Operator operator, Load load, Recorder recorder, long seed) {
+        this.reboots = new SplittableRandom(~seed);
         this.load = load;
         this.cluster = cluster;
         this.operator = operator;
@@ -90,10 +94,23 @@ final class Stage {
         }
     }
 
+    /** The machines of none, some or all of them reboot too, and so cannot prove their disks. */
     void kill(List<LocalProcess> processes) {
+        int halves = reboots.nextInt(3);
+        kill(
+                processes,
+                processes.stream().filter(_ -> reboots.nextInt(2) < halves).toList());
+    }
+
+    void cutPower(List<LocalProcess> processes) {
+        kill(processes, processes);
+    }
+
+    private void kill(List<LocalProcess> processes, List<LocalProcess> rebooted) {
         processes.forEach(this::expectDown);
-        say("kill " + processes);
+        say("kill " + processes + (rebooted.isEmpty() ? "" : ", and reboot " + rebooted));
         cluster.kill(processes);
+        rebooted.forEach(LocalProcess::clearSharedMemory);
     }
 
     void stop(LocalProcess process) {

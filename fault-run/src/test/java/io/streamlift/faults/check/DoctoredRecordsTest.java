@@ -16,7 +16,6 @@ import io.streamlift.faults.history.Outcome;
 import io.streamlift.faults.history.Promise;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -184,13 +183,10 @@ class DoctoredRecordsTest {
     }
 
     @Test
-    void aRollbackExcusesOnlyItsOwnMoment() {
-        passes(rolledBack(story -> story.acknowledged(3, 1, ANY, 3).read(3, 3)).endsWith(0, 1, 2));
-        breaks("P1", rolledBack(story -> story.acknowledged(3, 1, ANY, 3)).endsWith(0));
-        breaks("P1", rolledBack(_ -> {}).acknowledged(3, 1, ANY, 3).endsWith(0, 1, 2));
+    void anOldDiskExcusesNoEventThatGoesUnnoticed() {
         breaks(
-                "P2",
-                rolledBack(story -> story.acknowledged(3, 1, ANY, 3).read(3)).endsWith(0, 1, 2));
+                "P1",
+                story().acknowledged(3, 1, ANY, 3).add(new Entry.Harm(0, 1)).endsWith(0, 1, 2));
     }
 
     @Test
@@ -235,13 +231,6 @@ class DoctoredRecordsTest {
     private Story storedTwice(long expected, Entry.WrongClock wrong) {
         Story story = story().add(wrong).pass(SECOND).acknowledged(3, 1, expected, 3);
         return story.pass(3 * SECOND).acknowledged(3, 1, expected, 4).endsWith(0, 1, 2, 3, 3);
-    }
-
-    private Story rolledBack(Consumer<Story> moment) {
-        Story story = story();
-        long start = story.tick();
-        moment.accept(story);
-        return story.add(new Entry.Rollback(STREAM, start, story.tick()));
     }
 
     private static void passes(Story story) {

@@ -22,6 +22,21 @@ class RefusalTest {
         assertThat(Refusal.isOnlyFor("OutOfMemoryError", List.of("b"))).isFalse();
     }
 
+    @Test
+    void onlyTheLastWaitForWitnessesCounts() {
+        assertThat(Refusal.awaitsOnly(waitFor("b, c") + waitFor("b"), List.of("b")))
+                .isTrue();
+
+        assertThat(Refusal.awaitsOnly(waitFor("b") + waitFor("b, c"), List.of("b")))
+                .isFalse();
+        assertThat(Refusal.awaitsOnly("", List.of("b"))).isFalse();
+    }
+
+    private static String waitFor(String peers) {
+        return "only its witnesses can tell whether this disk has all their events. It starts once more of these are running,"
+                + " or have been retired: " + peers + "\n";
+    }
+
     private static String log(String... reasons) {
         return "and that one is needed: " + String.join("; ", reasons) + ". If its volume is not mounted, mount it";
     }

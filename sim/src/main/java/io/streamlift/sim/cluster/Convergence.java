@@ -57,6 +57,7 @@ final class Convergence {
         requireAppends(streams);
         requireReads(streams);
         eventually("P7", this::laggingTail);
+        eventually("progress", this::forgottenCall);
         cluster.durability().requireAll();
     }
 
@@ -96,6 +97,14 @@ final class Convergence {
                 .filter(client -> !client.isIdle())
                 .findFirst()
                 .map(client -> client + " still waits for an answer");
+    }
+
+    /** A call that a node never answers makes it look busy for good, though its client has long gone elsewhere. */
+    private Optional<String> forgottenCall() {
+        return cluster.nodes().stream()
+                .filter(node -> node.stats().getOrDefault("request_bytes", 0L) > 0)
+                .findFirst()
+                .map(node -> node + " still holds requests of " + node.stats().get("request_bytes") + " bytes");
     }
 
     private Optional<String> unfinishedWork() {
