@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.node.log.RecoveryPlan.Copy;
 import io.streamlift.node.log.RecoveryPlan.Stretch;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
-import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.Arrays;
@@ -160,6 +162,32 @@ class RecoveryPlanTest {
     }
 
     @Test
+    void aBetterCopyThanARecoveryChoseIsUsedAsFarAsThatOneHadCommitted() {
+        Copy<String> stale =
+                copy("stale", 3, 0, new Point(DEPOSED, 60), new Point(DEPOSED, 40), stretch(0, DEPOSED, 60));
+        var first = RecoveryPlan.of(RECORD, List.of(stale)).request(StreamName.of("s"), "heir");
+        ForcedRecovery recovery = ForcedRecovery.NONE.then(4, first.source(), first.end());
+        StreamRecord record = new StreamRecord(4, NodeList.of(4), NodeList.EMPTY, Retention.EVERYTHING, recovery);
+        Copy<String> better = copy("better", 3, 0, END, END, new Stretch(0, END));
+
+        assertThat(shares(RecoveryPlan.of(record, List.of(better)))).containsExactly("better 0-40");
+    }
+
+    @Test
+    void aRunningNodesCopyThatIsCutShortCannotGoOnAsItIs() {
+        byte[] rank = END.rank();
+        Copy<String> live =
+                LiveCopy.examine("live", 2, _ -> new Response.CopyPart(0, 1, 3, 0, rank, rank, rank, EventBlock.EMPTY));
+        Copy<String> longer = new Copy<>(
+                "longer", 3, 0, END, END, List.of(new Stretch(0, END)), RecoveryPlan.Hidden.NOTHING, live.source());
+
+        RecoveryPlan<String> plan = RecoveryPlan.of(recoveredAt(new Point(LATEST, 60)), List.of(longer));
+
+        assertThat(plan.end()).isEqualTo(60);
+        assertThat(plan.survivor()).isNull();
+    }
+
+    @Test
     void whatOneRecoveryGaveUpDoesNotComeBackAfterTheNext() {
         Copy<String> old = copy("old", 3, 0, END, END, new Stretch(0, END));
         Point first = new Point(LATEST, 5);
@@ -179,7 +207,8 @@ class RecoveryPlanTest {
         ForcedRecovery recovery = ForcedRecovery.NONE;
         int epoch = RECORD.epoch();
         for (Point end : ends) {
-            recovery = recovery.then(++epoch, ForcedRecovery.fingerprint(end.rank()), Rank.of(end.rank()));
+            recovery =
+                    recovery.then(++epoch, ForcedRecovery.fingerprint(end.rank()), Lineage.describe(end, Point.START));
         }
         WireWriter out = new WireWriter();
         new StreamRecord(epoch, NodeList.of(4), NodeList.EMPTY, Retention.EVERYTHING, recovery).write(out);
