@@ -6,9 +6,7 @@ import io.streamlift.faults.load.Operator;
 import io.streamlift.faults.load.Waves;
 import io.streamlift.local.LocalProcess;
 import io.streamlift.protocol.cluster.NodeInfo;
-import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
-import io.streamlift.protocol.registry.RegistryReply;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -91,11 +89,11 @@ final class Restarts {
             stage.say("resume " + node);
             node.resume();
         }
-        whenSafe(node, TIMED_MILLIS, () -> disks.remove(node));
-        if (operator.idOf(victim.name()) != victimId) {
-            // Streams were lost with the old disk. The removed one may have their last copy, so only force gives it up.
-            stage.say("retire " + node);
-            operator.ask(new AdminRequest.Retire(node.name(), true), RegistryReply.Done.class);
+        if (operator.idOf(victim.name()) == victimId) {
+            whenSafe(node, TIMED_MILLIS, () -> disks.remove(node));
+        } else {
+            // Streams were lost with the old disk. This one may have their last copy, and so could not be replaced.
+            whenSafe(node, TIMED_MILLIS, () -> stage.cutPower(List.of(node)));
         }
     }
 
