@@ -16,5 +16,4 @@ A first version kept, of a leader's own entries, only those that it had committe
 **What is left.** After a reboot the file is gone, and no fix is possible. Take members A, B and C. In one history B and C commit an entry that A lacks, C dies, and B reboots on a copy from before that entry. In another there is no such entry, and B's disk is sound.
 A and B hold the same bytes in both, so if they go on in the second they lose the entry in the first. They therefore wait (`bin/known-issues registry-stops-with-two-of-three-up`).
 
-The file is trusted to be the latest for its Raft id and address. It is not if the member has since run at that address on another machine, or if the machine's memory was put back together with its disk.
-An old copy that reaches such a floor passes for sound, if the only voter that knows better is dead too. This was reasoned, and has no test.
+**Later.** The file [could be out of date](stale-floor-proves-an-old-copy.md).

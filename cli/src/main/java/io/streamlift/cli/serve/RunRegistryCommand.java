@@ -30,8 +30,6 @@ import picocli.CommandLine.Option;
             "    --registry 10.0.0.1:7300,10.0.0.2:7300,10.0.0.3:7300 --tls certs/r1 --create"
         })
 public final class RunRegistryCommand implements Callable<Integer> {
-    private static final Path SHARED_MEMORY = Path.of("/dev/shm");
-
     @Mixin
     ServerOptions options;
 
@@ -74,7 +72,7 @@ public final class RunRegistryCommand implements Callable<Integer> {
                 .withVouched(vouched)
                 .withTls(tls);
         RegistryServer member =
-                RegistryServer.start(settings, FloorFile.under(SHARED_MEMORY), reason -> Halt.now(reason, null));
+                RegistryServer.start(settings, FloorFile.inSharedMemory(), reason -> Halt.now(reason, null));
         if (faultFile != null) {
             new FaultSwitch(faultFile).govern(member);
         }

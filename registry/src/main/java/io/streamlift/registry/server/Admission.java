@@ -6,14 +6,18 @@ import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.registry.raft.Copier;
 import io.streamlift.registry.raft.Floor;
+import io.streamlift.registry.raft.FloorFile;
+import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.LogEnd;
 import io.streamlift.registry.wire.Peer;
 import io.streamlift.registry.wire.Standing;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
@@ -34,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * otherwise                                          wait for every voter, which gives it a floor; see Survey
  * below its floor, and there is no leader            copy the best log first; see Copier
  * the other of two voters has moved                  give it a new id at its new address; see Survey
- * its disk is proven, and a majority answers          take the floor from those and the machine; see FloorFile
+ * its disk is proven, and a majority confirms that    take the floor from those and the machine; see FloorFile
  * vouched for, and a majority answers                take the floor from those
  * vouched for, and those left can elect nobody        the one with the best log makes itself the only voter
  * it leads, and a voter has long been silent         suspend that voter, so that no restart has to wait for it
@@ -78,6 +82,9 @@ final class Admission implements Runnable {
     /** Whether the leader has yet to confirm this member's new id as a voter. */
     private boolean joining;
 
+    /** The floor that the machine has kept, if a majority has confirmed that it is the latest. */
+    private FloorFile.@Nullable Kept proof;
+
     Admission(
             RegistrySettings settings,
             MemberDirectory directory,
@@ -117,12 +124,43 @@ final class Admission implements Runnable {
     }
 
     /** A proven disk, or the operator's word, stands in for the members that do not answer. Neither outweighs one that does. */
-    private Optional<Floor> floorFrom(Standing own, Survey survey) throws IOException {
+    private Optional<Floor> floorFrom(Standing own, Survey survey) {
         Optional<Floor> standIn = trustedSinceNanos != null
                 ? Optional.of(Floor.NONE)
-                : survey.isVoter(own) ? member.provenFloor(own) : Optional.empty();
+                : survey.isVoter(own) ? Optional.ofNullable(proof).map(FloorFile.Kept::floor) : Optional.empty();
         return survey.floor()
                 .or(() -> standIn.flatMap(floor -> survey.floorOfAMajority().map(floor::highest)));
+    }
+
+    /** A floor is out of date if the member has since run without it, as on another machine. The voters were told of that. */
+    private FloorFile.@Nullable Kept prove(Standing own, List<Standing> answers) throws IOException {
+        FloorFile.Kept kept = member.keptFloor(own).orElse(null);
+        if (kept == null) {
+            return null;
+        }
+        List<Standing> confirming = new ArrayList<>(List.of(own));
+        neighbours
+                .claim(othersAmong(answers, own), new Call.Claim(own.group(), own.peer(), 0))
+                .forEach((other, claims) -> {
+                    if (claims.callers() == kept.claim()) {
+                        confirming.add(other);
+                    }
+                });
+        return new Survey(confirming).floorOfAMajority().isPresent() ? kept : null;
+    }
+
+    /** Tells the others its claim and learns theirs, which a reboot has made it forget. Says whether all have answered. */
+    private boolean exchangeClaims(UUID group, Peer peer, List<Standing> others) throws IOException {
+        Map<Standing, Answer.Claims> answers = neighbours.claim(others, new Call.Claim(group, peer, member.claim()));
+        for (var answer : answers.entrySet()) {
+            var _ = member.hear(new Call.Claim(
+                    group, answer.getKey().peer(), answer.getValue().own()));
+        }
+        return answers.keySet().containsAll(others);
+    }
+
+    private static List<Standing> othersAmong(Collection<Standing> answers, Standing own) {
+        return answers.stream().filter(other -> !other.isSameProcessAs(own)).toList();
     }
 
     private boolean mustGoOnAlone(Standing own, Survey survey) {
@@ -231,7 +269,7 @@ final class Admission implements Runnable {
         if (Standings.isDisplaced(own, answers)) {
             waitFor(DISPLACED);
         } else if (foundedWithUs.isPresent()) {
-            found(foundedWithUs.get().group(), foundedWithUs.get().voters());
+            found(foundedWithUs.get().group(), foundedWithUs.get().voters(), own, answers);
         } else if (leader.isPresent()) {
             member.enter(leader.get().group());
         } else if (answers.size() == settings.members().size()
@@ -239,7 +277,7 @@ final class Admission implements Runnable {
                 && answers.stream().allMatch(other -> other.phase() == Standing.Phase.FOUNDING)) {
             List<Peer> founders = answers.stream().map(Standing::peer).toList();
             String ids = founders.stream().map(Peer::id).sorted().collect(Collectors.joining(","));
-            found(UUID.nameUUIDFromBytes(ids.getBytes(StandardCharsets.UTF_8)), founders);
+            found(UUID.nameUUIDFromBytes(ids.getBytes(StandardCharsets.UTF_8)), founders, own, answers);
         } else if (answers.stream().anyMatch(Standing::hasData)) {
             Survey survey = new Survey(Standings.ofOneRegistry(answers));
             if (survey.floor().isPresent() && survey.seatFor(own).isPresent()) {
@@ -269,6 +307,8 @@ final class Admission implements Runnable {
             // The old id is given up only once it counts no more.
             if (mayFollow(own, leader.get()) && join(leader.get(), run, false)) {
                 member.admit(leader.get().log());
+                proof = null;
+                var _ = exchangeClaims(own.group(), run.peer(), othersAmong(answers, own));
                 joining = true;
                 stepRunning(requireNonNull(member.standing()), run);
             }
@@ -279,6 +319,7 @@ final class Admission implements Runnable {
                     + " belongs to another registry than the one at " + settings.members());
         }
         Survey survey = new Survey(answers);
+        proof = survey.isVoter(own) ? prove(own, answers) : null;
         Optional<Floor> floor = floorFrom(own, survey);
         Optional<Peer> seat = survey.seatFor(own);
         Optional<List<Peer>> moved = leader.isPresent() ? Optional.empty() : survey.votersAfterMove(own);
@@ -297,8 +338,15 @@ final class Admission implements Runnable {
         } else if (mayFollow(own, leader.orElse(survey.best()))
                 && ((leader.isPresent() && survey.isVoter(own))
                         || copy(run, survey.best().peer(), floor.get().log()))) {
-            obstacle = CATCHING_UP;
-            member.resumeAs(seat.get(), survey.best(), floor.get());
+            member.prepare(own.group(), seat.get(), floor.get(), proof);
+            if (exchangeClaims(own.group(), seat.get(), othersAmong(answers, own)) || proof != null) {
+                obstacle = CATCHING_UP;
+                member.resumeAs(seat.get(), survey.best(), floor.get());
+            } else {
+                // A copy into the log must be followed by a start.
+                standBy();
+                waitFor("it has yet to tell every member that it has restarted");
+            }
         }
     }
 
@@ -351,7 +399,7 @@ final class Admission implements Runnable {
     }
 
     /** Whether the leader that was to catch it up, or to give it a vote, has gone before it had done so. */
-    private boolean mustCopy(Standing own, Member.Run run, Survey survey) throws IOException {
+    private boolean mustCopy(Standing own, Member.Run run, Survey survey) {
         return floorFrom(own, survey).isPresent()
                 && survey.seatFor(own).isPresent()
                 && !(survey.isVoter(own) && own.log().reaches(run.raft().floor().log()));
@@ -368,8 +416,9 @@ final class Admission implements Runnable {
         };
     }
 
-    private void found(UUID group, List<Peer> founders) throws IOException {
+    private void found(UUID group, List<Peer> founders, Standing own, Collection<Standing> answers) throws IOException {
         member.found(group, founders);
+        var _ = exchangeClaims(group, own.peer(), othersAmong(answers, own));
         voting();
     }
 

@@ -8,6 +8,8 @@ import io.streamlift.registry.raft.RaftDivision;
 import io.streamlift.registry.raft.RaftSetup;
 import io.streamlift.registry.raft.ReplicatedRegistry;
 import io.streamlift.registry.server.MemberDirectory.Membership;
+import io.streamlift.registry.wire.Answer;
+import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.LogEnd;
 import io.streamlift.registry.wire.Peer;
 import io.streamlift.registry.wire.Standing;
@@ -51,7 +53,10 @@ final class Member implements AutoCloseable {
     private int slowness = 1;
 
     /** The floors that earlier processes on this machine left, each as of before this one took part under that id. */
-    private final Map<Peer, Optional<Floor>> recalled = new HashMap<>();
+    private final Map<Peer, Optional<FloorFile.Kept>> recalled = new HashMap<>();
+
+    /** What its floor is kept with; see {@link Call.Claim}. It is 0 until there is a floor. */
+    private volatile long claim;
 
     Member(
             RegistrySettings settings,
@@ -130,20 +135,40 @@ final class Member implements AutoCloseable {
     }
 
     /** The most that it can have promised before this start, if the machine remembers that and the log is not behind it. */
-    Optional<Floor> provenFloor(Standing own) throws IOException {
-        return recall(own.group(), own.peer()).filter(floor -> own.log().reaches(floor.log()));
+    Optional<FloorFile.Kept> keptFloor(Standing own) throws IOException {
+        return recall(own.group(), own.peer())
+                .filter(left -> own.log().reaches(left.floor().log()));
     }
 
-    private Optional<Floor> recall(UUID group, Peer peer) throws IOException {
+    /** Stores the floor with which it is about to resume. Unless a proof goes on, the claim is a new one, which voids all earlier floors. */
+    void prepare(UUID group, Peer peer, Floor floor, FloorFile.@Nullable Kept proof) throws IOException {
+        keepFloor(group, peer, floor, proof == null ? process : proof.claim());
+        kept.close();
+    }
+
+    long claim() {
+        return claim;
+    }
+
+    /** Any thread. */
+    Answer.Claims hear(Call.Claim other) throws IOException {
+        if (other.claim() != 0) {
+            kept.noteClaim(other.group(), settings.name(), other.peer(), other.claim());
+        }
+        return new Answer.Claims(kept.claimOf(other.group(), settings.name(), other.peer()), claim);
+    }
+
+    private Optional<FloorFile.Kept> recall(UUID group, Peer peer) throws IOException {
         if (!recalled.containsKey(peer)) {
             recalled.put(peer, kept.recall(group, peer));
         }
         return requireNonNull(recalled.get(peer));
     }
 
-    private void keepFloor(UUID group, Peer peer, Floor floor) throws IOException {
+    private void keepFloor(UUID group, Peer peer, Floor floor, long with) throws IOException {
         var _ = recall(group, peer);
-        kept.open(group, peer, floor);
+        kept.open(group, peer, floor, with);
+        claim = with;
     }
 
     /** Starts a blank directory as one of the first members. */
@@ -186,7 +211,7 @@ final class Member implements AutoCloseable {
         Run current = requireNonNull(run);
         current.raft().setFloor(new Floor(0, leadersLog));
         Membership old = requireNonNull(directory.membership());
-        keepFloor(old.group(), current.peer(), current.raft().floor());
+        keepFloor(old.group(), current.peer(), current.raft().floor(), process);
         directory.save(new Membership(old.group(), current.peer().id(), old.founders()));
         run = new Run(current.registry(), current.changes(), current.peer(), true);
     }
@@ -206,7 +231,7 @@ final class Member implements AutoCloseable {
         close();
         Membership membership = requireNonNull(directory.membership());
         if (admitted) {
-            keepFloor(membership.group(), peer, floor);
+            keepFloor(membership.group(), peer, floor, claim == 0 ? process : claim);
         }
         try {
             ReplicatedRegistry registry = new ReplicatedRegistry(

@@ -15,8 +15,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -91,6 +93,19 @@ final class Neighbours {
                         instanceof Answer.Raft reply
                 ? Optional.of(Arrays.equals(reply.payload(), new byte[] {1}))
                 : Optional.empty();
+    }
+
+    /** Makes that call to each of the members. Those that do not answer are left out. */
+    Map<Standing, Answer.Claims> claim(Collection<Standing> others, Call.Claim claim) {
+        Map<Standing, CompletableFuture<Optional<Answer>>> calls = new HashMap<>();
+        others.forEach(other -> calls.put(other, call(other.peer().address(), claim, PROBE_MILLIS)));
+        Map<Standing, Answer.Claims> answers = new HashMap<>();
+        calls.forEach((other, call) -> {
+            if (call.join().orElse(null) instanceof Answer.Claims claims) {
+                answers.put(other, claims);
+            }
+        });
+        return answers;
     }
 
     RegistryReply join(String leader, Call.Join request) {

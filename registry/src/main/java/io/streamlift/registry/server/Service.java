@@ -13,6 +13,7 @@ import io.streamlift.registry.table.History;
 import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.Peer;
+import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -40,6 +41,7 @@ final class Service {
             case Call.Raft message -> deliver(message);
             case Call.Probe _ ->
                 CompletableFuture.completedFuture(Objects.requireNonNullElse(member.standing(), NOT_HERE));
+            case Call.Claim claim -> CompletableFuture.completedFuture(answerClaim(claim));
             case Call.Introduce(Peer peer) -> {
                 neighbours.alsoProbe(peer.address());
                 yield CompletableFuture.completedFuture(NOT_HERE);
@@ -62,6 +64,14 @@ final class Service {
                 wrap(run, RegistryMark.NONE, run.changes().join(join));
             default -> CompletableFuture.completedFuture(NOT_HERE);
         };
+    }
+
+    private Answer answerClaim(Call.Claim claim) {
+        try {
+            return member.hear(claim);
+        } catch (IOException e) {
+            return NOT_HERE;
+        }
     }
 
     private CompletableFuture<Answer> deliver(Call.Raft message) {

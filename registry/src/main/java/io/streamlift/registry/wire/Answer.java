@@ -9,7 +9,7 @@ import io.streamlift.protocol.wire.WireWriter;
 import java.util.List;
 
 /** What a member says to a {@link Call}. */
-public sealed interface Answer permits Answer.Reply, Answer.Directions, Answer.Raft, Standing {
+public sealed interface Answer permits Answer.Reply, Answer.Directions, Answer.Claims, Answer.Raft, Standing {
     /** {@code members} is the hash of the list that {@link Directions} would give, or 0, so that a change is noticed at once. {@code mark} covers all that the reply tells of. */
     record Reply(RegistryReply reply, int members, RegistryMark mark) implements Answer {
         public Reply(RegistryReply reply) {
@@ -19,6 +19,9 @@ public sealed interface Answer permits Answer.Reply, Answer.Directions, Answer.R
 
     /** Whether this member leads, and the addresses of the members it knows. */
     record Directions(boolean leads, List<String> members) implements Answer {}
+
+    /** The caller's last {@link Call.Claim} that this member knows of, and its own. Either is 0 if there is none. */
+    record Claims(long callers, long own) implements Answer {}
 
     /** The reply to one of Raft's messages. */
     final class Raft implements Answer {
@@ -40,6 +43,7 @@ public sealed interface Answer permits Answer.Reply, Answer.Directions, Answer.R
             case 2 -> new Directions(in.bool(), in.list(WireReader::string));
             case 3 -> Standing.readFields(in);
             case 4 -> new Raft(in.bytes());
+            case 5 -> new Claims(in.fixed64(), in.fixed64());
             default -> throw new MalformedException("unknown answer " + code);
         };
     }
@@ -60,6 +64,11 @@ public sealed interface Answer permits Answer.Reply, Answer.Directions, Answer.R
             case Standing standing -> {
                 out.u8(3);
                 standing.writeFields(out);
+            }
+            case Claims(long callers, long own) -> {
+                out.u8(5);
+                out.fixed64(callers);
+                out.fixed64(own);
             }
             case Raft raft -> {
                 out.u8(4);

@@ -31,6 +31,12 @@ public sealed interface Call {
      */
     record Join(UUID group, Peer peer, boolean listening) implements Call {}
 
+    /**
+     * From a member that is about to take part: only a floor that is kept with this number is its latest. With 0 it claims nothing, and
+     * only asks. Answered {@code Claims}.
+     */
+    record Claim(UUID group, Peer peer, long claim) implements Call {}
+
     /** From another member, for the one with that id. Answered {@code Raft}, or {@code Directions} if it is refused. */
     final class Raft implements Call {
         /** The first four carry Ratis's own encoding. */
@@ -83,6 +89,7 @@ public sealed interface Call {
             case 5 -> new Raft(in.string(), in.oneOf(Raft.Kind.values()), in.bytes());
             case 6 -> new Introduce(Peer.read(in));
             case 7 -> new Relay(readAsk(in));
+            case 8 -> new Claim(in.uuid(), Peer.read(in), in.fixed64());
             default -> throw new MalformedException("unknown call " + code);
         };
     }
@@ -121,6 +128,12 @@ public sealed interface Call {
             case Introduce(Peer peer) -> {
                 out.u8(6);
                 peer.write(out);
+            }
+            case Claim(UUID group, Peer peer, long claim) -> {
+                out.u8(8);
+                out.uuid(group);
+                peer.write(out);
+                out.fixed64(claim);
             }
             case Raft raft -> {
                 out.u8(5);

@@ -51,6 +51,8 @@ final class Members implements AutoCloseable {
     /** If the root has a directory of this name, it stands for the memory of a machine. If not, every start follows a reboot. */
     static final String MEMORY = "memory";
 
+    static final String BOOT = "the kernel's boot";
+
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final long SNAPSHOT_ENTRIES = 40;
 
@@ -107,8 +109,12 @@ final class Members implements AutoCloseable {
     }
 
     void start(RegistrySettings settings) throws IOException {
-        Path memory = root.resolve(MEMORY);
-        FloorFile kept = Files.exists(memory) ? FloorFile.under(memory) : FloorFile.none();
+        startOn(root.resolve(MEMORY), settings);
+    }
+
+    /** On the machine that has that memory. */
+    void startOn(Path memory, RegistrySettings settings) throws IOException {
+        FloorFile kept = Files.exists(memory) ? FloorFile.under(memory, BOOT) : FloorFile.none();
         running.put(settings.name(), RegistryServer.start(settings, kept, failures::add));
     }
 

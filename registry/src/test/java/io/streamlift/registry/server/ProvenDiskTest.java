@@ -16,6 +16,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One member of three is dead and still a voter, and a second restarts. */
 @Timeout(240)
@@ -79,17 +81,57 @@ class ProvenDiskTest {
         members.assertExist("s", 5);
     }
 
+    /** The other machine may as well be a container, or another user, that does not see the first one's floor. */
+    @ParameterizedTest
+    @ValueSource(strings = {"another machine", "a machine without shared memory"})
+    void aMemberThatHasRunElsewhereIsNotProvenByTheFloorThatItLeftBehind(String elsewhere) throws IOException {
+        if (elsewhere.equals("another machine")) {
+            Files.createDirectory(root.resolve(elsewhere));
+        }
+        members.stop("b");
+        members.backUp("b");
+        members.startOn(root.resolve(elsewhere), members.settings("b", false));
+        members.awaitAllVoting();
+        members.stop("a");
+        members.create("s", 5);
+        members.stop("b", "c");
+        members.rollBack("b");
+        members.start("a", "b");
+
+        assertWaits("b");
+        members.start("c");
+        members.assertExist("s", 5);
+    }
+
     @Test
-    void aFloorInADirectoryThatOthersMayWriteToProvesNothing() throws IOException {
+    void twoThatRestartTogetherGoOnThoughOneOfThemHadRebootedEarlier() throws IOException {
+        Path rebooted = Files.createDirectory(root.resolve("rebooted"));
+        members.stop("a");
+        members.startOn(rebooted, members.settings("a", false));
+        members.awaitAllVoting();
+        members.create("s", 5);
+        members.stop("c", "a", "b");
+        members.startOn(rebooted, members.settings("a", false));
+        members.start("b");
+
+        members.assertExist("s", 5);
+    }
+
+    @Test
+    void aFloorOfAnotherBootOrInADirectoryThatOthersMayWriteToProvesNothing() throws IOException {
         Standing b = members.standing("b");
-        assertThat(FloorFile.under(memory).recall(b.group(), b.peer())).isPresent();
+        assertThat(FloorFile.under(memory, Members.BOOT).recall(b.group(), b.peer()))
+                .isPresent();
+        assertThat(FloorFile.under(memory, "a later boot").recall(b.group(), b.peer()))
+                .isEmpty();
 
         try (Stream<Path> directories = Files.list(memory)) {
             Files.setPosixFilePermissions(
                     directories.findAny().orElseThrow(), PosixFilePermissions.fromString("rwxrwxrwx"));
         }
 
-        assertThat(FloorFile.under(memory).recall(b.group(), b.peer())).isEmpty();
+        assertThat(FloorFile.under(memory, Members.BOOT).recall(b.group(), b.peer()))
+                .isEmpty();
     }
 
     /** It says the same until the other has answered, so it is watched for some rounds more. */
