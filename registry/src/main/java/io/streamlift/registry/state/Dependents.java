@@ -7,6 +7,7 @@ import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -43,6 +44,9 @@ final class Dependents {
     private final long lastAliveMillis;
     private final Set<Integer> unvouched = new TreeSet<>();
 
+    /** The quorums of the lost streams that do not list the node. */
+    private final Set<NodeList> lostElsewhere = new HashSet<>();
+
     /** The request was first made at that time, by the registry's clock. */
     Dependents(Tables tables, NodeEntry node, long askedMillis) {
         this.node = node;
@@ -50,12 +54,8 @@ final class Dependents {
         lastAliveMillis = Math.min(node.heardMillis, askedMillis);
         tables.census.forEach(this::add);
         // The counts by shape cannot tell whose copies the node has, but they nearly always spare the reading.
-        if (node.toDrop > 0
-                && tables.census.sum(shape -> !shape.lists(node.id()) && nodes.isLost(shape.quorum())) > 0) {
-            leftOver = tables.drops.count(
-                    node.id(),
-                    stream ->
-                            nodes.isLost(tables.records.current(stream).record().quorum()));
+        if (node.toDrop > 0 && !lostElsewhere.isEmpty()) {
+            leftOver = tables.drops.count(node.id(), lostElsewhere);
         }
     }
 
@@ -97,6 +97,9 @@ final class Dependents {
     private void add(Shape shape, long streams) {
         NodeList quorum = shape.quorum();
         if (!shape.lists(node.id())) {
+            if (nodes.isLost(quorum)) {
+                lostElsewhere.add(quorum);
+            }
             return;
         }
         if (nodes.isLost(quorum)) {

@@ -1,5 +1,6 @@
 package io.streamlift.registry.table;
 
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.protocol.wire.WireReader;
@@ -10,6 +11,7 @@ import io.streamlift.registry.kv.KeyValueStore;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -52,12 +54,20 @@ public final class DropTable {
         }
     }
 
+    /** How many of a node's notes are of streams with one of these quorums. */
+    private record Count(Set<NodeList> quorums, long notes) {}
+
     private final KeyValueStore store;
     private final Writes writes;
     private final NodeTable nodes;
     private final Map<Copy, Note> unwritten = new HashMap<>();
+    private final RecordTable records;
 
-    DropTable(KeyValueStore store, Writes writes, NodeTable nodes) {
+    /** The last for each node. It is not stored, so it must be forgotten whenever a new count could differ. */
+    private final Map<Integer, Count> counts = new HashMap<>();
+
+    DropTable(KeyValueStore store, Writes writes, NodeTable nodes, RecordTable records) {
+        this.records = records;
         this.store = store;
         this.writes = writes;
         this.nodes = nodes;
@@ -85,12 +95,23 @@ public final class DropTable {
             writes.batch().delete(DROPS, copy.key());
             unwritten.put(copy, Note.NONE);
             nodes.edit(node).toDrop--;
+            counts.computeIfPresent(node, (_, count) -> count.quorums().contains(quorumOf(stream)) ? null : count);
         }
     }
 
     public void removeAll(int node) {
         writes.batch().deleteRange(DROPS, Keys.ofNode(node, Keys.LOWEST), Keys.ofNode(node, Keys.HIGHEST));
         nodes.edit(node).toDrop = 0;
+        counts.remove(node);
+    }
+
+    /** Must be told of every change to a record that exists. */
+    public void recordChanged(NodeList oldQuorum, NodeList newQuorum) {
+        if (!counts.isEmpty()) {
+            counts.values()
+                    .removeIf(count -> count.quorums().contains(oldQuorum)
+                            || count.quorums().contains(newQuorum));
+        }
     }
 
     /**
@@ -110,8 +131,24 @@ public final class DropTable {
         }
     }
 
-    /** Counts the node's notes whose stream passes the test, with those of the command being applied. It reads them all. */
-    public long count(int node, Predicate<StreamName> test) {
+    /**
+     * Counts the node's notes of streams with one of these quorums, with those of the command being applied. That takes seconds for
+     * a million notes, longer than a caller waits before it asks again, so the result is remembered.
+     */
+    public long count(int node, Set<NodeList> quorums) {
+        Count count = counts.get(node);
+        if (count == null || !count.quorums().equals(quorums)) {
+            count = new Count(quorums, readAndCount(node, stream -> quorums.contains(quorumOf(stream))));
+            counts.put(node, count);
+        }
+        return count.notes();
+    }
+
+    private NodeList quorumOf(StreamName stream) {
+        return records.current(stream).record().quorum();
+    }
+
+    private long readAndCount(int node, Predicate<StreamName> test) {
         long count = unwritten.entrySet().stream()
                 .filter(each -> each.getKey().node() == node && !each.getValue().equals(Note.NONE))
                 .filter(each -> test.test(each.getKey().stream()))

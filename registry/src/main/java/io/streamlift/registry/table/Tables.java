@@ -32,7 +32,7 @@ public final class Tables {
         census = new Tally(meta, Meta.key(Meta.Kind.CENSUS, 0));
         records = new RecordTable(store, writes, meta, MovingRows.LIMIT);
         census.forEach((shape, _) -> records.noteQuorum(shape.quorum()));
-        drops = new DropTable(store, writes, nodes);
+        drops = new DropTable(store, writes, nodes, records);
         tokens = new TokenTable(meta);
         tickets = new TicketTable(meta);
     }

@@ -8,6 +8,7 @@ import io.streamlift.protocol.registry.AdminRequest.Ordered;
 import io.streamlift.protocol.registry.AdminRequest.Recover;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
 import io.streamlift.protocol.registry.NodeRequest.Change;
+import io.streamlift.protocol.registry.RecordChange.Dropped;
 import io.streamlift.protocol.registry.RecordChange.Plan;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.AtStake;
@@ -19,7 +20,13 @@ import io.streamlift.protocol.registry.RegistryReply.Ticketed;
 import io.streamlift.protocol.registry.RegistryReply.Unavailable;
 import io.streamlift.protocol.registry.Ticket;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.kv.Batch;
+import io.streamlift.registry.kv.Cursor;
+import io.streamlift.registry.kv.Family;
+import io.streamlift.registry.kv.KeyValueStore;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -155,6 +162,75 @@ class RetirementTest {
 
         assertThat(scene.rejection(scene.bootOf(new Scene.Node(scene.token(), "n3", ""))))
                 .contains("the last copy of 1 lost streams");
+    }
+
+    /** With a million copies each reading takes longer than the node waits for its answer, so its retries would stop the registry. */
+    @Test
+    void aReplacementThatAsksAgainDoesNotHaveTheCopiesReadAgain() {
+        leaveOnThreeAndLose("left");
+        AtomicInteger readings = new AtomicInteger();
+        scene.registry = new Registry(new KeyValueStore() {
+            @Override
+            public byte @Nullable [] get(Family family, byte[] key) {
+                return scene.store.get(family, key);
+            }
+
+            @Override
+            public List<byte @Nullable []> getAll(Family family, List<byte[]> keys) {
+                return scene.store.getAll(family, keys);
+            }
+
+            @Override
+            public Cursor forward(Family family, byte[] from, byte @Nullable [] toExclusive) {
+                readings.addAndGet(family.name().equals("drops") ? 1 : 0);
+                return scene.store.forward(family, from, toExclusive);
+            }
+
+            @Override
+            public void write(Batch batch) {
+                scene.store.write(batch);
+            }
+
+            @Override
+            public void close() {}
+        });
+        scene.kill(3);
+        Scene.Node replacement = new Scene.Node(scene.token(), "n3", "");
+
+        for (int tries = 0; tries < 3; tries++) {
+            assertThat(scene.rejection(scene.bootOf(replacement))).contains("the last copy of 1 lost streams");
+            // As repairs go on taking streams from the dead node.
+            StreamName other = StreamName.of("other" + tries);
+            scene.create(1, other.toString());
+            scene.move(other, 2);
+            scene.pass(1_000);
+        }
+
+        assertThat(readings).hasValue(1);
+    }
+
+    @Test
+    void theCountOfCopiesOfLostStreamsFollowsRecoveriesAndDrops() {
+        leaveOnThreeAndLose("first", "second", "third");
+        assertThat(scene.rejection(new Retire("n3", false))).contains("the last copy of 3 lost streams");
+
+        StreamName first = StreamName.of("first");
+        scene.change(3, new Dropped(first, scene.record(first).epoch()));
+        assertThat(scene.rejection(new Retire("n3", false))).contains("the last copy of 2 lost streams");
+
+        StreamName second = StreamName.of("second");
+        assertThat(scene.ask(new Recover(second, scene.record(second).epoch(), "n1", 0, 0)))
+                .isInstanceOf(Records.class);
+        assertThat(scene.rejection(new Retire("n3", false))).contains("the last copy of 1 lost streams");
+    }
+
+    private void leaveOnThreeAndLose(String... names) {
+        scene.move(STREAM, 1, 2);
+        for (String name : names) {
+            scene.create(3, name);
+            scene.move(StreamName.of(name), 4);
+        }
+        scene.retire(4);
     }
 
     @Test
