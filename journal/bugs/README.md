@@ -133,6 +133,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A late mend replaced new events with abandoned ones](late-mend-after-a-recovery.md)
 - [Two old disks of five proved each other, and lost an event](two-old-disks-prove-each-other.md)
 - [The registry hung on a leader that could not flush, or that the nodes could not reach](registry-hangs-on-its-leader.md)
+- [A registry leader with a slow disk did not give way](slow-registry-leader-stays.md)
 - [The survivors of a registry could not be brought back](vouched-survivors-elect-nobody.md)
 - [Any lost stream kept a node from replacing its disk](any-lost-stream-blocks-a-new-disk.md)
 - [`node retire --force` missed a peer that had just died, and counted only afterwards](force-misses-a-peer-that-just-died.md)

@@ -21,9 +21,6 @@ import org.apache.ratis.server.RaftServer;
 final class Rounds {
     private static final long TIMEOUT_MILLIS = 1_000;
 
-    /** In election timeouts: two seconds, unless the members are all slow. */
-    private static final int STALL_TIMEOUTS = 4;
-
     private record Mark(long term, long round) {}
 
     private record Question(Mark mark, CompletableFuture<Void> confirmed) {}
@@ -36,8 +33,7 @@ final class Rounds {
     private final Set<Question> open = ConcurrentHashMap.newKeySet();
 
     private final AtomicLong latest = new AtomicLong();
-    private long ownFlushIndex = -1;
-    private long keptUpNanos = System.nanoTime();
+    private final OwnDisk ownDisk = new OwnDisk();
 
     long latest() {
         return latest.get();
@@ -63,23 +59,18 @@ final class Rounds {
         return flushed.getOrDefault(follower, -1L);
     }
 
-    /**
-     * Whether this leader has for seconds flushed nothing of what a majority without it has flushed. Ratis commits nothing beyond
-     * the leader's own disk. If the others are no better off, an election would not help.
-     */
+    /** Whether this leader's disk is so much worse than the others' that it should give way. */
     synchronized boolean isOwnDiskStalled(RaftServer.Division division) {
-        long own = division.getRaftLog().getFlushIndex();
-        Collection<RaftPeer> voters = division.getRaftConf().getCurrentPeers();
-        long ahead = voters.stream()
-                .filter(voter -> flushedIndex(voter.getId()) > own)
-                .count();
-        long now = System.nanoTime();
-        if (own != ownFlushIndex || 2 * ahead <= voters.size()) {
-            ownFlushIndex = own;
-            keptUpNanos = now;
-        }
-        return now - keptUpNanos
-                > STALL_TIMEOUTS * division.properties().minRpcTimeout().toLong(TimeUnit.NANOSECONDS);
+        long[] indexes = division.getRaftConf().getCurrentPeers().stream()
+                .mapToLong(voter -> flushedIndex(voter.getId()))
+                .sorted()
+                .toArray();
+        return ownDisk.isTooSlow(
+                division.getInfo().getCurrentTerm(),
+                division.getRaftLog().getFlushIndex(),
+                indexes.length == 0 ? -1 : indexes[(indexes.length - 1) / 2],
+                System.nanoTime(),
+                division.properties().minRpcTimeout().toLong(TimeUnit.NANOSECONDS));
     }
 
     /** An index that covers all that was committed before the call. Fails unless this member leads. */
