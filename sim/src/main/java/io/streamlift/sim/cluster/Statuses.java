@@ -96,12 +96,19 @@ public final class Statuses {
                 LAG);
         awaitSilenceOfTheDead();
         ClusterStatus status = cluster.registry().status();
-        long counted = status.waiting() + (isAnyDownThoughItRuns(status) ? status.unknown() : 0);
+        List<Integer> cutOff = downThoughRunning(status);
+        Set<SimStream> mayBeUnknown = waiting.stream()
+                .filter(stream -> cutOff.stream().anyMatch(stream.record()::lists))
+                .collect(Collectors.toSet());
         Set<StreamName> listed = listed(StreamCondition.WAITING);
         // One that has only just become able to serve may have missed the last attempt.
         List<SimStream> stillWaiting = notServing(waiting, FAILOVER).stream()
                 .filter(stream -> !stream.isLost())
                 .toList();
+        long counted = status.waiting()
+                + Math.min(
+                        status.unknown(),
+                        stillWaiting.stream().filter(mayBeUnknown::contains).count());
         for (SimStream stream : stillWaiting) {
             cluster.count("streams_shown_waiting");
             if (!listed.contains(stream.name()) || counted < stillWaiting.size()) {
@@ -113,16 +120,19 @@ public final class Statuses {
         }
     }
 
-    /** Only then may the registry say that it does not know whether a stream serves. */
-    private boolean isAnyDownThoughItRuns(ClusterStatus status) {
-        return cluster.nodes().stream().anyMatch(machine -> {
-            Life life = machine.life();
-            return life != null
-                    && !life.process.isPaused()
-                    && status.nodes().stream()
-                            .anyMatch(node -> node.info().id() == machine.id()
-                                    && node.info().state() == NodeInfo.State.DOWN);
-        });
+    /** Only of their streams may the registry say that it does not know whether they serve. */
+    private List<Integer> downThoughRunning(ClusterStatus status) {
+        return cluster.nodes().stream()
+                .filter(machine -> {
+                    Life life = machine.life();
+                    return life != null
+                            && !life.process.isPaused()
+                            && status.nodes().stream()
+                                    .anyMatch(node -> node.info().id() == machine.id()
+                                            && node.info().state() == NodeInfo.State.DOWN);
+                })
+                .map(SimNode::id)
+                .toList();
     }
 
     /** The registry counts a node's silence from the last message that it has had, however long that was under way. */
