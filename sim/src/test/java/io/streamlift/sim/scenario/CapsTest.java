@@ -46,6 +46,22 @@ class CapsTest {
         assertThat(stream.quorum()).doesNotContain("a");
     }
 
+    @Test
+    void aDrainEndsThoughItCancelsACappedWaveThatIsCopyingToItsNode() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c", "d");
+        SimStream stream = cluster.createStreamOn("a");
+        Traffic.fill(stream, 1_024);
+        cluster.startWave(
+                waveOf(stream).withOnto(List.of("a", "b", "c")).withCap(1_000).withDelegate(7));
+        cluster.runFor(ofSeconds(10));
+        assertThat(stream.record().isMoving()).isTrue();
+
+        var _ = cluster.registry().administer(new AdminRequest.Drain(new UUID(1, 1), "c", 0));
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(stream.record().lists(cluster.node("c").id())).isFalse();
+    }
+
     /** Repairs get at least 16 MiB/s, so 4 MiB should be back on three disks within seconds. */
     @Test
     void aRepairIsNotHeldToTheCapOfAWave() {
