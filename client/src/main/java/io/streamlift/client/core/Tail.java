@@ -115,7 +115,7 @@ public final class Tail extends StreamCall {
                     ErrorCode.LOST,
                     subscribed.end() < nextPosition
                             ? "the stream " + stream + " has lost events: it ends at " + subscribed.end()
-                                    + ", and this tail had reached " + nextPosition
+                                    + ", and this tail is at " + nextPosition
                             : "the stream " + stream
                                     + " was recovered by force, and may have lost events before position "
                                     + nextPosition);
@@ -187,11 +187,12 @@ public final class Tail extends StreamCall {
 
     /** Unless the node has compared the last event, any recovery may have put others before this position. */
     private boolean mayHaveLostItsPlace(Response.Subscribed subscribed) {
-        if (!reached || nextPosition <= 0) {
-            return false;
+        ForcedRecovery latest = subscribed.record().recovery();
+        if (subscribed.end() < nextPosition) {
+            // Only a recovery shortens a stream. After one, a position beyond the end may well be a stored one.
+            return reached || !latest.equals(ForcedRecovery.NONE);
         }
-        return subscribed.end() < nextPosition
-                || (announced && !subscribed.record().recovery().equals(recovery) && !wasSurelyCompared(subscribed));
+        return reached && nextPosition > 0 && announced && !latest.equals(recovery) && !wasSurelyCompared(subscribed);
     }
 
     /** A node compares only an event that it keeps, and only the node knows what has expired. */

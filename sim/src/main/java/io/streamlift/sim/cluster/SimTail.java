@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.streamlift.client.core.Tail;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.sim.check.Keeping;
 import io.streamlift.sim.world.Dice;
 import io.streamlift.sim.world.World;
@@ -27,6 +28,8 @@ public final class SimTail {
     private int openings;
     private boolean closed;
     private boolean toldLost;
+    private long openedFrom;
+    private long endAtOpening;
 
     SimTail(SimClient client, SimStream stream, long from, boolean create, Dice dice) {
         this.client = client;
@@ -74,6 +77,8 @@ public final class SimTail {
     private void open() {
         Keeping.Outset outset = stream.history().keeping().outset();
         openings++;
+        openedFrom = next;
+        endAtOpening = stream.history().knownEnd();
         client.execute(() -> {
             if (!closed) {
                 world.note(client, stream, "subscribes from " + next);
@@ -104,6 +109,12 @@ public final class SimTail {
             // An old disk has lost events that it had passed, as was permitted.
             case Response.Failure failure
             when failure.code() == ErrorCode.LOST && !stream.history().isChecked(next - 1) -> close();
+            // Nothing tells this start from a position that was stored before the recovery.
+            case Response.Failure failure
+            when failure.code() == ErrorCode.LOST
+                    && next > endAtOpening
+                    && next == openedFrom
+                    && !stream.record().recovery().equals(ForcedRecovery.NONE) -> close();
             default -> {
                 ErrorCode code = client.requireExcusable(stream, response);
                 if (code == ErrorCode.DELETED) {

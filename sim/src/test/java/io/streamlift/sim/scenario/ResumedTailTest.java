@@ -98,6 +98,16 @@ class ResumedTailTest {
         assertThat(comeBack(heard)).containsExactly("open at 3", "3+1");
     }
 
+    @Test
+    void butNotOnAStreamThatWasRecoveredByForce() {
+        stream.appendAndAwaitAck("old 0", "old 1");
+        loseAndRecover();
+        stream.appendAndAwaitAck("new 0");
+
+        assertThat(comeBack(subscriber.listen(stream, 2))).containsExactly("LOST");
+        assertThat(comeBack(subscriber.listen(stream, 1))).containsExactly("open at 1");
+    }
+
     private List<Response> listenAndLeave(long from) {
         stream.appendAndAwaitAck("old 0", "old 1");
         List<Response> heard = subscriber.listen(stream, from);
