@@ -177,3 +177,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A process that a copy of its disk had displaced could still answer, or keep a tail silent](displaced-process-slips-past-its-fence.md)
 - [A process that restarted beside a dead peer froze its streams](restart-beside-a-dead-peer.md)
 - [A stream in mid-promotion froze without the registry, and one whose leader was cut off from it was never repaired](moves-need-the-registry.md)
+- [A stream that is truncated often never finishes a move](deletions-starve-a-move.md)
