@@ -180,7 +180,7 @@ class RecoveryModelTest {
             long from = 0;
             if (hole < committed.position()) {
                 readable.add(new Stretch(0, log.eventEntries().get(hole - 1).end));
-                from = hole + 1;
+                from = hole + 1L;
             }
             if (from < log.last().position()) {
                 readable.add(new Stretch(from, log.last()));
