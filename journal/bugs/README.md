@@ -168,6 +168,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [An append waited for a stalled disk without a deadline](append-waits-for-a-stalled-disk.md)
 - [Checks and tests that had been eased after they failed](checks-that-excused-too-much.md)
 - [Promises that a documented limit took back](promises-that-limits-took-back.md)
+- [Two deletions that expected the stream to exist both succeeded](two-deletions-both-succeed.md)
 - [HTTP answered late on a node that had just started](http-deadline-starts-late.md)
 - [Callers that do not back off stall a mass failover (open)](eager-callers-stall-a-failover.md)
 - [At factor 1, a slightly old disk passed for a good one](old-disk-passes-for-good.md)

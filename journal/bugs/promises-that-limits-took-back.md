@@ -12,7 +12,6 @@ The documents were compared with what they promised at `90fe847`. These are open
 | What an age or a count has hidden shows again after a boot with no agreement, while the limit is being lifted, or after a recovery. | Hiding is worked out for each read, and is stored nowhere. Storing it first would put a write to the registry on the path of reads, and would make final what a wrong clock hides. | `RetentionIssues` |
 | After a recovery, a retry stores deleted events anew. | Their ids were only on the disks that were lost. | `RetentionIssues` |
 | An id from the middle of a bulk append is stored again. | Knowing every id of an import ran nodes out of memory, and the alternative is a read of the disk for each append. | `EventIdsIssues` |
-| Two deletions that expect the stream to exist both succeed. | A change has no id, so its client cannot tell another's deletion from its own earlier attempt. Nothing more is deleted. | `RetentionIssues` |
 | A peer that returns while the registry is down does not count. | The others stopped counting it so that they need not wait for it after a crash, and only the registry remembers that. | `FrozenStreamIssues` |
 | A node that is cut off honours a revoked token. | It cannot tell that from an outage of the registry, which it must serve through. | None |
 

@@ -70,9 +70,7 @@ final class RetainCall extends StreamCall {
         } else if (inDoubt
                 && epochOf(now) > epochOf(basis)
                 && change.isMetBy(now.record().retention())) {
-            fail(
-                    ErrorCode.UNKNOWN,
-                    "the stream has events, but an earlier attempt may have deleted it before they came");
+            fail(ErrorCode.UNKNOWN, "the events were deleted, by an earlier attempt or by another caller");
         } else {
             // Limits can be set and set back, so if epochs have gone by unseen, ours may have been among them.
             mayHaveBeenReplaced |= change.limits() != null && epochOf(now) > epochOf(basis) + 1;
@@ -88,7 +86,10 @@ final class RetainCall extends StreamCall {
     void rejected(Response.Failure failure, Dispatcher dispatcher) {
         if (failure.code() == ErrorCode.NO_SUCH_STREAM && basis == null) {
             begin(ABSENT, dispatcher);
-        } else if (failure.code() == ErrorCode.DELETED && basis != null && change.forGood()) {
+        } else if (failure.code() == ErrorCode.DELETED
+                && basis != null
+                && change.forGood()
+                && expected != Request.STREAM_EXISTS) {
             // It was there when this call began, so the caller has what it asked for, whichever attempt did it.
             long end = basis.nextPosition();
             finish(new Response.Retained(0, basis.record().retaining(wanted(basis)), end, end));
@@ -98,15 +99,13 @@ final class RetainCall extends StreamCall {
     }
 
     /**
-     * A deletion that expects the stream to exist spares no append, so a truncation of what it first saw is not enough. The
-     * leader that makes it answers with the stream as that left it, empty.
+     * Of deletions that expect the stream to exist only one may succeed, so it is not enough that the events have gone.
+     * Only the leader that made it can say whose deletion that was.
      */
     private boolean isDoneIn(Response.Retained now) {
-        Retention retention = now.record().retention();
-        return change.isMetBy(retention)
-                && (expected != Request.STREAM_EXISTS
-                        || change.forGood()
-                        || !Request.isAsExpected(expected, retention, now.nextPosition()));
+        return expected == Request.STREAM_EXISTS
+                ? now.emptied()
+                : change.isMetBy(now.record().retention());
     }
 
     private void begin(Response.Retained now, Dispatcher dispatcher) {

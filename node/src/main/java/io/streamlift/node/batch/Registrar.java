@@ -10,7 +10,6 @@ import io.streamlift.protocol.registry.Witness;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -38,7 +37,12 @@ public final class Registrar {
     private static final long LONG_OUT_OF_TOUCH_MILLIS = 5_000;
 
     /** Is given the stream's record, or null if the registry did not answer and the outcome is unknown. */
-    public interface Outcome extends Consumer<@Nullable StreamRecord> {}
+    public interface Outcome extends Consumer<@Nullable StreamRecord> {
+        /** The answer to a change of retention that found the record so. If it was sent twice, the first may have made it. */
+        default void unmade(StreamRecord record) {
+            accept(record);
+        }
+    }
 
     /** With no question, an entry only waits for a batch to be answered. */
     private record Entry<Q>(@Nullable Q question, Outcome outcome) {}
@@ -181,11 +185,18 @@ public final class Registrar {
             batchesOut--;
             turn.open();
             silent = !(reply instanceof RegistryReply.Records);
-            if (reply instanceof RegistryReply.Records(var records)) {
+            if (reply instanceof RegistryReply.Records(var records, var unmade)) {
                 heard();
-                Iterator<StreamRecord> each = records.iterator();
-                batch.forEach(
-                        entry -> entry.outcome().accept(entry.question() == null ? StreamRecord.NONE : each.next()));
+                int index = 0;
+                for (Entry<Q> entry : batch) {
+                    if (entry.question() == null) {
+                        entry.outcome().accept(StreamRecord.NONE);
+                    } else if (unmade.contains(index)) {
+                        entry.outcome().unmade(records.get(index++));
+                    } else {
+                        entry.outcome().accept(records.get(index++));
+                    }
+                }
             } else {
                 // Those behind would only wait as long again, and their owners know better what is still wanted.
                 batch.addAll(waiting);

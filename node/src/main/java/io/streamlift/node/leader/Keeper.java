@@ -37,6 +37,7 @@ final class Keeper {
     private long clockSetbacks;
     private boolean searching;
     private int changesOut;
+    private boolean emptying;
 
     Keeper(ShardContext shard, Replica replica, Leader leader) {
         this.shard = shard;
@@ -182,7 +183,7 @@ final class Keeper {
         if (emptiedBy != null) {
             // Appends may have followed, so the present end would not show what the call did.
             long first = emptiedBy.retention().firstPosition();
-            call.answer(new Response.Retained(call.id(), emptiedBy, first, first));
+            call.answer(new Response.Retained(call.id(), emptiedBy, first, first, true));
         } else if (request.ifEpoch() != record.epoch()) {
             call.answer(new Response.Retained(call.id(), record, firstKept(), end));
         } else if (endIsMoving || !Request.isAsExpected(request.expected(), record.retention(), end)) {
@@ -201,6 +202,9 @@ final class Keeper {
                     () -> call.fail(
                             ErrorCode.REFUSED,
                             "too few clocks agree to tell which events have expired; start the other nodes, and retry"));
+        } else if (deletesAll && emptying) {
+            // Proposed beside the other, it could end only as unknown. Its retry is told of the conflict.
+            call.fail(ErrorCode.REFUSED, "another deletion of the stream is under way");
         } else if (shard.registrar.isOverloaded()) {
             call.fail(ErrorCode.REFUSED, "the node is overloaded");
         } else if ((conditional || loosensCount(request)) && shard.registrar.isOutOfTouch()) {
@@ -264,16 +268,18 @@ final class Keeper {
         changesOut++;
         call.markWritten();
         shard.stats.count(Stat.RETENTION_CHANGES);
-        shard.proposals.propose(replica, wanted, record -> {
+        emptying |= empties;
+        shard.proposals.propose(replica, wanted, (record, made) -> {
             changesOut--;
+            emptying &= !empties;
             if (record == null || record.epoch() <= epoch) {
                 call.fail(ErrorCode.UNKNOWN, "the registry did not take the change");
-            } else if (empties && record.epoch() > epoch + 1) {
-                call.fail(
-                        ErrorCode.UNKNOWN,
-                        "the stream's record has changed again, and no longer shows who deleted from it");
+            } else if (empties
+                    && !made
+                    && (record.epoch() > epoch + 1 || record.retention().equals(wanted))) {
+                call.fail(ErrorCode.UNKNOWN, "the stream's record has changed, and does not show who deleted from it");
             } else {
-                if (empties && record.retention().equals(wanted)) {
+                if (empties && made) {
                     call.markEmptiedBy(record);
                 }
                 serveAgain(call);

@@ -6,6 +6,7 @@ import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.RecordChange;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Changes of retention on their way through the registry. The record that one leaves is settled, so no job would ever
@@ -21,6 +22,12 @@ public final class Proposals {
     /** No request lives longer. */
     private static final long ANNOUNCED_MILLIS = 1_500;
 
+    /** How a proposal has ended. */
+    public interface Verdict {
+        /** The record is null if the registry did not answer. If {@code made}, it is this proposal's work and no other's. */
+        void accept(@Nullable StreamRecord record, boolean made);
+    }
+
     private final ShardContext shard;
 
     Proposals(ShardContext shard) {
@@ -34,7 +41,7 @@ public final class Proposals {
     }
 
     /** Asks for the change in the replica's epoch. {@code done} runs once any answer has been learnt. */
-    public void propose(Replica replica, Retention wanted, Registrar.Outcome done) {
+    public void propose(Replica replica, Retention wanted, Verdict done) {
         RecordChange change =
                 new RecordChange.Retain(replica.stream(), replica.record().epoch(), wanted);
         begin(replica);
@@ -64,7 +71,10 @@ public final class Proposals {
         }
         StreamRecord record = replica.record();
         shard.stats.count(Stat.RECORDS_IN_DOUBT_FENCED);
-        send(replica, new RecordChange.Retain(replica.stream(), record.epoch(), record.retention()), done);
+        send(
+                replica,
+                new RecordChange.Retain(replica.stream(), record.epoch(), record.retention()),
+                (answer, _) -> done.accept(answer));
     }
 
     /** Whether a change may have been made, and even answered, in a boot of which the disk has lost the end. */
@@ -77,14 +87,27 @@ public final class Proposals {
         return state.isClosed() || holdsReads(state);
     }
 
-    private void send(Replica replica, RecordChange change, Registrar.Outcome done) {
-        shard.registrar.change(change, record -> {
-            if (record != null) {
-                shard.replicas.learn(replica, record);
+    private void send(Replica replica, RecordChange change, Verdict done) {
+        shard.registrar.change(change, new Registrar.Outcome() {
+            @Override
+            public void accept(@Nullable StreamRecord record) {
+                answered(replica, record);
+                done.accept(record, record != null);
             }
-            end(replica, RETRY_MILLIS);
-            done.accept(record);
+
+            @Override
+            public void unmade(StreamRecord record) {
+                answered(replica, record);
+                done.accept(record, false);
+            }
         });
+    }
+
+    private void answered(Replica replica, @Nullable StreamRecord record) {
+        if (record != null) {
+            shard.replicas.learn(replica, record);
+        }
+        end(replica, RETRY_MILLIS);
     }
 
     private void begin(Replica replica) {

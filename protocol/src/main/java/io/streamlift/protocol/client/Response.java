@@ -43,8 +43,14 @@ public sealed interface Response {
      *
      * @param firstPosition that of the first event that is kept, by every rule; {@code nextPosition} if none is
      * @param nextPosition the committed end
+     * @param emptied whether this very request, a deletion that expects the stream to exist, has made the record
      */
-    record Retained(long id, StreamRecord record, long firstPosition, long nextPosition) implements Response {}
+    record Retained(long id, StreamRecord record, long firstPosition, long nextPosition, boolean emptied)
+            implements Response {
+        public Retained(long id, StreamRecord record, long firstPosition, long nextPosition) {
+            this(id, record, firstPosition, nextPosition, false);
+        }
+    }
 
     /**
      * Ask elsewhere. Ends a subscription.

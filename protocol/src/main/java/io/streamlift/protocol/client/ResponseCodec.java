@@ -87,6 +87,7 @@ final class ResponseCodec {
             retained.record().write(out);
             out.varint(retained.firstPosition());
             out.varint(retained.nextPosition());
+            out.bool(retained.emptied());
         } else if (response instanceof Response.Window window) {
             writeHead(WINDOW, response, out);
             out.varint(window.requests());
@@ -142,7 +143,7 @@ final class ResponseCodec {
                         in.bytes(),
                         in.bytes(),
                         EventBlock.read(in));
-            case RETAINED -> new Response.Retained(id, StreamRecord.read(in), in.varlong(), in.varlong());
+            case RETAINED -> new Response.Retained(id, StreamRecord.read(in), in.varlong(), in.varlong(), in.bool());
             case WINDOW -> new Response.Window(in.varint(), in.varint(), in.bool());
             case DEFERRED -> new Response.Deferred(id, in.bool());
             case PONG -> new Response.Pong(id, in.varlong());

@@ -9,7 +9,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
-import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.sim.check.Append;
 import io.streamlift.sim.cluster.Hardware;
@@ -125,21 +124,6 @@ class RetentionIssues {
         cluster.await(stream.send(append));
 
         assertThat(stream.readAll()).as("events of the recovered stream").isEmpty();
-    }
-
-    @Test
-    void ofTwoDeletionsThatExpectTheStreamToExistOnlyOneSucceeds() {
-        stream.appendAndAwaitAck("only");
-        var delete = new RetentionChange(Request.END, null, false);
-        var racers =
-                List.of(stream.retain(Request.STREAM_EXISTS, delete), stream.retain(Request.STREAM_EXISTS, delete));
-
-        assertThat(racers.stream()
-                        .map(cluster::await)
-                        .filter(Response.Retained.class::isInstance)
-                        .count())
-                .as("deletions that succeeded")
-                .isOne();
     }
 
     private static RetentionChange limits(long maxAgeMillis, long maxCount) {

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
@@ -12,8 +13,11 @@ import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Appends and deletions that expect their stream to exist. */
 class StreamExistsTest {
@@ -58,6 +62,25 @@ class StreamExistsTest {
 
         assertThat(cluster.await(answer)).isInstanceOf(Response.Retained.class);
         assertThat(stream.readAll()).containsExactly("later");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ofTwoDeletionsThatRaceOneSucceedsAndTheOtherIsToldThatItDidNot(boolean forGood) {
+        stream.appendAndAwaitAck("only");
+        var delete = new RetentionChange(Request.END, null, forGood);
+        var racers =
+                List.of(stream.retain(Request.STREAM_EXISTS, delete), stream.retain(Request.STREAM_EXISTS, delete));
+
+        assertThat(racers.stream().map(cluster::await).toList())
+                .satisfiesExactlyInAnyOrder(
+                        winner -> assertThat(winner).isInstanceOf(Response.Retained.class),
+                        loser -> assertThat(loser)
+                                .matches(answer -> forGood
+                                        ? answer instanceof Response.Failure failure
+                                                && failure.code() == ErrorCode.DELETED
+                                        : answer instanceof Response.WrongPosition));
+        cluster.healAndVerify();
     }
 
     /** A documented limit: a change of limits records what has expired as a truncation does. */
