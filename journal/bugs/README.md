@@ -169,6 +169,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Checks and tests that had been eased after they failed](checks-that-excused-too-much.md)
 - [Promises that a documented limit took back](promises-that-limits-took-back.md)
 - [Two deletions that expected the stream to exist both succeeded](two-deletions-both-succeed.md)
+- [An event that expired while its age limit was being lifted showed again](lifted-age-brings-back.md)
 - [HTTP answered late on a node that had just started](http-deadline-starts-late.md)
 - [Callers that do not back off stall a mass failover (open)](eager-callers-stall-a-failover.md)
 - [At factor 1, a slightly old disk passed for a good one](old-disk-passes-for-good.md)

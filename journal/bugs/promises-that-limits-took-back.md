@@ -9,13 +9,43 @@ The documents were compared with what they promised at `90fe847`. These are open
 | Appends wait for the registry behind a conditional deletion. | Only the registry knows whether the deletion was made. An append that is taken meanwhile could be [deleted after it was acknowledged](deletion-takes-later-appends.md). The fact would have to move from the record into the stream's log. | `FrozenStreamIssues` |
 | A conditional retry ends "unknown" after its event was freed. | It [used to be told of a conflict](winner-is-told-conflict.md). To recognise it, a node would have to keep the id of every deleted append for ever, and so never free their space. | `RetentionIssues` |
 | Expired events keep their space while the clocks have no agreement. | The [fix for one wrong clock](one-wrong-clock.md) caused it. Three votes may come from two machines, and two clocks that differ cannot tell which is right. | `RetentionIssues` |
-| What an age or a count has hidden shows again after a boot with no agreement, while the limit is being lifted, or after a recovery. | Hiding is worked out for each read, and is stored nowhere. Storing it first would put a write to the registry on the path of reads, and would make final what a wrong clock hides. | `RetentionIssues` |
-| After a recovery, a retry stores deleted events anew. | Their ids were only on the disks that were lost. | `RetentionIssues` |
-| An id from the middle of a bulk append is stored again. | Knowing every id of an import ran nodes out of memory, and the alternative is a read of the disk for each append. | `EventIdsIssues` |
+| What an age has hidden shows again after a boot with a slow clock and no agreement. | See [below](#a-boot-with-a-slow-clock). | `RetentionIssues` |
+| What a count has hidden shows again after a recovery. | See [below](#a-count-after-a-recovery). | `RetentionIssues` |
+| After a recovery, a retry stores deleted events anew. | See [below](#a-retry-after-a-recovery). | `RetentionIssues` |
+| An id from the middle of a bulk append is stored again. | See [below](#an-id-from-the-middle-of-a-bulk-append). | `EventIdsIssues` |
 | A peer that returns while the registry is down does not count. | The others stopped counting it so that they need not wait for it after a crash, and only the registry remembers that. | `FrozenStreamIssues` |
 | A node that is cut off honours a revoked token. | It cannot tell that from an outage of the registry, which it must serve through. | None |
 
-No fix was attempted for any of these, for the reasons given.
+No fix was attempted for the rows that give their own reason.
 
 Two changes of wording were not weaker. A full disk still stops its node with the data intact, and the table of guarantees says so again; a node now only tries not to get there.
 A tail that is ended to make room for another caller's is ended with an error, which P7 allows, and that is what keeps one caller from locking others out.
+
+## A boot with a slow clock
+
+**Tried, and taken out.** A node that has had no agreement refused any page whose first event had expired by the latest clock that it had heard. The expired event then no longer showed.
+But the node cannot tell its own slow clock from another's fast one, so one fast clock made streams of young events unreadable for as long as it stayed wrong. That froze the streams of
+`AgreedTimeTest.aWrongClockInTheRegistryLosesNoEvent` and `norDoesItOnceTheRightClocksHaveFallenSilent`, which require that a wrong clock costs no event. Hiding by the latest clock would be worse.
+
+Not tried: keeping on disk the last time that was agreed, as a lower bound for the next boot. It would narrow the bug, but not close it, since a peer may have hidden more while this node was down.
+
+## A count after a recovery
+
+**No recovery can fix this.** It already records as gone all that the count hides at the highest end that any copy knows (`RecoveryPlan.firstKept`). Take a count of 1, and a surviving copy that ends with event 0.
+In one history event 1 was committed on the disks that are lost, and event 0 must stay hidden. In the other there never was an event 1, and event 0 was acknowledged and must be kept.
+The record and every surviving disk are the same in both. To tell them apart, the end would have to reach the registry or every replica before each answer, and the stream would stop with either.
+
+## A retry after a recovery
+
+**The retry cannot be recognised.** The ids were only on the disks that are lost, and the record holds only a position, so the retry and a new append look alike. An expected position makes it safe.
+
+Not tried: refusing every append that has no condition for two minutes after such a recovery, or having `stream recover` wait that long. That would close the bug, at the price of a longer outage.
+
+## An id from the middle of a bulk append
+
+**Tried, and taken out.** The leader remembered every id of every append, and refused appends once the stream had used its share of memory. That is exact, but an id is kept for 240 s, so an import stood still
+for minutes at a time, and imports into many streams had the appends of another stream refused. Two tests of `EventIdsTest` failed, `aBulkImportIsNeverRefusedAndTheNextLeaderKnowsItsAppends` and
+`aBulkImportIntoManyStreamsLeavesRoomForTheIdsOfAHotOne`.
+
+Not built: a filter of the ids. It too grows with each event. For one false hit in a hundred appends of 5,000 events, it needs at least 19 bits for each, which is 166 MB for an import of 70 million.
+A refusal on a false hit would meet every retry of that append until the filter expired, so a hit would need a read of the disk. An index of recent ids on disk would close the bug.

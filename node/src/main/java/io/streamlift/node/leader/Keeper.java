@@ -34,6 +34,7 @@ final class Keeper {
     private TimeSearch.Found unexpired = NOTHING_FOUND;
     private Retention searchedUnder;
     private long searchedMillis = Long.MIN_VALUE;
+    private long closedMillis = Long.MIN_VALUE;
     private long clockSetbacks;
     private boolean searching;
     private int changesOut;
@@ -84,6 +85,33 @@ final class Keeper {
         }
     }
 
+    /** A closed ballot has been won. Until now another leader may have hidden events by age, which a change must write down. */
+    void closed() {
+        closedMillis = shard.nowMillis();
+    }
+
+    /**
+     * Whether only the age limit hides some events, while a change may be on its way that loosens it. That change keeps
+     * what had not expired when it was proposed, so nobody may be told that they have gone.
+     */
+    boolean hidesInDoubt() {
+        return replica.state().isClosed() && firstKept() > goneByAnyTime();
+    }
+
+    /** Refuses the call, and says so, if it {@link #hidesInDoubt}. */
+    boolean refusesInDoubt(Call call) {
+        boolean refused = hidesInDoubt();
+        if (refused) {
+            call.fail(ErrorCode.REFUSED, "the stream's retention is being changed, and its age limit may be lifted");
+        }
+        return refused;
+    }
+
+    private long goneByAnyTime() {
+        StreamLog log = replica.log();
+        return Math.max(replica.record().retention().firstKept(log.committed().position()), log.floor());
+    }
+
     /** The position of the first event that may be shown, or the committed end. */
     long firstKept() {
         followClock();
@@ -109,13 +137,13 @@ final class Keeper {
         long now = shard.nowMillis();
         long wallMillis = shard.steadyClock.earliestMillis();
         followClock();
-        if (searchedMillis >= now - call.ageMillis(now)
+        if (searchedMillis >= Math.max(now - call.ageMillis(now), closedMillis)
                 || !TimeSearch.mayFindMore(unexpired.timeMillis(), retention.maxAgeMillis(), wallMillis)) {
             return true;
         }
         if (!searching) {
             searching = true;
-            long asOfMillis = confirmedMillis.getAsLong();
+            long asOfMillis = Math.max(confirmedMillis.getAsLong(), closedMillis);
             // Outside the loop that asks.
             shard.host.schedule(1, () -> search(asOfMillis));
         }
@@ -185,7 +213,9 @@ final class Keeper {
             long first = emptiedBy.retention().firstPosition();
             call.answer(new Response.Retained(call.id(), emptiedBy, first, first, true));
         } else if (request.ifEpoch() != record.epoch()) {
-            call.answer(new Response.Retained(call.id(), record, firstKept(), end));
+            if (!refusesInDoubt(call)) {
+                call.answer(new Response.Retained(call.id(), record, firstKept(), end));
+            }
         } else if (endIsMoving || !Request.isAsExpected(request.expected(), record.retention(), end)) {
             decline(call, () -> call.answer(new Response.Retained(call.id(), record, firstKept(), end)));
         } else if (request.wanted().firstPosition() > end) {
@@ -196,7 +226,7 @@ final class Keeper {
                     () -> call.fail(
                             ErrorCode.REFUSED,
                             "damaged history hides which events have expired; truncate past it, or retry"));
-        } else if (!deletesAll && wouldDeleteByAnUncertainTime(request.wanted(), end)) {
+        } else if (!deletesAll && wouldDeleteByAnUncertainTime(request.wanted())) {
             decline(
                     call,
                     () -> call.fail(
@@ -207,10 +237,10 @@ final class Keeper {
             call.fail(ErrorCode.REFUSED, "another deletion of the stream is under way");
         } else if (shard.registrar.isOverloaded()) {
             call.fail(ErrorCode.REFUSED, "the node is overloaded");
-        } else if ((conditional || loosensCount(request)) && shard.registrar.isOutOfTouch()) {
+        } else if ((conditional || loosens(request.wanted())) && shard.registrar.isOutOfTouch()) {
             // At once, or the client's time would run out with this attempt still waiting, and so "unknown".
             call.fail(ErrorCode.REFUSED, "the registry does not answer");
-        } else if (replica.state().isClosed() || !(conditional || loosensCount(request))) {
+        } else if (replica.state().isClosed() || !(conditional || loosens(request.wanted()))) {
             // What the old limits have taken must stay gone under the new.
             change(call, request.wanted().from(deletesAll ? end : firstKept()));
         } else if (record.isMoving()) {
@@ -304,12 +334,8 @@ final class Keeper {
     }
 
     /** A change makes final what the age hides. One wrong clock may hide events for a while, but must not delete them. */
-    private boolean wouldDeleteByAnUncertainTime(Retention wanted, long end) {
-        long goneAnyway = Math.max(
-                wanted.firstPosition(),
-                Math.max(
-                        replica.record().retention().firstKept(end),
-                        replica.log().floor()));
+    private boolean wouldDeleteByAnUncertainTime(Retention wanted) {
+        long goneAnyway = Math.max(wanted.firstPosition(), goneByAnyTime());
         return !shard.steadyClock.hasAgreed() && !wanted.deleted() && firstKept() > goneAnyway;
     }
 
@@ -317,9 +343,10 @@ final class Keeper {
         return retention.maxAgeMillis() == Retention.UNLIMITED ? Long.MAX_VALUE : retention.maxAgeMillis();
     }
 
-    /** Each append that commits moves the old count on, and what that takes must not come back under a looser one. */
-    private boolean loosensCount(Request.Retain request) {
-        return countOf(request.wanted()) > countOf(replica.record().retention());
+    /** Appends move the old count on, and time the old age. What they take must not come back under a looser limit. */
+    private boolean loosens(Retention wanted) {
+        Retention old = replica.record().retention();
+        return countOf(wanted) > countOf(old) || (!wanted.deleted() && ageOf(wanted) > ageOf(old));
     }
 
     private static long countOf(Retention retention) {

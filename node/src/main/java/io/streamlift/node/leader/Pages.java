@@ -18,6 +18,9 @@ final class Pages {
     private Pages() {}
 
     static void serve(ShardContext shard, Replica replica, Call call, Request.Read read, Keeper keeper) {
+        if (keeper.refusesInDoubt(call)) {
+            return;
+        }
         shard.stats.count(Stat.READS);
         long firstKept = keeper.firstKept();
         long committed = replica.log().committed().position();

@@ -82,6 +82,9 @@ final class Tails implements Subscription.Source {
     }
 
     private void open(Subscription subscription) {
+        if (keeper.refusesInDoubt(subscription)) {
+            return;
+        }
         subscription.open(this, keeper.firstKept(), replica.log().committed().position(), replica.record());
         pump(subscription);
     }
@@ -239,6 +242,11 @@ final class Tails implements Subscription.Source {
             return;
         }
         if (!canTake(subscription)) {
+            return;
+        }
+        if (subscription.next() < keeper.firstKept() && keeper.hidesInDoubt()) {
+            blocked = true;
+            needsTicks.run();
             return;
         }
         subscription.skipTo(keeper.firstKept(), replica.record());

@@ -1,7 +1,6 @@
 package io.streamlift.sim.scenario;
 
 import static java.time.Duration.ofHours;
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -43,21 +42,6 @@ class RetentionIssues {
         cluster.runFor(ofSeconds(10));
         a.start();
         cluster.runUntil(a::isServing);
-
-        assertThat(stream.readAll()).as("events that had expired").isEmpty();
-    }
-
-    @Test
-    void anEventThatExpiresWhileItsLimitIsBeingLiftedStaysHidden() {
-        cluster.runFor(ofSeconds(5));
-        stream.retainAndAwait(limits(500, UNLIMITED));
-        stream.appendAndAwaitAck("expired");
-        cluster.registry().slowBy(ofSeconds(1));
-        var lifting = stream.retain(Request.ANY_POSITION, limits(UNLIMITED, UNLIMITED));
-        cluster.runFor(ofMillis(700));
-        assumeTrue(stream.readAll().isEmpty());
-
-        cluster.await(lifting);
 
         assertThat(stream.readAll()).as("events that had expired").isEmpty();
     }

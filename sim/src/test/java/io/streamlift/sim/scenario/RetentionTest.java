@@ -75,12 +75,12 @@ class RetentionTest {
         cluster.registry().slowBy(ofSeconds(1));
         var change = stream.retain(Request.ANY_POSITION, limits(Retention.UNLIMITED, 5));
         cluster.runFor(ofMillis(700));
-        assertThat(stream.readAll()).isEmpty();
+        var during = stream.readAll();
 
         var answer = (Response.Retained) cluster.await(change);
         cluster.runFor(ofSeconds(1));
 
-        assertThat(stream.readAll()).hasSize((int) (answer.nextPosition() - answer.firstPosition()));
+        assertThat(stream.readAll()).isEqualTo(during).hasSize((int) (answer.nextPosition() - answer.firstPosition()));
     }
 
     @Test
