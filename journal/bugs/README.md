@@ -134,12 +134,14 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A late mend replaced new events with abandoned ones](late-mend-after-a-recovery.md)
 - [Two old disks of five proved each other, and lost an event](two-old-disks-prove-each-other.md)
 - [The registry hung on a leader that could not flush, or that the nodes could not reach](registry-hangs-on-its-leader.md)
+- [A registry leader with a slow disk did not give way](slow-registry-leader-stays.md)
 - [The survivors of a registry could not be brought back](vouched-survivors-elect-nobody.md)
 - [Any lost stream kept a node from replacing its disk](any-lost-stream-blocks-a-new-disk.md)
 - [`node retire --force` missed a peer that had just died, and counted only afterwards](force-misses-a-peer-that-just-died.md)
 - [Old copies that were vouched for overwrote a newer member that had been out of reach](vouched-copies-overwrite-a-running-member.md)
 - [A slow flush could hide that the registry was old](slow-flush-hides-an-old-registry.md)
 - [The registry stopped with two of three members up](registry-stops-with-two-of-three-up.md)
+- [A floor that was left behind proved an old copy of a registry member](stale-floor-proves-an-old-copy.md)
 - [Streams that served were counted as waiting](serving-stream-counted-as-waiting.md)
 - [Vouching for a registry member could overwrite the newest copy](vouching-overwrote-the-newest-copy.md)
 - [One client's appends overtook each other, with no retry](append-overtakes-an-inquiry.md)
@@ -177,3 +179,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A process that a copy of its disk had displaced could still answer, or keep a tail silent](displaced-process-slips-past-its-fence.md)
 - [A process that restarted beside a dead peer froze its streams](restart-beside-a-dead-peer.md)
 - [A stream in mid-promotion froze without the registry, and one whose leader was cut off from it was never repaired](moves-need-the-registry.md)
+- [A stream that is truncated often never finishes a move](deletions-starve-a-move.md)
