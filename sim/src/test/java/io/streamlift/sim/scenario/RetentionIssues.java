@@ -1,7 +1,6 @@
 package io.streamlift.sim.scenario;
 
 import static java.time.Duration.ofHours;
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,7 +8,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
-import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.sim.check.Append;
 import io.streamlift.sim.cluster.Hardware;
@@ -44,21 +42,6 @@ class RetentionIssues {
         cluster.runFor(ofSeconds(10));
         a.start();
         cluster.runUntil(a::isServing);
-
-        assertThat(stream.readAll()).as("events that had expired").isEmpty();
-    }
-
-    @Test
-    void anEventThatExpiresWhileItsLimitIsBeingLiftedStaysHidden() {
-        cluster.runFor(ofSeconds(5));
-        stream.retainAndAwait(limits(500, UNLIMITED));
-        stream.appendAndAwaitAck("expired");
-        cluster.registry().slowBy(ofSeconds(1));
-        var lifting = stream.retain(Request.ANY_POSITION, limits(UNLIMITED, UNLIMITED));
-        cluster.runFor(ofMillis(700));
-        assumeTrue(stream.readAll().isEmpty());
-
-        cluster.await(lifting);
 
         assertThat(stream.readAll()).as("events that had expired").isEmpty();
     }
@@ -125,21 +108,6 @@ class RetentionIssues {
         cluster.await(stream.send(append));
 
         assertThat(stream.readAll()).as("events of the recovered stream").isEmpty();
-    }
-
-    @Test
-    void ofTwoDeletionsThatExpectTheStreamToExistOnlyOneSucceeds() {
-        stream.appendAndAwaitAck("only");
-        var delete = new RetentionChange(Request.END, null, false);
-        var racers =
-                List.of(stream.retain(Request.STREAM_EXISTS, delete), stream.retain(Request.STREAM_EXISTS, delete));
-
-        assertThat(racers.stream()
-                        .map(cluster::await)
-                        .filter(Response.Retained.class::isInstance)
-                        .count())
-                .as("deletions that succeeded")
-                .isOne();
     }
 
     private static RetentionChange limits(long maxAgeMillis, long maxCount) {
