@@ -289,11 +289,10 @@ class SalvageTest {
         for (int i = 0; i < 9; i++) {
             stream.appendAndAwaitAck(LONG);
         }
-        cluster.runFor(ofMinutes(5));
+        cluster.runFor(ofMinutes(1));
         stream.appendAndAwaitAck("in no chunk");
         OldDisk.Copy copy = setAside(a);
-        // A flip may hit a chunk's ids instead, which are too old to be needed. Then the copy must not be called
-        // damaged.
+        // A flip may hit a chunk's ids instead, which are not needed. Then the copy must not be called damaged.
         for (int flips = 0; flips < 20 && b.canReadAllOf(stream); flips++) {
             assertThat(stream.planRecovery(List.of()).isDamaged()).isFalse();
             b.rotHistory();
