@@ -101,7 +101,17 @@ final class Operator {
             heir.start();
             cluster.runUntil(heir::isServing);
         }
-        stream.recover(dice.chance(0.5) ? plan : plan.keepingPositions(), heir);
+        RecoveryPlan<CopyHolder> chosen = dice.chance(0.5) ? plan : plan.keepingPositions();
+        if (chosen.survivor() != null || !holders.contains(heir.id())) {
+            stream.recover(chosen, heir);
+        } else {
+            // The survivor cannot go on as it is after all. As the command does, this gives the stream to a node with
+            // no copy.
+            cluster.nodes().stream()
+                    .filter(node -> !holders.contains(node.id()) && !node.isHarmed())
+                    .findFirst()
+                    .ifPresent(other -> stream.recover(chosen, other));
+        }
     }
 
     private void startSomething() {
