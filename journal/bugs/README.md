@@ -180,3 +180,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A process that restarted beside a dead peer froze its streams](restart-beside-a-dead-peer.md)
 - [A stream in mid-promotion froze without the registry, and one whose leader was cut off from it was never repaired](moves-need-the-registry.md)
 - [A stream that is truncated often never finishes a move](deletions-starve-a-move.md)
+- [A recovery took a sound copy for a damaged one](recovery-takes-a-sound-copy-for-damaged.md)

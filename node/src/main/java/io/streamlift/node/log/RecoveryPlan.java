@@ -376,7 +376,7 @@ public final class RecoveryPlan<T> {
             Share<T> longest = null;
             long next = Long.MAX_VALUE;
             for (Share<T> offer : offers) {
-                if (offer.stretch.holds(position) && (longest == null || isBetter(offer, longest))) {
+                if (offer.stretch.holds(position) && (longest == null || isBetter(offer, longest, log.last))) {
                     longest = offer;
                 } else if (offer.stretch.from > position) {
                     next = Math.min(next, offer.stretch.from);
@@ -405,10 +405,11 @@ public final class RecoveryPlan<T> {
                 : Lineage.agreement(copy.committed, log.last, log.committed);
     }
 
-    /** Of two that reach as far, a copy that ends there can go on as it is. */
-    private static <T> boolean isBetter(Share<T> one, Share<T> other) {
+    /** Of two that reach as far, one that ends as the log does completes it, and a copy that ends there can go on as it is. */
+    private static <T> boolean isBetter(Share<T> one, Share<T> other, Point logEnd) {
         int byReach = Long.compare(one.stretch.end.position(), other.stretch.end.position());
-        return byReach != 0 ? byReach > 0 : endsItsCopy(one) && !endsItsCopy(other);
+        int byEnd = Boolean.compare(one.stretch.end.equals(logEnd), other.stretch.end.equals(logEnd));
+        return byReach != 0 ? byReach > 0 : byEnd != 0 ? byEnd > 0 : endsItsCopy(one) && !endsItsCopy(other);
     }
 
     private static <T> boolean endsItsCopy(Share<T> share) {

@@ -53,6 +53,19 @@ class RecoveryPlanTest {
         assertThat(plan.abandoned()).containsExactly(old);
     }
 
+    /** The best log has only a later ballot's mark to add. */
+    @Test
+    void aWorseCopyWithTheSameEventsDoesNotMakeASoundBestOneLookDamaged() {
+        Point earlier = new Point(DEPOSED, 100);
+        Copy<String> worse = copy("worse", 3, 0, earlier, earlier, new Stretch(0, earlier));
+        Copy<String> best = copy("best", 3, 0, END, earlier, new Stretch(0, END));
+
+        RecoveryPlan<String> plan = RecoveryPlan.of(RECORD, List.of(worse, best));
+
+        assertThat(plan.isDamaged()).isFalse();
+        assertThat(shares(plan.keepingPositions())).containsExactly("best 0-100");
+    }
+
     @Test
     void theEventsAfterAHoleKeepTheirPositions() {
         Copy<String> damaged = copy("damaged", 3, 0, END, END, stretch(0, LATEST, 5), stretch(8, LATEST, 100));
