@@ -1,5 +1,6 @@
 package io.streamlift.sim.scenario;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -38,7 +39,7 @@ class CapIssues {
         cluster.runUntil(() -> other.record().isMoving());
         cluster.runFor(ofSeconds(1));
         var _ = cluster.registry().administer(new AdminRequest.CancelWave(fast));
-        cluster.runFor(ofSeconds(120));
+        cluster.runFor(ofMinutes(2));
         return !other.record().isMoving();
     }
 
