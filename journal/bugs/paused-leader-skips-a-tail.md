@@ -6,6 +6,6 @@
 
 **Fix.** A search goes by the time at which the latest confirmed call arrived. The round shows that the record still held then.
 
-**Test.** `LiftedAgeTest`.
+**Test.** `PausedLeaderTailTest`.
 
 **Cost.** While events keep expiring, a read that arrives during another's round needs a search of its own.
