@@ -16,8 +16,9 @@ final class Refusal {
     private static final Pattern UNASKED =
             Pattern.compile("\\d+ streams were being copied to '[^']+' when their only node crashed, .*");
 
-    /** It is listed too, but the start accepts it. */
-    private static final Pattern ACCEPTED = Pattern.compile("\\d+ streams would be lost with node '[^']+'");
+    /** These are listed too, but the start accepts them. */
+    private static final Pattern ACCEPTED = Pattern.compile("\\d+ streams would be lost with node '[^']+'"
+            + "|\\d+ streams at factor 1 are on nodes that are down, and only their witness '[^']+' can tell .*");
 
     private static final Pattern WITNESSES = Pattern.compile("only its witnesses can tell .* have been retired: (.*)");
 

@@ -9,16 +9,21 @@ class RefusalTest {
     private static final String DOOMED = "3 streams would be lost with node 'a'";
     private static final String UNVOUCHED =
             "7 streams may have events that are only on 'a', which has yet to vouch for b after a crash";
+    private static final String WITNESSED =
+            "4 streams at factor 1 are on nodes that are down, and only their witness 'a' can tell whether those nodes' disks have all their events";
     private static final String LEFT_OVER = "'a' may have the last copy of 1 lost streams that had left it";
 
     @Test
     void onlyAPausedPeerExcusesARefusal() {
         assertThat(Refusal.isOnlyFor(log(DOOMED, UNVOUCHED), List.of("b"))).isTrue();
+        assertThat(Refusal.isOnlyFor(log(DOOMED, UNVOUCHED, WITNESSED), List.of("b")))
+                .isTrue();
 
         assertThat(Refusal.isOnlyFor(log(UNVOUCHED), List.of())).isFalse();
         assertThat(Refusal.isOnlyFor(log(UNVOUCHED), List.of("c"))).isFalse();
         assertThat(Refusal.isOnlyFor(log(UNVOUCHED, LEFT_OVER), List.of("b"))).isFalse();
         assertThat(Refusal.isOnlyFor(log(DOOMED), List.of("b"))).isFalse();
+        assertThat(Refusal.isOnlyFor(log(DOOMED, WITNESSED), List.of("b"))).isFalse();
         assertThat(Refusal.isOnlyFor("OutOfMemoryError", List.of("b"))).isFalse();
     }
 
