@@ -181,3 +181,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A stream in mid-promotion froze without the registry, and one whose leader was cut off from it was never repaired](moves-need-the-registry.md)
 - [A stream that is truncated often never finishes a move](deletions-starve-a-move.md)
 - [A recovery took a sound copy for a damaged one](recovery-takes-a-sound-copy-for-damaged.md)
+- [A change of retention has no deadline while its leader's disk stalls](change-waits-for-a-stalled-disk.md)

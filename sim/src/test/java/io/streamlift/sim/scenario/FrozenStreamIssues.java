@@ -3,6 +3,7 @@ package io.streamlift.sim.scenario;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.client.core.RetentionChange;
@@ -103,6 +104,17 @@ class FrozenStreamIssues {
         assertThat(cluster.await(stream.append("second")))
                 .as("an append, while two members of three are up")
                 .isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    /** The simulator's watch over the node's answers is what fails. */
+    @Test
+    void aChangeOfRetentionIsAnsweredThoughTheLeadersDiskStalls() {
+        replicate();
+        cluster.node("a").disk().stall();
+
+        var _ = stream.retain(Request.ANY_POSITION, new RetentionChange(1, null, false));
+
+        assertThatCode(() -> cluster.runFor(ofSeconds(30))).doesNotThrowAnyException();
     }
 
     private void replicate() {
