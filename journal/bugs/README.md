@@ -179,6 +179,8 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A process that a copy of its disk had displaced could still answer, or keep a tail silent](displaced-process-slips-past-its-fence.md)
 - [A process that restarted beside a dead peer froze its streams](restart-beside-a-dead-peer.md)
 - [A stream in mid-promotion froze without the registry, and one whose leader was cut off from it was never repaired](moves-need-the-registry.md)
-- [A stream that is truncated often never finishes a move](deletions-starve-a-move.md)
+- [A stream that was truncated often never finished a move](deletions-starve-a-move.md)
 - [A recovery took a sound copy for a damaged one](recovery-takes-a-sound-copy-for-damaged.md)
-- [A change of retention has no deadline while its leader's disk stalls](change-waits-for-a-stalled-disk.md)
+- [A change of retention had no deadline while its leader's disk stalled](change-waits-for-a-stalled-disk.md)
+- [A copy that had left mended a later owner with a forgotten event](later-owner-takes-a-forgotten-mend.md)
+- [The only node of a cluster answered reads after a copy of its disk had taken its place](displaced-lone-node-reads.md)

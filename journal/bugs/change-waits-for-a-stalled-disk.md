@@ -1,7 +1,11 @@
-# A change of retention has no deadline while its leader's disk stalls
+# A change of retention had no deadline while its leader's disk stalled
 
-**How it showed.** Simulator seed 9400949 left such a request unanswered for 10 s. The simulator has only lately begun to time answers on a stalled disk.
+**How it showed.** The simulator found it: seed 9400949 left such a request unanswered for 10 s.
 
-**Cause.** The leader flushes its doubt about the record before it asks the registry, and nothing times the call out meanwhile. No answer is wrong: the client ends the attempt as unknown.
+**Cause.** The leader flushes its doubt about the record before it asks the registry, and nothing timed the call out meanwhile. When the disk came back, it sent the change, however long ago its caller had given up.
 
-**Still open.** No fix has been tried. The ordinary deadline of 1.5 s would also cut short changes that wait for a slow registry, so it should cover only the flush. `FrozenStreamIssues` shows it.
+**Fix.** The flush has 1.5 s. After that the call ends as unknown, and the change is never sent (`Proposals.propose`). The deadline covers only the flush, so a slow registry cuts nothing short.
+
+**Test.** `ChangeInDoubtTest.aChangeThatItsLeadersDiskHoldsUpIsAnsweredAndNotSentLater`.
+
+**Cost.** A node whose flushes take over 1.5 s makes no changes of retention. It acknowledges no append in time either.

@@ -1,9 +1,18 @@
-# A stream that is truncated often never finishes a move
+# A stream that was truncated often never finished a move
 
-**How it showed.** In a run with faults, a wave did not end in 90 s. One stream, which was truncated or deleted about twice a second, went through 190 epochs and stayed at factor 2.
+**How it showed.** An independent checker of the promises found it: in a run with faults, a wave did not end in 90 s. One stream, which was truncated or deleted about twice a second, went through 190 epochs and stayed at factor 2.
 
-**Cause.** A change of retention takes a new epoch, which ends the move as an abort does, and no copy is kept from one plan to the next. So a stream moves only if its whole copy fits between two changes.
-One with much history also waits a second before it goes joint. Repairs are moves too.
+**Cause.** A change of retention takes a new epoch, which ends the move as an abort does, and no copy is kept from one plan to the next. So a stream moved only if its whole copy fitted between two changes.
+Repairs are moves too. A plan also named the epoch at which the registry had handed the stream out, so it was refused if the stream had been truncated while it waited its turn.
 
-**Still open.** No fix has been tried. `MoveIssues` shows it. Refusing deletions during a move would end it, but for as long as the copy takes, which may be hours. The better way is to let a change with no condition keep
-the plan. That changes what an epoch means to ballots and sync nodes, so it must begin in the model.
+**Fix.** The first change still ends the move. The leader then shelters the next attempt for twice as long as the last one ran, and refuses changes meanwhile (`Move.giveWayToRetention`). The shelter at least doubles
+with each attempt, so some attempt outlasts the copy, and it always runs out, so a move that is stuck holds no change for ever. A deletion for good is never refused.
+A plan that is refused only because the retention has changed is made again at once, for the new epoch (`Mover.plan`). No rule of replication has changed.
+
+**Test.** `TruncatedWhileMovingTest`.
+
+**Cost.** A second change of retention during one long copy is refused until the copy is done, or has run twice as long as the attempt before. That can be hours. Appends and reads are not affected.
+The shelter is kept in the leader's memory for a minute, so after a failover it has to grow again.
+
+**What was considered.** A change could keep the plan. But a sync node relies on every plan following an epoch that left it out, a lone owner relies on that to distrust a plan from before a crash, and staged history dies with its ballot.
+Changes that have a condition, which include every deletion over gRPC, would still end the move, since they need the joint ballot for themselves.

@@ -13,7 +13,7 @@ A stream whose disk is exposed says "lost". Its events are gone unless some copy
 
 **Cost.**
 - An append at factor 1 takes two flushes in a row and a round trip, and a read takes a round trip. Each batch causes a flush on up to three peers. The median append [went from 1.1 to 2.3 ms](../../docs/performance.md#what-the-fixes-of-correctness-cost).
-- In a cluster of one node each append waits for a commit of the registry, which makes one every 15 ms at most, and appends stop while it is down. So do appends and reads on a node that reaches nobody.
+- In a cluster of one node each append [and read](displaced-lone-node-reads.md) waits for a commit of the registry, which makes one every 15 ms at most, and they stop while it is down. So do appends and reads on a node that reaches nobody.
 - After a reboot, a node with such streams waits for witnesses that died together with it. A restart of the process alone [does not](restart-beside-a-dead-peer.md).
 - More disks are found to be old. One whose last frame was damaged used to pass for one with a torn write. Now all its streams at factor 1 are lost until they are recovered from it.
 - There is a new file, two new messages between peers, and new fields in boots, heartbeats and the registry's rows.
@@ -26,3 +26,4 @@ A stream whose disk is exposed says "lost". Its events are gone unless some copy
 
 **What cannot be had.** With two peers, either an append needs both or a boot does. The one that is up cannot know what the other alone has witnessed. Appends go on without the registry and one peer, so it is the boot
 that waits. With no peer, an append either waits for the registry or has no witness. Both are in `FrozenStreamIssues`.
+And if the witnesses have lost their disks as well, nothing is left that knows of the forgotten events, so an old disk cannot be told from a sound one (`OldDiskIssues`).

@@ -19,4 +19,4 @@ Asking only the nodes that answer would not have waited, but loses the events wh
 **A bug that keeping copies caused.** In that case the owner gives a position out again, and a copy that had left could later mend it with the forgotten event. A replica that finds itself alone after a restart now stores where its log ended
 (`Parting`, a few bytes in its state), and takes no mend beyond that from a copy of that time. `LateAbortTest` shows it. The model has no mends.
 The first version kept only the latest parting, and refused every mend from before it; seed 9104400 found a stream that stayed damaged for that (`PartingTest`).
-A node that joins the stream later knows nothing of that parting, and can still take such a mend, if the old disk went unnoticed because its witnesses were lost too (`LateAbortIssues`).
+Nor did a node that joined the stream later [know of the parting](later-owner-takes-a-forgotten-mend.md).

@@ -37,6 +37,7 @@ public final class Acceptor {
             return;
         }
         if (accepts(replica, from, message.ballot())) {
+            shard.replicas.inherit(replica, message.partings());
             account(replica, from, piece);
             importer.take(replica, from, message);
         }

@@ -189,6 +189,10 @@ final class Importer {
     /** The message's round without its events: following that acknowledges the round, and the log up to the point. */
     private static StreamMessage.Replicate probe(StreamMessage.Replicate message, Point point) {
         return new StreamMessage.Replicate(
-                message.ballot(), message.round(), new Piece(point, List.of(), point), message.provenBoot());
+                message.ballot(),
+                message.round(),
+                new Piece(point, List.of(), point),
+                message.provenBoot(),
+                message.partings());
     }
 }

@@ -192,7 +192,12 @@ final class Shipper {
         shard.send(
                 member.node,
                 replica,
-                new StreamMessage.Replicate(term.ballot(), sentRound, piece, member.vouched ? member.boot : 0));
+                new StreamMessage.Replicate(
+                        term.ballot(),
+                        sentRound,
+                        piece,
+                        member.vouched ? member.boot : 0,
+                        replica.state().partings()));
     }
 
     void acked(long round, Point held) {

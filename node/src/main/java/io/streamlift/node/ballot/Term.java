@@ -356,9 +356,7 @@ public final class Term {
 
     /** P2: no member would tell a lone owner that a copy of its disk has been started in its place. */
     private void confirmOwnRound() {
-        if (own.round < wantedRound && shard.notary.isAlone()) {
-            own.round = wantedRound;
-        } else if (own.round < wantedRound && !confirming) {
+        if (own.round < wantedRound && !confirming) {
             confirming = true;
             long round = wantedRound;
             shard.notary.afterConfirmed(() -> {

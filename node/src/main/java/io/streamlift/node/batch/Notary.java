@@ -3,7 +3,6 @@ package io.streamlift.node.batch;
 import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
-import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.Panel;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -85,13 +84,6 @@ public final class Notary {
     public void afterConfirmed(Runnable task) {
         waiters.add(new Waiter(asked + 1, awakeMillis, task));
         askSoon();
-    }
-
-    /** Whether the cluster has no other node. Its reads would then stop with the registry, so they are not confirmed. */
-    public boolean isAlone() {
-        return panel.members().isEmpty()
-                && membership.view().nodes().stream()
-                        .allMatch(node -> node.id() == membership.self() || node.state() == NodeInfo.State.RETIRED);
     }
 
     /** Whether nobody has witnessed anything for so long, or so much is waiting, that requests which need it should be turned away. */

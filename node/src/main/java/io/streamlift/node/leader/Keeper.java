@@ -240,6 +240,10 @@ final class Keeper {
         } else if ((conditional || loosens(request.wanted())) && shard.registrar.isOutOfTouch()) {
             // At once, or the client's time would run out with this attempt still waiting, and so "unknown".
             call.fail(ErrorCode.REFUSED, "the registry does not answer");
+        } else if (!request.wanted().deleted() && !leader.makeWayForRetention()) {
+            call.fail(
+                    ErrorCode.REFUSED,
+                    "the stream is being copied, and a change of retention has already made that start again; retry later");
         } else if (replica.state().isClosed() || !(conditional || loosens(request.wanted()))) {
             // What the old limits have taken must stay gone under the new.
             change(call, request.wanted().from(deletesAll ? end : firstKept()));

@@ -77,6 +77,8 @@ final class Move {
     private final Replica replica;
     private final StreamRecord plan;
     private final Runnable changed;
+    private final long beganMillis;
+    private final long shelterMillis;
 
     /**
      * A lone owner's plan from an earlier boot. Its disk may have forgotten events that the sync nodes took as
@@ -108,6 +110,8 @@ final class Move {
         this.replica = replica;
         this.plan = replica.record();
         this.changed = changed;
+        beganMillis = shard.nowMillis();
+        shelterMillis = shard.setbacks.shelterMillis(replica.stream());
         inherited = plan.factor() == 1 && !replica.isRecordFresh();
         needsVerifying = plan.next().all(plan.quorum()::contains)
                 ? plan.next().size() < plan.factor()
@@ -227,6 +231,19 @@ final class Move {
             term.holdCommits(hold);
         }
         ask();
+    }
+
+    /**
+     * Says whether a change of retention may end this move now, and if so takes it that one will. Each move that is ended so
+     * shelters the next for longer, so that neither a move nor a change waits for ever.
+     */
+    boolean giveWayToRetention() {
+        long ranMillis = shard.nowMillis() - beganMillis;
+        if (ranMillis < shelterMillis && phase != Phase.ABORTING) {
+            return false;
+        }
+        shard.setbacks.noteRetentionChange(replica.stream(), plan.epoch(), ranMillis);
+        return true;
     }
 
     boolean isFromLoneOwner() {

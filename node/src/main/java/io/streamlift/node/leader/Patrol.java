@@ -67,7 +67,7 @@ final class Patrol {
 
     /** Says whether this node can still take itself for the only process with its id. */
     private boolean checkWitnesses() {
-        if (!shard.registrar.isOutOfTouch() || shard.notary.isAlone()) {
+        if (!shard.registrar.isOutOfTouch()) {
             return true;
         }
         if (!askingWitnesses) {

@@ -4,18 +4,21 @@ import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Where a replica's log ended when it found that a move had left it alone with the stream. If its disk was old, the copies
- * that left may go on from there with other events than it does.
+ * that left may go on from there with other events than it does. Every leader hands these on, since a copy that has left
+ * may mend any later member.
  *
  * @param epoch that of the move
  */
-record Parting(int epoch, long end) {
+public record Parting(int epoch, long end) {
     private static final int MAX_KEPT = 8;
 
-    static List<Parting> readAll(WireReader in) {
+    public static List<Parting> readAll(WireReader in) {
         int count = in.varint();
         if (count > MAX_KEPT) {
             throw new MalformedException("too many partings");
@@ -27,7 +30,7 @@ record Parting(int epoch, long end) {
         return List.copyOf(all);
     }
 
-    static void writeAll(List<Parting> all, WireWriter out) {
+    public static void writeAll(List<Parting> all, WireWriter out) {
         out.varint(all.size());
         for (Parting each : all) {
             out.varint(each.epoch);
@@ -45,6 +48,22 @@ record Parting(int epoch, long end) {
             all.set(0, new Parting(all.getFirst().epoch, oldestEnd));
         }
         return List.copyOf(all);
+    }
+
+    /** Refuses all that either list does. */
+    static List<Parting> merge(List<Parting> some, List<Parting> others) {
+        List<Parting> all = List.of();
+        for (Parting each : Stream.concat(some.stream(), others.stream())
+                .sorted(Comparator.comparingInt(Parting::epoch).thenComparingLong(parting -> -parting.end))
+                .toList()) {
+            all = each.after(all);
+        }
+        return all;
+    }
+
+    /** Whether a list already refuses all that this does. */
+    boolean isCoveredBy(List<Parting> all) {
+        return endSharedWith(epoch, all) <= end;
     }
 
     /** How far a copy whose entries are of that epoch at most is sure to have the same events. */

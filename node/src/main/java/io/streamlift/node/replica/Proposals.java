@@ -6,6 +6,7 @@ import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.RecordChange;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +23,12 @@ public final class Proposals {
     /** No request lives longer. */
     private static final long ANNOUNCED_MILLIS = 1_500;
 
+    /** A change that this node's disk holds up for as long as a request lives is given up, and never sent. */
+    private static final long FLUSH_MILLIS = 1_500;
+
     /** How a proposal has ended. */
     public interface Verdict {
-        /** The record is null if the registry did not answer. If {@code made}, it is this proposal's work and no other's. */
+        /** The record is null if the registry was not heard from. If {@code made}, it is this proposal's work and no other's. */
         void accept(@Nullable StreamRecord record, boolean made);
     }
 
@@ -47,7 +51,19 @@ public final class Proposals {
         begin(replica);
         shard.replicas.propose(replica);
         // The registry witnesses the disk with the change, so a disk from before the doubt is then known to be old.
-        shard.replicas.afterDurable(replica, () -> send(replica, change, done));
+        AtomicBoolean flushing = new AtomicBoolean(true);
+        shard.replicas.afterDurable(replica, () -> {
+            if (flushing.getAndSet(false)) {
+                send(replica, change, done);
+            } else {
+                end(replica, RETRY_MILLIS);
+            }
+        });
+        shard.host.schedule(FLUSH_MILLIS, () -> {
+            if (flushing.getAndSet(false)) {
+                done.accept(null, false);
+            }
+        });
     }
 
     /**

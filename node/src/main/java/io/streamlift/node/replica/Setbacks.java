@@ -18,7 +18,10 @@ public final class Setbacks {
     /** With more streams in trouble than this, a pass over them is itself a rest. */
     private static final int MAX_STREAMS = 8192;
 
-    private record Setback(int count, int epoch, long atMillis, String reason) {}
+    /** Long enough for the move of a short stream, and short enough for a client to retry unnoticed. */
+    private static final long MIN_SHELTER_MILLIS = 1_000;
+
+    private record Setback(int count, int epoch, long atMillis, String reason, long shelterMillis) {}
 
     private final Turn turn;
     private final LinkedHashMap<StreamName, Setback> streams = new LinkedHashMap<>();
@@ -30,9 +33,24 @@ public final class Setbacks {
 
     /** Notes that the move of this epoch was given up. The first reason given for it stands. */
     public void note(StreamName stream, int planEpoch, String reason) {
+        note(stream, planEpoch, reason, shelterMillis(stream));
+    }
+
+    /** Notes that a change of retention ends the move of this epoch. The next is sheltered for twice as long as this one ran. */
+    public void noteRetentionChange(StreamName stream, int planEpoch, long ranMillis) {
+        note(stream, planEpoch, "its retention was changed", Math.max(MIN_SHELTER_MILLIS, 2 * ranMillis));
+    }
+
+    /** For how long the stream's next move is to go before changes of retention. */
+    public long shelterMillis(StreamName stream) {
+        Setback last = streams.get(stream);
+        return last == null ? 0 : last.shelterMillis();
+    }
+
+    private void note(StreamName stream, int planEpoch, String reason, long shelterMillis) {
         Setback last = streams.get(stream);
         if (last == null || last.epoch() < planEpoch) {
-            streams.putLast(stream, new Setback(count(stream) + 1, planEpoch, turn.nowMillis(), reason));
+            streams.putLast(stream, new Setback(count(stream) + 1, planEpoch, turn.nowMillis(), reason, shelterMillis));
             if (streams.size() > MAX_STREAMS) {
                 streams.pollFirstEntry();
             }

@@ -38,6 +38,8 @@ public final class Mover {
     /** Once this many wait for a node that lags, later ones are left for the next pass, and make room for other nodes' streams. */
     private static final int MAX_BEHIND_LAGGARD = 256;
 
+    private static final int PLAN_ATTEMPTS = 3;
+
     private record Task(WorkItem item, Job job, long order, Runnable done) {
         boolean urgent() {
             return job.kind() == Job.Kind.REPAIR;
@@ -224,10 +226,29 @@ public final class Mover {
             });
         } else {
             shard.stats.count(Stat.MOVES_PLANNED);
-            shard.registrar.change(
-                    new RecordChange.Plan(item.stream(), item.record().epoch(), item.target(), task.wave()),
-                    record -> drive(task, record));
+            plan(task, item.record(), PLAN_ATTEMPTS);
         }
+    }
+
+    /** A task may have waited for minutes, and the record of a stream that is truncated often is never that old. */
+    private void plan(Task task, StreamRecord basis, int attempts) {
+        WorkItem item = task.item();
+        shard.registrar.change(
+                new RecordChange.Plan(item.stream(), basis.epoch(), item.target(), task.wave()), record -> {
+                    if (record != null && attempts > 1 && hasOnlyChangedRetention(basis, record)) {
+                        plan(task, record, attempts - 1);
+                    } else {
+                        drive(task, record);
+                    }
+                });
+    }
+
+    /** A change to the same retention looks like a move that was aborted, after which it is as right to plan. */
+    private static boolean hasOnlyChangedRetention(StreamRecord before, StreamRecord now) {
+        return now.epoch() > before.epoch()
+                && !now.isMoving()
+                && now.quorum().equals(before.quorum())
+                && now.recovery().equals(before.recovery());
     }
 
     private boolean mayPlan(WorkItem item) {

@@ -16,6 +16,16 @@ class PartingTest {
     }
 
     @Test
+    void aMergeRefusesAllThatEitherListDid() {
+        List<Parting> some = List.of(new Parting(2, 200), new Parting(6, 300));
+        List<Parting> others = List.of(new Parting(2, 100), new Parting(4, 400), new Parting(8, 500));
+
+        assertThat(Parting.merge(some, others))
+                .containsExactly(new Parting(2, 100), new Parting(6, 300), new Parting(8, 500))
+                .isEqualTo(Parting.merge(others, some));
+    }
+
+    @Test
     void manyPartingsTakeLittleRoomAndNeverShareMoreThanEachDid() {
         List<Parting> all = List.of();
         for (int epoch = 1; epoch <= 100; epoch++) {

@@ -18,6 +18,7 @@ import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Wire;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -200,6 +201,27 @@ class ChangeInDoubtTest {
                         failure -> assertThat(failure.code()).isEqualTo(ErrorCode.REFUSED));
         cluster.healAndVerify();
         assertThat(stream.record().retention()).isEqualTo(new Retention(0, Retention.UNLIMITED, 2, false));
+    }
+
+    /** The simulator's watch over the node's answers fails this if the call is left open. */
+    @Test
+    void aChangeThatItsLeadersDiskHoldsUpIsAnsweredAndNotSentLater() {
+        a.disk().stall();
+        var answer = stream.retain(Request.ANY_POSITION, Kind.TRUNCATE.change());
+        cluster.runFor(ofSeconds(30));
+        assertThat(answer).isDone();
+
+        List<RecordChange> asked = new ArrayList<>();
+        cluster.registry().onAsked(asked::add);
+        int epoch = stream.record().epoch();
+        a.disk().recover();
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(asked)
+                .noneMatch(change -> change instanceof RecordChange.Retain retain
+                        && retain.epoch() < epoch
+                        && retain.retention().firstPosition() > 0);
+        cluster.healAndVerify();
     }
 
     private void askUntilTheRegistryHears(Kind kind) {

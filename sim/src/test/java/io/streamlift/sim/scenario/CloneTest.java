@@ -23,7 +23,7 @@ class CloneTest {
     private SimNode a = cluster.node("a");
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3, 4, 5})
+    @ValueSource(ints = {1, 2, 3, 4, 5})
     void theOriginalAnswersNothing(int nodes) {
         use(nodes);
         SimStream stream = begin();

@@ -3,7 +3,6 @@ package io.streamlift.sim.scenario;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.client.core.RetentionChange;
@@ -62,6 +61,17 @@ class FrozenStreamIssues {
     }
 
     @Test
+    void aClusterOfOneNodeIsReadWithoutTheRegistry() {
+        var one = SimulatedCluster.of(1, "a");
+        SimStream alone = one.createStreamOn("a");
+        alone.appendAndAwaitAck("first");
+
+        one.registry().stop();
+
+        assertThat(alone.tryReadAll()).isPresent();
+    }
+
+    @Test
     void aSoleOwnerThatRebootsServesAgainBesideADeadSyncNode() {
         stream.appendAndAwaitAck(Move.TOO_LONG_TO_SKIP_SYNC);
         new Move(cluster, stream, "a", "b", "c").runTo(Move.Step.SYNC);
@@ -104,17 +114,6 @@ class FrozenStreamIssues {
         assertThat(cluster.await(stream.append("second")))
                 .as("an append, while two members of three are up")
                 .isEqualTo(SimClient.Outcome.STORED);
-    }
-
-    /** The simulator's watch over the node's answers is what fails. */
-    @Test
-    void aChangeOfRetentionIsAnsweredThoughTheLeadersDiskStalls() {
-        replicate();
-        cluster.node("a").disk().stall();
-
-        var _ = stream.retain(Request.ANY_POSITION, new RetentionChange(1, null, false));
-
-        assertThatCode(() -> cluster.runFor(ofSeconds(30))).doesNotThrowAnyException();
     }
 
     private void replicate() {

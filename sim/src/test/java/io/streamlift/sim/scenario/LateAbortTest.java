@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.sim.cluster.Backup;
+import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
@@ -21,9 +22,9 @@ import org.junit.jupiter.api.Test;
  * Nobody hears of that, so appends go on under the joint ballot, each on three disks. Then a comes back on a disk that lacks them.
  */
 class LateAbortTest {
-    final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c");
+    private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c");
     private final SimNode a = cluster.node("a");
-    final SimStream stream = cluster.createStreamOn("a");
+    private final SimStream stream = cluster.createStreamOn("a");
 
     @Test
     void theOldDiskIsExposedAndTheEventsAreRecoveredFromACopyThatHasLeft() {
@@ -53,7 +54,26 @@ class LateAbortTest {
                         .contains("new"));
     }
 
-    void rollBackPastAJointAppend(String text, boolean witnessesForget) {
+    @Test
+    void norDoesItMendALaterOwner() {
+        rollBackPastAJointAppend("old".repeat(10_000), true);
+        SimNode d = cluster.addNode("d", Hardware.ordinary("zone", 1));
+        d.start();
+        cluster.runFor(ofSeconds(3));
+        stream.appendAndAwaitAck("new".repeat(10_000));
+        stream.moveAndAwaitSettled("d");
+        cluster.runFor(ofSeconds(15));
+        for (int flips = 0; flips < 10; flips++) {
+            d.rotHistory();
+        }
+        cluster.runFor(ofSeconds(90));
+
+        stream.tryReadAll()
+                .ifPresent(events -> assertThat(events.stream().map(text -> text.substring(0, 3)))
+                        .contains("new"));
+    }
+
+    private void rollBackPastAJointAppend(String text, boolean witnessesForget) {
         stream.appendAndAwaitAck("before");
         cluster.runFor(ofSeconds(3));
         AtomicBoolean asked = new AtomicBoolean();

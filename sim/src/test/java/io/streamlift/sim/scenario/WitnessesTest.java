@@ -275,12 +275,15 @@ class WitnessesTest {
     }
 
     @Test
-    void aClusterOfOneNodeIsStillReadWithoutTheRegistry() {
+    void aClusterOfOneNodeServesAgainOnceTheRegistryIsBack() {
         use(1);
         cluster.registry().stop();
 
         assertThat(cluster.await(stream.append("unwitnessed"))).isNotEqualTo(SimClient.Outcome.STORED);
-        assertThat(stream.readAll()).containsExactly("base");
+
+        cluster.registry().start();
+        stream.appendAndAwaitAck("witnessed");
+        assertThat(stream.readAll()).startsWith("base").endsWith("witnessed");
     }
 
     @Test
