@@ -141,6 +141,7 @@
   </build>
 
   <profiles>
+    <!-- The profile "kafka" adds the comparison with Kafka, and is turned on to run that. See journal/kafka-tuning.md. -->
     <!-- Only bin/compare-kafka builds this module, so that nobody else has to download Kafka. -->
     <profile>
       <id>kafka</id>
@@ -148,7 +149,8 @@
         <module>kafka-comparison</module>
       </modules>
     </profile>
-    <!-- Static checks run in every build but the one bin/streamlift makes (-Dquick) to get a user going. -->
+    <!-- Static checks run in every build but the one bin/streamlift makes (-Dquick) to get a user going.
+         That switch saves their time, which was not measured. It is off because CI needs them, and has no journal entry. -->
     <profile>
       <id>checks</id>
       <activation>

@@ -118,6 +118,8 @@ public final class Main {
                 && cause.getCause() != null) {
             cause = cause.getCause();
         }
+        // STREAMLIFT_DEBUG shows where a command failed. Off, because a stack trace buries the message. Turn it on to
+        // report a bug. Nothing was measured, and it has no journal entry.
         if (cause.getMessage() == null || System.getenv("STREAMLIFT_DEBUG") != null) {
             cause.printStackTrace(command.getErr());
         } else {

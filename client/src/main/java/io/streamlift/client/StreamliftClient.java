@@ -283,6 +283,9 @@ public final class StreamliftClient implements AutoCloseable {
     /**
      * This client, with the same connections, but holding the calling thread back at
      * {@link ClientOptions#maxBytesInFlight} instead of refusing at once, and waiting its turn at an overloaded node. Suits a bulk load.
+     *
+     * <p>It is off by default, because a thread that serves users is better refused than held. Without it a preload was
+     * refused as overload; the gain was not measured. See journal/overload.md.
      */
     public StreamliftClient waitingForRoom() {
         return new StreamliftClient(lanes, options, true, consent, user);

@@ -35,6 +35,8 @@ class ConfigurationTest {
         String current = TABLE.matcher(Files.readString(REFERENCE))
                 .replaceAll(
                         table -> Matcher.quoteReplacement(table.group(1) + tableOf(table.group(2)) + table.group(3)));
+        // Saves editing the tables by hand. Off, because the test would then always pass. Turn it on after changing an
+        // option. Nothing was measured, and it has no journal entry.
         if (Boolean.getBoolean("regenerate")) {
             Files.writeString(REFERENCE, current);
         }

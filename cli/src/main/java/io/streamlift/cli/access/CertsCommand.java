@@ -85,6 +85,8 @@ public final class CertsCommand {
     @Command(header = "Make more certificates, or renew some. Running servers need not be told of a new one.")
     void add(
             @Mixin Holders holders,
+            // Replaces certificates. Off, so that a repeated command overwrites no key. Turn it on before they expire.
+            // Nothing was measured, and it has no journal entry.
             @Option(names = "--renew", description = "Replace those that exist.") boolean renew,
             @Mixin Output output) {
         List<Holder> all = holders.all();

@@ -51,9 +51,14 @@ public final class ClusterCommand {
         @Option(names = "--heap-mib", paramLabel = "MIB", description = "Heap a node. Default: a share of the memory.")
         int heapMib;
 
+        // Lets a test cause faults inside each process. Off, because whoever can write the file can cut the server
+        // off. Turn it on only for fault tests. The gain was not measured. For their use, see journal/fault-runs.md.
         @Option(names = "--faults", description = "Make each node obey the fault file DIR/NAME/faults. For tests.")
         boolean faults;
 
+        // Gives the cluster TLS and tokens. Off, because a local cluster listens on loopback, and TLS took 8 to 11%
+        // more CPU for each append. Turn it on to try security, or where other users share the machine. See
+        // journal/security.md.
         @Option(
                 names = "--secure",
                 description = "Speak TLS and demand tokens. Makes DIR/certs, and DIR/admin.token with every right.")
@@ -130,6 +135,8 @@ public final class ClusterCommand {
     @Command(header = "Stop processes cleanly, or kill them.")
     void stop(
             @Parameters(paramLabel = "NAME", arity = "1..*") List<String> names,
+            // Rehearses a crash. Off, because a clean stop hands over the node's streams, and its next start has
+            // nothing to prove. Turn it on to test a failover. The gain was not measured. See journal/restarting.md.
             @Option(names = "--kill", description = "Give no warning, as in a crash.") boolean kill,
             @Mixin Directory dir,
             @Mixin Output output) {

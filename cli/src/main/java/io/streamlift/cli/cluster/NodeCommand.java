@@ -152,12 +152,18 @@ public final class NodeCommand {
                     + " cannot be undone. No file is deleted. If the node can still run, drain it first.")
     void retire(
             @Parameters(paramLabel = "NODE") String node,
+            // Retires a node that is still needed, so that repair can replace it. Off, because streams whose only copy
+            // it has are then lost until they are recovered. Turn it on once its disk is gone for good. The gain was
+            // not measured. See journal/bugs/retiring-a-disk-that-is-needed.md.
             @Option(
                             names = "--force",
                             description = "Even if it is up and holds streams, or its disk may have the only copy of an"
                                     + " event. Such streams then count as lost until they are recovered. It first"
                                     + " says how many there are, and on a terminal asks whether to go on.")
                     boolean force,
+            // Keeps streams serving that --force alone would stop. Off, because acknowledged events may then be gone
+            // with no error. Turn it on when serving matters more than the last events. The gain was not measured. See
+            // journal/bugs/retiring-a-disk-that-is-needed.md.
             @Option(
                             names = "--accept-data-loss",
                             description = "With --force, if its disk is gone: streams that wait for it to vouch for a"
@@ -199,6 +205,9 @@ public final class NodeCommand {
                     + " have streams at factor 1 or 2, nor be about to get any.")
     int safeToRestart(
             @Parameters(paramLabel = "NODE") String node,
+            // Lets the check pass while the node has streams at factor 1 or 2. Off, because those stop with the node.
+            // Turn it on for a restart before the upgrade is done, if that pause is acceptable. The gain was not
+            // measured. See journal/statuses.md.
             @Option(
                             names = "--allow-unreplicated",
                             description = "Accept that its streams at factor 1 or 2 wait for as long as it is down.")

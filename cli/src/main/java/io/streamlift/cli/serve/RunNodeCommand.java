@@ -59,12 +59,17 @@ public final class RunNodeCommand implements Callable<Integer> {
             description = "How much of the heap storage may take. Default: an eighth, and at most 384.")
     long cacheMib = Math.clamp((Runtime.getRuntime().maxMemory() >> 20) / 8, 16, 384);
 
+    // Lets a node whose disk is gone rejoin with no operator. Off, because a volume that failed to mount looks the
+    // same, and its streams at factor 1 or 2 would be given up. Turn it on where disks are disposable, as in a local
+    // cluster. The gain was not measured. See journal/bugs/unmounted-volume-retires-its-node.md.
     @Option(
             names = "--replace-lost-disk",
             description = "If the directory is empty, old or damaged, join as a new node even though that loses the"
                     + " streams that this node held at factor 1 or 2. Unsafe where a volume may fail to mount.")
     boolean replacesLostDisk;
 
+    // Lets a test cause faults inside the process. Off, because whoever can write the file can cut the server off.
+    // Turn it on only for fault tests. The gain was not measured. For their use, see journal/fault-runs.md.
     @Option(
             names = "--fault-file",
             paramLabel = "FILE",
@@ -72,6 +77,9 @@ public final class RunNodeCommand implements Callable<Integer> {
     @Nullable
     Path faultFile;
 
+    // Saves about five seconds of one core at each start. Off, because the warm-up took the append p99 of a wave's
+    // worst 5 s from 27 to 15 ms, in one run each. Turn it on for nodes that are started often and meet no wave under
+    // load, as in tests. See journal/warming-up.md.
     @Option(
             names = "--no-warm-up",
             description = "Save the few seconds of one core that it takes to prepare the JVM for a first wave.")

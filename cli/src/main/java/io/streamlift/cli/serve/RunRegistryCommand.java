@@ -39,13 +39,21 @@ public final class RunRegistryCommand implements Callable<Integer> {
             description = "For nodes and members. Default: ${DEFAULT-VALUE}.")
     String listen = "127.0.0.1:7300";
 
+    // Gives a supervisor a health check. Off, because it opens one more port, which the cluster does not need. Turn it
+    // on where something polls the member. Nothing was measured, and it has no journal entry.
     @Option(names = "--http", paramLabel = "HOST:PORT", description = "Serve GET /healthz there. Default: nowhere.")
     @Nullable
     String http;
 
+    // Founds a registry. Off, because members whose volumes failed to mount would otherwise make a new, empty one.
+    // Turn it on for a cluster's first start only. The gain was not measured. It has no journal entry of its own, but
+    // journal/registry-restarts.md says why an empty disk is not trusted.
     @Option(names = "--create", description = "Make a new registry, if no member has any data.")
     boolean create;
 
+    // Brings back a registry whose other members are gone for good. Off, because an old copy cannot be told from the
+    // newest, so records can be lost. Turn it on for one start, once you know that the others will not return. The
+    // gain was not measured. See journal/bugs/vouching-overwrote-the-newest-copy.md.
     @Option(
             names = "--trust-this-directory",
             description =
@@ -53,6 +61,8 @@ public final class RunRegistryCommand implements Callable<Integer> {
                             + " elect nobody, the one with the best log goes on alone. Records can be lost if this directory is an old copy.")
     boolean vouched;
 
+    // Lets a test cause faults inside the process. Off, because whoever can write the file can cut the server off.
+    // Turn it on only for fault tests. The gain was not measured. For their use, see journal/fault-runs.md.
     @Option(
             names = "--fault-file",
             paramLabel = "FILE",

@@ -18,6 +18,9 @@ final class ServerSecurity {
     private static final Logger LOG = LoggerFactory.getLogger(ServerSecurity.class);
     private static final Duration RENEWAL_NOTICE = Duration.ofDays(30);
 
+    // Encrypts every port, and admits only holders of tokens and certificates. Off, because it needs certificates
+    // first. It took 8 to 11% more CPU for each append. Turn it on whenever a port is reachable beyond loopback. See
+    // journal/security.md.
     @Option(
             names = "--tls",
             paramLabel = "DIR",
@@ -25,6 +28,9 @@ final class ServerSecurity {
     @Nullable
     Path certificate;
 
+    // Lets a cluster span machines with no certificates, and saves the 8 to 11% of CPU that TLS takes. Off, because
+    // whoever can connect has full control. Turn it on only in a network that nobody else can reach. See
+    // journal/security.md.
     @Option(
             names = "--insecure",
             description = "Allow listening beyond loopback without --tls. Whoever can connect has full control.")

@@ -13,6 +13,8 @@ import picocli.CommandLine.Option;
 
 /** Gives a command the options for a secured cluster. None takes the token itself, which {@code ps} would show. */
 public final class ClientSecurity {
+    // Lets the command reach a secured cluster. Off, because it must match the cluster, which is plain by default.
+    // Turn it on when the servers have --tls. Its cost to a command was not measured. See journal/security.md.
     @Option(
             names = "--tls",
             paramLabel = "PATH",

@@ -27,6 +27,8 @@ public final class Output {
                 .build();
     }
 
+    // Gives output that a script can parse. Off, because people read text more easily. Turn it on in scripts. Nothing
+    // was measured, and it has no journal entry.
     @Option(names = "--json", description = "Print JSON, one line for each result.")
     boolean json;
 

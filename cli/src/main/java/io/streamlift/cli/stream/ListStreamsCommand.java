@@ -25,17 +25,25 @@ import picocli.CommandLine.Option;
 final class ListStreamsCommand implements Runnable {
     private static final int PAGE_STREAMS = 1000;
 
+    // A filter, off so that the list is whole. Turn it on to find the streams that need a repair. The gain was not
+    // measured. See journal/statuses.md.
     @Option(
             names = "--degraded",
             description = "A majority is up, but a member is down or retired, or they span too few zones.")
     boolean degraded;
 
+    // A filter, off so that the list is whole. Turn it on to find the streams that an outage has stopped. The gain was
+    // not measured. See journal/statuses.md.
     @Option(names = "--waiting", description = "They cannot serve until some node returns or is retired; says which.")
     boolean waiting;
 
+    // A filter, off so that the list is whole. Turn it on to find the streams that need a recovery. The gain was not
+    // measured. See journal/statuses.md.
     @Option(names = "--lost", description = "No majority can form again. See 'stream recover'.")
     boolean lost;
 
+    // A filter, off so that the list is whole. Turn it on to find the streams that a wave is copying. The gain was not
+    // measured. It has no journal entry.
     @Option(names = "--moving", description = "They are being copied to sync nodes.")
     boolean moving;
 

@@ -37,6 +37,8 @@ public final class ReadCommand implements Runnable {
     @Option(names = "--limit", paramLabel = "N", description = "Default: all of them.")
     long limit = Long.MAX_VALUE;
 
+    // Reaches the latest events without reading the rest. Off, because a stream's own order is oldest first. Turn it
+    // on to see its end. Nothing was measured, and it has no journal entry.
     @Option(names = "--backward", description = "Newest first.")
     boolean backward;
 

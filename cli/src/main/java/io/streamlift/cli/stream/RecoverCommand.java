@@ -60,9 +60,14 @@ final class RecoverCommand implements Callable<Integer> {
     @Nullable
     String name;
 
+    // Saves naming each stream. Off, because a recovery cannot be undone. Turn it on when a lost disk has taken many.
+    // The gain was not measured. See journal/salvage.md.
     @Option(names = "--all", description = "Every lost stream.")
     boolean all;
 
+    // Carries the recovery out. Off, because it cannot be undone and may give up acknowledged events, so the default
+    // only shows the plan. Turn it on once you have read that, and the lost disks will not return. The gain was not
+    // measured. See journal/salvage.md.
     @Option(names = "--accept-data-loss", description = "Do it.")
     boolean accepted;
 

@@ -123,6 +123,9 @@ final class RetentionCommands {
             header = "Delete all of a stream's events. It cannot be undone.",
             description = "Later appends go on at the next position.")
     static final class Delete extends Base {
+        // Shuts out late writers, and frees the space without the wait of 240 s. Off, because the name can never be
+        // used again. Turn it on when the stream's subject is gone for ever. The gain was not measured. See
+        // journal/deleting.md.
         @Option(names = "--for-good", description = "And refuse every later request for that name.")
         boolean forGood;
 
@@ -147,6 +150,8 @@ final class RetentionCommands {
         @Nullable
         Long maxCount;
 
+        // Keeps all events from now on. Off, so that a command that names no limit lifts none by accident. Turn it on
+        // to stop a stream's expiry. The gain was not measured. See journal/deleting.md.
         @Option(names = "--everything", description = "Lift both limits.")
         boolean everything;
 

@@ -56,6 +56,8 @@ public final class BenchCommand extends MeasuringCommand {
             description = "The length of the warm-up, and of the phases before and after. Default: ${DEFAULT-VALUE}.")
     int seconds = 12;
 
+    // Includes the cost of TLS and tokens, which was 8 to 11% more CPU for each append. Off, so that figures compare
+    // with those of plain clusters. Turn it on to size a secured one. See journal/security.md.
     @Option(names = "--secure", description = "Give the cluster TLS, and the load a token.")
     boolean secure;
 

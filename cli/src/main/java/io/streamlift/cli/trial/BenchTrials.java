@@ -50,6 +50,9 @@ final class BenchTrials {
         @Option(names = "--seconds", paramLabel = "S", description = "Of load before the kill, and after." + DEFAULT)
         int seconds = 20;
 
+        // Shows what a node of one core can do: a restart with 800,000 replicas took 40 s, against 11 to 13 s. Off, so
+        // that a trial uses the machine that it is run on. Turn it on to size small machines. See
+        // journal/restarting.md and journal/small-machines.md.
         @Option(names = "--small", description = SMALL)
         boolean small;
 
@@ -76,6 +79,9 @@ final class BenchTrials {
         @Option(names = "--seconds", paramLabel = "S", description = "How long to watch each size." + DEFAULT)
         int seconds = 60;
 
+        // Shows what a node of one core can do: a restart with 800,000 replicas took 40 s, against 11 to 13 s. Off, so
+        // that a trial uses the machine that it is run on. Turn it on to size small machines. See
+        // journal/restarting.md and journal/small-machines.md.
         @Option(names = "--small", description = SMALL)
         boolean small;
 
@@ -105,6 +111,9 @@ final class BenchTrials {
                 description = "Of the warm-up, and before and after the wave." + DEFAULT)
         int seconds = 40;
 
+        // Shows a node that leads a whole hot stream. Off, because the trial stands for an average node. Turn it on to
+        // size the busiest. The gain was not measured. It has no journal entry of its own; the trial is in
+        // journal/one-core.md.
         @Option(
                 names = "--full-hot",
                 description = "Run a few hot streams at their whole rate, not all at a share of it.")

@@ -60,6 +60,8 @@ public final class DemoCommand implements Callable<Integer> {
     @Nullable
     Path dir;
 
+    // Leaves a live cluster to look at. Off, so that the demo ends and cleans up by itself. Turn it on to explore the
+    // console. Nothing was measured, and it has no journal entry.
     @Option(names = "--stay", description = "Leave the cluster running afterwards, under light load, until Ctrl-C.")
     boolean stay;
 

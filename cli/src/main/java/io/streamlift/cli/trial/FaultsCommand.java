@@ -77,15 +77,25 @@ public final class FaultsCommand {
         @Nullable
         List<Episode> episodes;
 
+        // Lets a slow machine check for lost events and wrong answers. Off, because hangs and delays then pass. Turn
+        // it on only where the machine itself would break the limits. The gain was not measured. See
+        // journal/fault-run-operator.md.
         @Option(names = "--untimed", description = "Leave out the promises about time, on a small or busy machine.")
         boolean untimed;
 
+        // Checks more of the promises. Off, so that a seed means the same load as in the runs that were recorded
+        // without it. Turn it on after a change to gRPC or retention, and before a release. The gain was not measured.
+        // See journal/fault-run-operator.md.
         @Option(names = "--extended", description = "Add gRPC, deleting and retention; if secured, intruders too.")
         boolean extended;
 
+        // Puts TLS and tokens under the faults too. Off, like a cluster's own; TLS took 8 to 11% more CPU for each
+        // append. Turn it on after a change to ports or to security. See journal/security.md.
         @Option(names = "--secure", description = "Give the local cluster TLS and tokens.")
         boolean secure;
 
+        // Lets the run reach a secured cluster. Off, because it must match the cluster, which is plain by default.
+        // Turn it on when the servers have --tls. Its cost to the run was not measured. See journal/security.md.
         @Option(names = "--tls", paramLabel = "FILE", description = "With --connect, a secured cluster's ca.pem.")
         @Nullable
         Path authority;

@@ -44,6 +44,8 @@ public final class SimCommand implements Callable<Integer> {
     @Option(names = "--threads", description = "How many seeds run at once. Default: one for each core.")
     int threads = Runtime.getRuntime().availableProcessors();
 
+    // Shows how a seed fails. Off, because the output is huge. Turn it on for one failing seed. Nothing was measured,
+    // and it has no journal entry.
     @Option(names = "--trace", description = "Print everything that happens in one seed, with messages decoded.")
     boolean trace;
 

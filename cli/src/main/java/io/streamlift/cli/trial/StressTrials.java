@@ -37,6 +37,9 @@ final class StressTrials {
                 description = "Of the overload. The other phases are in proportion." + DEFAULT)
         int seconds = 60;
 
+        // Shows overload on big nodes. Off, because the load needs cores of its own to overload them. Turn it on where
+        // the machine has those to spare. The gain was not measured. It has no journal entry of its own; the trial is
+        // in journal/overload.md.
         @Option(names = "--large", description = "Share the whole machine among the nodes, instead of one core each.")
         boolean large;
 
@@ -71,6 +74,9 @@ final class StressTrials {
         @Option(names = "--down", paramLabel = "S", description = "Seconds from the kill to the start." + DEFAULT)
         int down = 8;
 
+        // Separates the crowd's cost from that of a slow start. With it, 72,131 to 82,738 appends still failed; the
+        // difference that it makes was not measured. Off, because the harder case is the one to pass. Turn it on to
+        // study the node once it serves. It has no journal entry of its own; the trial is in journal/overload.md.
         @Option(names = "--spared-start", description = "Leave the node its whole core until it serves.")
         boolean sparedStart;
 
@@ -101,6 +107,9 @@ final class StressTrials {
         @Option(names = "--seconds", paramLabel = "S", description = "Over which append latency is taken." + DEFAULT)
         int seconds = 20;
 
+        // Shows what a node of one core can do: a restart with 800,000 replicas took 40 s, against 11 to 13 s. Off, so
+        // that a trial uses the machine that it is run on. Turn it on to size small machines. See
+        // journal/restarting.md and journal/small-machines.md.
         @Option(names = "--small", description = SMALL)
         boolean small;
 
@@ -129,6 +138,9 @@ final class StressTrials {
         @Option(names = "--seconds", paramLabel = "S", description = "Of load after they open." + DEFAULT)
         int seconds = 30;
 
+        // Shows what a node of one core can do: a restart with 800,000 replicas took 40 s, against 11 to 13 s. Off, so
+        // that a trial uses the machine that it is run on. Turn it on to size small machines. See
+        // journal/restarting.md and journal/small-machines.md.
         @Option(names = "--small", description = SMALL)
         boolean small;
 
@@ -162,6 +174,9 @@ final class StressTrials {
                 description = "From one fault to the next. Each lasts a sixth of it." + DEFAULT)
         int seconds = 30;
 
+        // Shows what a node of one core can do: a restart with 800,000 replicas took 40 s, against 11 to 13 s. Off, so
+        // that a trial uses the machine that it is run on. Turn it on to size small machines. See
+        // journal/restarting.md and journal/small-machines.md.
         @Option(names = "--small", description = SMALL)
         boolean small;
 

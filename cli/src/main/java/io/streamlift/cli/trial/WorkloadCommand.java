@@ -78,6 +78,8 @@ public final class WorkloadCommand {
     }
 
     static final class Conduct {
+        // Ends a wave sooner: one took 22 s instead of 72 to 78. Off, because the append p99 was then 252 ms instead
+        // of 10 to 15. Turn it on to see what pacing is worth. See journal/waves-under-load.md.
         @Option(names = "--no-pacing", description = "Let waves copy with no regard for the latency of appends.")
         boolean unpaced;
 
@@ -95,9 +97,13 @@ public final class WorkloadCommand {
         @Nullable
         Path dir;
 
+        // Leaves evidence to study. Off, because a run's data can fill a disk. Turn it on to investigate a failure.
+        // Nothing was measured, and it has no journal entry.
         @Option(names = "--keep", description = "Leave the cluster's data and logs behind.")
         boolean keep;
 
+        // Makes history come from the disk, as it would at full size. Off, because it needs root and slows the whole
+        // machine. Turn it on to measure cold reads. The gain was not measured. It has no journal entry.
         @Option(names = "--drop-caches", description = "Drop the page cache before the first phase, if permitted.")
         boolean dropCaches;
 
@@ -112,9 +118,14 @@ public final class WorkloadCommand {
         @Nullable
         String startAt;
 
+        // Skips the preload, so that several runners can start together. Off, because the checks fail on streams that
+        // were not loaded. Turn it on after 'workload preload'. The gain was not measured. It has no journal entry of
+        // its own; sharing a run is in journal/workload-runner.md.
         @Option(names = "--preloaded", description = "With --connect: 'workload preload' has loaded this share.")
         boolean preloaded;
 
+        // Includes the cost of TLS and tokens, which was 8 to 11% more CPU for each append. Off, so that figures
+        // compare with those of plain clusters. Turn it on to size a secured one. See journal/security.md.
         @Option(names = "--secure", description = "Give the cluster TLS, and the load a token.")
         boolean secure;
 

@@ -14,6 +14,9 @@ public final class Watch {
     private static final long POLL_MILLIS = 500;
     private static final int POLLS_IN_RATE = 20;
 
+    // Shows progress, and gives an exit code that says whether the wave was done. Off, because a wave can take hours.
+    // Turn it on when a person or a script must wait for it. The gain was not measured. See
+    // journal/bugs/wave-done-too-soon.md.
     @Option(names = "--watch", description = "Show progress until the wave ends. Interrupting leaves it running.")
     boolean enabled;
 

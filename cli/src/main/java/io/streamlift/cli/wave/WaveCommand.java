@@ -46,6 +46,8 @@ public final class WaveCommand {
         @Nullable
         String node;
 
+        // Selects the whole cluster. Off, so that a forgotten selection moves nothing. Turn it on for a full upgrade.
+        // Nothing was measured, and it has no journal entry.
         @Option(names = "--all", description = "Every stream.")
         boolean all;
 
@@ -55,6 +57,9 @@ public final class WaveCommand {
         @Option(names = "--onto", split = ",", paramLabel = "NODE", description = "End up on these nodes only.")
         List<String> onto = new ArrayList<>();
 
+        // Ends a wave sooner: one took 22 s instead of 72 to 78. Off, because the append p99 was then 252 ms instead
+        // of 10 to 15. Turn it on when nobody is posting, or the copies are more urgent. See
+        // journal/waves-under-load.md.
         @Option(names = "--unpaced", description = "Copy at full speed, however much appends suffer.")
         boolean unpaced;
 
@@ -97,6 +102,8 @@ public final class WaveCommand {
     int start(
             @Mixin Goal goal,
             @Mixin Cap cap,
+            // Shows a wave's size before it costs anything. Off, because the command is meant to start one. Turn it on
+            // before a large wave. Nothing was measured, and it has no journal entry.
             @Option(names = "--dry-run", description = "Only say what would be moved, and where.") boolean dryRun,
             @Mixin Watch watch,
             @Mixin Target target,

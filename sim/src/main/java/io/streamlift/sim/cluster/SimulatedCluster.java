@@ -71,6 +71,8 @@ public final class SimulatedCluster {
 
     /** Running nodes of these names, with ids in this order. Set the property {@code sim.trace} to watch them. */
     public static SimulatedCluster of(long seed, String... names) {
+        // Shows how a scenario fails. Off, because the output is huge. Turn it on for one failing test.
+        // Nothing was measured, and it has no journal entry.
         Trace trace = Boolean.getBoolean("sim.trace") ? new Trace(System.out::println, null) : Trace.OFF;
         SimulatedCluster cluster = new SimulatedCluster(new World(seed, trace));
         cluster.durability.beThorough();
