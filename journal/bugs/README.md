@@ -184,3 +184,5 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A change of retention had no deadline while its leader's disk stalled](change-waits-for-a-stalled-disk.md)
 - [A copy that had left mended a later owner with a forgotten event](later-owner-takes-a-forgotten-mend.md)
 - [The only node of a cluster answered reads after a copy of its disk had taken its place](displaced-lone-node-reads.md)
+- [One change of limits took effect twice, and undid a later one](limits-set-twice.md)
+- [Replaced metadata put its limits in force after its successor was confirmed](replaced-metadata-stays-in-force.md)

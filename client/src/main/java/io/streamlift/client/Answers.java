@@ -50,6 +50,11 @@ final class Answers {
                 retained.record().retention());
     }
 
+    /** A change creates a stream that does not exist, at epoch 1. */
+    static int toEpoch(Response answer) {
+        return Math.max(1, expect(Response.Retained.class, answer).record().epoch());
+    }
+
     static RegistryReply toRegistryReply(Response answer) {
         RegistryReply reply = expect(Response.Administered.class, answer).reply();
         if (reply instanceof RegistryReply.Rejected rejected) {

@@ -4,6 +4,7 @@ import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.Retention;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * or may yet be; after any other it was not.
  */
 public final class Keeper {
+    private static final int MAX_OVERTAKEN = 50;
+
     private final StreamliftClient client;
     private final String stream;
     private final long expected;
@@ -70,6 +73,38 @@ public final class Keeper {
         return truncate(position, new RetentionChange.Limits(maxAgeMillis, maxCount));
     }
 
+    /**
+     * As {@link #truncateAndLimit}, for limits that follow something which is kept elsewhere. It gives false, and changes nothing,
+     * if the test does. No change that began after the test was passed is replaced: the test is then made again.
+     */
+    public CompletableFuture<Boolean> truncateAndLimitIf(
+            Supplier<CompletableFuture<Boolean>> test, long position, long maxAgeMillis, long maxCount) {
+        return position < 0 || maxAgeMillis < 0 || maxCount < 0 || expected != StreamliftClient.ANY_POSITION
+                ? invalid("neither a position nor a limit can be negative, and the test is the only condition")
+                : changeIf(
+                        test,
+                        new RetentionChange(position, new RetentionChange.Limits(maxAgeMillis, maxCount), false),
+                        MAX_OVERTAKEN);
+    }
+
+    private CompletableFuture<Boolean> changeIf(
+            Supplier<CompletableFuture<Boolean>> test, RetentionChange change, int retries) {
+        return client.retain(stream, expected, RetentionChange.NONE, Answers::toEpoch)
+                .thenCompose(epoch -> test.get()
+                        .thenCompose(passed -> passed
+                                ? change(change.onlyIn(epoch)).thenApply(kept -> true)
+                                : CompletableFuture.completedFuture(false)))
+                .exceptionallyCompose(failure -> retries > 0 && isOvertaken(failure.getCause())
+                        ? changeIf(test, change, retries - 1)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private static boolean isOvertaken(@Nullable Throwable failure) {
+        return failure instanceof StreamliftException refusal
+                && refusal.code() == ErrorCode.REFUSED
+                && RetentionChange.OVERTAKEN.equals(refusal.getMessage());
+    }
+
     /** {@link StreamliftClient#END} is -1, so "one before position 0" would otherwise delete the whole stream. */
     private CompletableFuture<Kept> truncate(long position, RetentionChange.@Nullable Limits limits) {
         return position < 0 ? invalid("positions count from 0") : change(new RetentionChange(position, limits, false));
@@ -81,10 +116,10 @@ public final class Keeper {
         }
         return expected < StreamliftClient.ANY_POSITION
                 ? invalid("positions count from 0")
-                : client.retain(stream, expected, change);
+                : client.retain(stream, expected, change, Answers::toKept);
     }
 
-    private static CompletableFuture<Kept> invalid(String reason) {
+    private static <T> CompletableFuture<T> invalid(String reason) {
         return CompletableFuture.failedFuture(new StreamliftException(ErrorCode.INVALID, reason));
     }
 }

@@ -336,7 +336,8 @@ public final class StreamliftClient implements AutoCloseable {
         return lanes.get(0).call(0, timeoutMillis, waitsForRoom, consent, operation, meaning);
     }
 
-    CompletableFuture<Kept> retain(String stream, long expected, RetentionChange change) {
+    <T> CompletableFuture<T> retain(
+            String stream, long expected, RetentionChange change, Function<Response, T> result) {
         return withName(
                 stream,
                 name -> laneOf(name)
@@ -346,7 +347,7 @@ public final class StreamliftClient implements AutoCloseable {
                                 waitsForRoom,
                                 consent,
                                 (core, timeout, to) -> core.retain(name, expected, change, timeout, to),
-                                Answers::toKept));
+                                result));
     }
 
     private CompletableFuture<List<StoredEvent>> read(String stream, long from, int limit, boolean backward) {

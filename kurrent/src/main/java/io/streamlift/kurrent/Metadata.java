@@ -142,15 +142,14 @@ record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
         });
     }
 
-    /** The limits of metadata that has been replaced already, as a late retry's has, must not replace the newer. */
+    /** The limits of metadata that has been replaced already, as a late retry's has, must not replace the newer, however late they land. */
     private CompletableFuture<Void> apply(Streams streams, String stream, long ownEnd) {
         var keeper = streams.client().retention(stream);
         Supplier<CompletableFuture<Boolean>> isLatest =
                 () -> streams.kept(stream + MARK).thenApply(kept -> kept.nextPosition() == ownEnd);
-        return isLatest.get()
-                .thenCompose(latest -> latest
-                        ? keeper.truncateAndLimit(truncateBefore, maxAgeMillis, maxCount)
-                                .thenCompose(_ -> isLatest.get())
+        return keeper.truncateAndLimitIf(isLatest, truncateBefore, maxAgeMillis, maxCount)
+                .thenCompose(applied -> applied
+                        ? completedFuture(true)
                         : (truncateBefore == 0 ? keeper.get() : keeper.truncateBefore(truncateBefore))
                                 .thenCompose(kept -> isSettledIn(streams, stream, kept)))
                 .handle((settled, failure) -> {

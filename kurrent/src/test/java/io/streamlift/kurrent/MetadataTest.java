@@ -7,11 +7,15 @@ import io.streamlift.client.Events;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 /** A set of a count of 100 is repeated, after another's of 200 has been stored. */
@@ -25,6 +29,38 @@ class MetadataTest {
     void itSucceedsIfEitherIs() throws IOException {
         assertThat(repeatWithCountInForce(100).accepted()).isTrue();
         assertThat(repeatWithCountInForce(200).accepted()).isTrue();
+    }
+
+    /** The other is stored, and put in force, between this one's check that it is the latest and its change of limits. */
+    @Test
+    void aSetThatIsOvertakenLeavesTheLaterLimitsInForce() throws IOException {
+        var record = new AtomicReference<>(new StreamRecord(1, NodeList.of(1), NodeList.EMPTY));
+        var overtaken = new AtomicBoolean();
+        try (ScriptedNode node = new ScriptedNode(request -> switch (request) {
+            case Request.Append _ -> new Response.Appended(request.id(), 0, 1);
+            case Request.Read _ -> new Response.Page(request.id(), 1, EventBlock.of(counting(200)));
+            case Request.Retain retain
+            when Metadata.isKeptIn(retain.stream().toString()) -> {
+                boolean first = !overtaken.getAndSet(true);
+                if (first) {
+                    record.set(record.get().retaining(new Retention(0, Retention.UNLIMITED, 200, false)));
+                }
+                yield ScriptedNode.retained(request, Retention.EVERYTHING, first ? 1 : 2);
+            }
+            default -> {
+                if (request instanceof Request.Retain retain
+                        && retain.ifEpoch() == record.get().epoch()) {
+                    record.set(record.get().retaining(retain.wanted()));
+                }
+                yield new Response.Retained(request.id(), record.get(), 0, 5);
+            }
+        })) {
+            var set = Metadata.set(node.streams(), "s$$", new Expectation(0), counting(100));
+
+            assertThat(set.handle((_, _) -> record.get().retention().maxCount()).join())
+                    .isEqualTo(200);
+            assertThat(set.join().accepted()).isTrue();
+        }
     }
 
     @Test

@@ -30,9 +30,6 @@ final class RetainCall extends StreamCall {
     /** How the stream stood for the current proposal, or null before the first. */
     private Response.@Nullable Retained basis;
 
-    /** Whether the limits may have been set by this call, and replaced by another before this one saw them. */
-    private boolean mayHaveBeenReplaced;
-
     RetainCall(
             StreamName stream, long expected, RetentionChange change, long deadlineMillis, Consumer<Response> caller) {
         super(stream, deadlineMillis, caller);
@@ -71,10 +68,12 @@ final class RetainCall extends StreamCall {
                 && epochOf(now) > epochOf(basis)
                 && change.isMetBy(now.record().retention())) {
             fail(ErrorCode.UNKNOWN, "the events were deleted, by an earlier attempt or by another caller");
+        } else if (inDoubt && change.limits() != null && epochOf(now) > epochOf(basis) + 1) {
+            // Limits can be set and set back. Setting ours a second time would undo a later change.
+            fail(ErrorCode.UNKNOWN, "an earlier attempt may have set the limits, which have been changed since");
         } else {
-            // Limits can be set and set back, so if epochs have gone by unseen, ours may have been among them.
-            mayHaveBeenReplaced |= change.limits() != null && epochOf(now) > epochOf(basis) + 1;
-            inDoubt |= mayHaveBeenReplaced;
+            // An attempt can have made only the epoch after its basis, and this is another's.
+            inDoubt &= change.limits() == null || epochOf(now) <= epochOf(basis);
             if (holds(now)) {
                 basis = now;
                 dispatcher.retry(this, "the stream's record kept changing");
@@ -114,7 +113,8 @@ final class RetainCall extends StreamCall {
             return;
         }
         if (change.before() == Request.END) {
-            change = new RetentionChange(now.nextPosition(), change.limits(), change.forGood());
+            change = new RetentionChange(now.nextPosition(), change.limits(), change.forGood())
+                    .onlyIn(change.onlyInEpoch());
         }
         if (change.before() > now.nextPosition()) {
             fail(
@@ -130,15 +130,19 @@ final class RetainCall extends StreamCall {
     }
 
     /**
-     * Ends the call if the stream does not end where the caller expects. A stream that has grown past that position
+     * Ends the call if the stream does not end where the caller expects, or has left the epoch. A stream that has grown past that position
      * shuts out every attempt: a conditional change is proposed only while the stream is closed to appends, and only a
      * new epoch opens it again. So an attempt that the record does not show by now has failed.
      */
     private boolean holds(Response.Retained now) {
+        if (change.onlyInEpoch() != RetentionChange.ANY_EPOCH && epochOf(now) != change.onlyInEpoch()) {
+            fail(ErrorCode.REFUSED, RetentionChange.OVERTAKEN);
+            return false;
+        }
         if (Request.isAsExpected(expected, now.record().retention(), now.nextPosition())) {
             return true;
         }
-        if (mayHaveBeenReplaced || (inDoubt && now.nextPosition() < expected)) {
+        if (inDoubt && now.nextPosition() < expected) {
             fail(
                     ErrorCode.UNKNOWN,
                     "the stream ends at " + now.nextPosition() + ", but an earlier attempt may have taken effect");

@@ -10,13 +10,22 @@ import org.jspecify.annotations.Nullable;
  * @param before the events below it go: 0 for none, and {@link Request#END} for all that the stream has now
  * @param limits the new limits, or null to leave them
  * @param onlyAsks true only of {@link #NONE}. Any other takes a new epoch, even if it changes nothing
+ * @param onlyInEpoch unless it is {@link #ANY_EPOCH}, the change is refused as {@link #OVERTAKEN} once the record has another
  */
-public record RetentionChange(long before, @Nullable Limits limits, boolean forGood, boolean onlyAsks) {
+public record RetentionChange(
+        long before, @Nullable Limits limits, boolean forGood, boolean onlyAsks, int onlyInEpoch) {
+    public static final int ANY_EPOCH = 0;
+    public static final String OVERTAKEN = "the stream's record has changed meanwhile";
+
     /** Changes nothing, and so only asks. */
-    public static final RetentionChange NONE = new RetentionChange(0, null, false, true);
+    public static final RetentionChange NONE = new RetentionChange(0, null, false, true, ANY_EPOCH);
 
     public RetentionChange(long before, @Nullable Limits limits, boolean forGood) {
-        this(before, limits, forGood, false);
+        this(before, limits, forGood, false, ANY_EPOCH);
+    }
+
+    public RetentionChange onlyIn(int epoch) {
+        return new RetentionChange(before, limits, forGood, onlyAsks, epoch);
     }
 
     /** Either may be {@link Retention#UNLIMITED}. */

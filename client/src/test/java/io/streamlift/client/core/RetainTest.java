@@ -69,6 +69,32 @@ class RetainTest {
     }
 
     @Test
+    void limitsThatMayHaveBeenInForceAreNotSetAgainOverLaterOnes() {
+        loseAnAnswerAnd(() -> record = record.retaining(new Retention(7, 0, 0, false)));
+
+        assertThat(((Response.Failure) run(Request.ANY_POSITION, keep(3))).code())
+                .isEqualTo(ErrorCode.UNKNOWN);
+        assertThat(record.retention().maxCount()).isEqualTo(Retention.UNLIMITED);
+    }
+
+    @Test
+    void limitsThatNoAttemptCanHaveSetAreSetHoweverManyEpochsHaveGoneBy() {
+        afterAsking = () -> record = record.retaining(record.retention()).retaining(record.retention());
+
+        assertThat(run(Request.ANY_POSITION, keep(3))).isInstanceOf(Response.Retained.class);
+        assertThat(record.retention().maxCount()).isEqualTo(3);
+    }
+
+    @Test
+    void aChangeForOneEpochIsMadeInNoOther() {
+        afterAsking = () -> record = record.retaining(record.retention());
+
+        assertThat(run(Request.ANY_POSITION, keep(3).onlyIn(1)))
+                .isEqualTo(new Response.Failure(0, ErrorCode.REFUSED, RetentionChange.OVERTAKEN));
+        assertThat(record.retention()).isEqualTo(Retention.EVERYTHING);
+    }
+
+    @Test
     void limitsThatMayHaveBeenInForceAreNotAnsweredDeleted() {
         loseAnAnswerAnd(() -> record = record.retaining(new Retention(10, 0, 3, true)));
 

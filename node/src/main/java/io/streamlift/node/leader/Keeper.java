@@ -212,6 +212,9 @@ final class Keeper {
             // Appends may have followed, so the present end would not show what the call did.
             long first = emptiedBy.retention().firstPosition();
             call.answer(new Response.Retained(call.id(), emptiedBy, first, first, true));
+        } else if (mayHaveBeenReplaced(call, request)) {
+            // The present record would look as if the change had not been made, and its client would make it again.
+            call.fail(ErrorCode.UNKNOWN, "the limits have been changed since this attempt proposed its own");
         } else if (request.ifEpoch() != record.epoch()) {
             if (!refusesInDoubt(call)) {
                 call.answer(new Response.Retained(call.id(), record, firstKept(), end));
@@ -341,6 +344,15 @@ final class Keeper {
     private boolean wouldDeleteByAnUncertainTime(Retention wanted) {
         long goneAnyway = Math.max(wanted.firstPosition(), goneByAnyTime());
         return !shard.steadyClock.hasAgreed() && !wanted.deleted() && firstKept() > goneAnyway;
+    }
+
+    /** A proposal can have made only the epoch after the one that it names. */
+    private boolean mayHaveBeenReplaced(Call call, Request.Retain request) {
+        Retention now = replica.record().retention();
+        return call.isWritten()
+                && replica.record().epoch() > request.ifEpoch() + 1
+                && (now.maxAgeMillis() != request.wanted().maxAgeMillis()
+                        || now.maxCount() != request.wanted().maxCount());
     }
 
     private static long ageOf(Retention retention) {

@@ -203,6 +203,18 @@ class ChangeInDoubtTest {
         assertThat(stream.record().retention()).isEqualTo(new Retention(0, Retention.UNLIMITED, 2, false));
     }
 
+    @Test
+    void limitsWhoseAnswerIsLostAreNotSetAgainOverLaterOnes() {
+        askUntilTheRegistryHears(Kind.LIFT_COUNT);
+        cluster.runUntil(() -> stream.record().retention().maxCount() == Retention.UNLIMITED);
+        stream.retainAndAwait(count(5));
+
+        cluster.network().heal();
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(stream.record().retention().maxCount()).isEqualTo(5);
+    }
+
     /** The simulator's watch over the node's answers fails this if the call is left open. */
     @Test
     void aChangeThatItsLeadersDiskHoldsUpIsAnsweredAndNotSentLater() {
