@@ -186,3 +186,5 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [The only node of a cluster answered reads after a copy of its disk had taken its place](displaced-lone-node-reads.md)
 - [One change of limits took effect twice, and undid a later one](limits-set-twice.md)
 - [Replaced metadata put its limits in force after its successor was confirmed](replaced-metadata-stays-in-force.md)
+- [A deletion was told "done" though its condition had failed](deletion-takes-credit-for-another.md)
+- [A gRPC read showed a stream that was being created anew as there and empty](recreated-stream-reads-as-empty.md)

@@ -11,6 +11,7 @@ import java.util.List;
 /** A read of any length. The next page is fetched only when the caller has taken the last. */
 final class ReadCall {
     private static final int PAGE_EVENTS = 1_000;
+    private static final int MAX_REREADS = 8;
 
     /** So the client passes on each page of the node's as it comes, and keeps none where the bound cannot see it. */
     private static final int ONE_PAGE_BYTES = 1;
@@ -22,6 +23,7 @@ final class ReadCall {
     private long from;
     private long wanted;
     private boolean found;
+    private int rereads;
 
     ReadCall(Call call, Streams streams, Source source, ReadRequest.Query query) {
         this.call = call;
@@ -69,14 +71,28 @@ final class ReadCall {
     }
 
     private void finishEmpty(Kept kept) {
-        // A stream that was created since the read found nothing did not exist, which is not the same as being empty.
-        boolean startsAtZero = kept.firstPosition() == 0 && (backward || from == 0);
-        if (!Streams.exists(kept) || startsAtZero) {
+        // P2: events may have come since the read found none. The stream may never have been both there and without
+        // them.
+        if (hasEventsInRange(kept)) {
+            if (++rereads > MAX_REREADS) {
+                throw Problem.refused("the stream keeps being deleted and written");
+            }
+            fetch();
+            return;
+        }
+        if (!Streams.exists(kept)) {
             call.send(ReadAnswer.newBuilder()
                     .setMissing(ReadAnswer.Missing.newBuilder().setStream(source.name()))
                     .build());
         }
         call.finish();
+    }
+
+    private boolean hasEventsInRange(Kept kept) {
+        return kept.firstPosition() < kept.nextPosition()
+                && (backward
+                        ? from == StreamliftClient.END || from >= kept.firstPosition()
+                        : from < kept.nextPosition());
     }
 
     private void pass(List<StoredEvent> events) {

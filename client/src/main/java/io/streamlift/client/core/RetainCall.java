@@ -67,7 +67,7 @@ final class RetainCall extends StreamCall {
         } else if (inDoubt
                 && epochOf(now) > epochOf(basis)
                 && change.isMetBy(now.record().retention())) {
-            fail(ErrorCode.UNKNOWN, "the events were deleted, by an earlier attempt or by another caller");
+            fail(ErrorCode.UNKNOWN, "the change was made, by an earlier attempt or by another caller");
         } else if (inDoubt && change.limits() != null && epochOf(now) > epochOf(basis) + 1) {
             // Limits can be set and set back. Setting ours a second time would undo a later change.
             fail(ErrorCode.UNKNOWN, "an earlier attempt may have set the limits, which have been changed since");
@@ -85,26 +85,20 @@ final class RetainCall extends StreamCall {
     void rejected(Response.Failure failure, Dispatcher dispatcher) {
         if (failure.code() == ErrorCode.NO_SUCH_STREAM && basis == null) {
             begin(ABSENT, dispatcher);
-        } else if (failure.code() == ErrorCode.DELETED
-                && basis != null
-                && change.forGood()
-                && expected != Request.STREAM_EXISTS) {
-            // It was there when this call began, so the caller has what it asked for, whichever attempt did it.
-            long end = basis.nextPosition();
-            finish(new Response.Retained(0, basis.record().retaining(wanted(basis)), end, end));
         } else {
             super.rejected(failure, dispatcher);
         }
     }
 
     /**
-     * Of deletions that expect the stream to exist only one may succeed, so it is not enough that the events have gone.
-     * Only the leader that made it can say whose deletion that was.
+     * It is not enough that the stream stands as wanted, since another caller may have seen to that after this one's condition
+     * had ceased to hold. And of deletions that end the stream, only one may succeed. Only the leader that made a change can say whose it was.
      */
     private boolean isDoneIn(Response.Retained now) {
-        return expected == Request.STREAM_EXISTS
-                ? now.emptied()
-                : change.isMetBy(now.record().retention());
+        return now.made()
+                || (!change.forGood()
+                        && change.isMetBy(now.record().retention())
+                        && (expected == Request.ANY_POSITION || expected == now.nextPosition()));
     }
 
     private void begin(Response.Retained now, Dispatcher dispatcher) {

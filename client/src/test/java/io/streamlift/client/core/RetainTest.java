@@ -46,7 +46,32 @@ class RetainTest {
     void aConditionalDeletionThatWorkedIsNotReportedAsAConflict() {
         loseAnAnswerAnd(() -> end = 12);
 
+        // Another caller's truncation after those appends would have left the same record.
+        assertThat(((Response.Failure) run(10, DELETE)).code()).isEqualTo(ErrorCode.UNKNOWN);
+    }
+
+    @Test
+    void itSucceedsIfTheStreamStillEndsThere() {
+        loseAnAnswerAnd(() -> {});
+
         assertThat(run(10, DELETE)).isInstanceOf(Response.Retained.class);
+    }
+
+    @Test
+    void anotherCallersDeletionDoesNotMeetAConditionThatFailed() {
+        afterAsking = () -> {
+            end = 11;
+            record = record.retaining(Retention.EVERYTHING.from(11));
+        };
+
+        assertThat(run(10, DELETE)).isEqualTo(new Response.WrongPosition(0, 11));
+    }
+
+    @Test
+    void norDoesAnotherCallersDeletionForGood() {
+        afterAsking = () -> record = record.retaining(new Retention(11, 0, 0, true));
+
+        assertThat(((Response.Failure) run(10, DELETE_FOR_GOOD)).code()).isEqualTo(ErrorCode.DELETED);
     }
 
     @Test
@@ -120,10 +145,10 @@ class RetainTest {
     }
 
     @Test
-    void deletingForGoodSucceedsOnceThoughItsAnswerIsLost() {
+    void deletingForGoodEndsUnknownIfItsAnswerIsLost() {
         loseAnAnswerAnd(() -> {});
 
-        assertThat(run(10, DELETE_FOR_GOOD)).isInstanceOf(Response.Retained.class);
+        assertThat(((Response.Failure) run(10, DELETE_FOR_GOOD)).code()).isEqualTo(ErrorCode.UNKNOWN);
         assertThat(((Response.Failure) run(10, DELETE_FOR_GOOD)).code()).isEqualTo(ErrorCode.DELETED);
     }
 

@@ -38,7 +38,9 @@ final class Keeper {
     private long clockSetbacks;
     private boolean searching;
     private int changesOut;
-    private boolean emptying;
+
+    /** Whether a change is on its way whose caller must be told if it was the one to be made. */
+    private boolean claiming;
 
     Keeper(ShardContext shard, Replica replica, Leader leader) {
         this.shard = shard;
@@ -207,11 +209,12 @@ final class Keeper {
         boolean deletesAll = request.expected() == Request.STREAM_EXISTS;
         // An append that is in flight will move the end, but cannot make the stream cease to exist.
         boolean endIsMoving = conditional && !deletesAll && log.last().position() != end;
-        StreamRecord emptiedBy = call.emptiedBy();
-        if (emptiedBy != null) {
+        StreamRecord made = call.made();
+        if (made != null) {
             // Appends may have followed, so the present end would not show what the call did.
-            long first = emptiedBy.retention().firstPosition();
-            call.answer(new Response.Retained(call.id(), emptiedBy, first, first, true));
+            long endThen = deletesAll ? made.retention().firstPosition() : conditional ? request.expected() : end;
+            long first = made.retention().deleted() ? endThen : hidesInDoubt() ? goneByAnyTime() : firstKept();
+            call.answer(new Response.Retained(call.id(), made, Math.min(first, endThen), endThen, true));
         } else if (mayHaveBeenReplaced(call, request)) {
             // The present record would look as if the change had not been made, and its client would make it again.
             call.fail(ErrorCode.UNKNOWN, "the limits have been changed since this attempt proposed its own");
@@ -235,9 +238,9 @@ final class Keeper {
                     () -> call.fail(
                             ErrorCode.REFUSED,
                             "too few clocks agree to tell which events have expired; start the other nodes, and retry"));
-        } else if (deletesAll && emptying) {
+        } else if (claiming && claims(request)) {
             // Proposed beside the other, it could end only as unknown. Its retry is told of the conflict.
-            call.fail(ErrorCode.REFUSED, "another deletion of the stream is under way");
+            call.fail(ErrorCode.REFUSED, "another change of the stream's retention is under way");
         } else if (shard.registrar.isOverloaded()) {
             call.fail(ErrorCode.REFUSED, "the node is overloaded");
         } else if ((conditional || loosens(request.wanted())) && shard.registrar.isOutOfTouch()) {
@@ -249,10 +252,10 @@ final class Keeper {
                     "the stream is being copied, and a change of retention has already made that start again; retry later");
         } else if (replica.state().isClosed() || !(conditional || loosens(request.wanted()))) {
             // What the old limits have taken must stay gone under the new.
-            change(call, request.wanted().from(deletesAll ? end : firstKept()));
+            change(call, request.wanted().from(deletesAll ? end : firstKept()), claims(request));
         } else if (record.isMoving()) {
             // In this epoch a joint ballot belongs to the move. The client asks again in the next.
-            change(call, record.retention());
+            change(call, record.retention(), false);
         } else {
             close(call);
         }
@@ -298,26 +301,29 @@ final class Keeper {
         });
     }
 
-    private void change(Call call, Retention wanted) {
+    /** Whether the request succeeds only if it is the one to make the change, and not whenever the record is as it wants. */
+    private static boolean claims(Request.Retain request) {
+        return request.expected() != Request.ANY_POSITION || request.wanted().deleted();
+    }
+
+    private void change(Call call, Retention wanted, boolean claims) {
         int epoch = replica.record().epoch();
-        boolean empties = ((Request.Retain) call.request()).expected() == Request.STREAM_EXISTS
-                && replica.state().isClosed();
         changesOut++;
         call.markWritten();
         shard.stats.count(Stat.RETENTION_CHANGES);
-        emptying |= empties;
+        claiming |= claims;
         shard.proposals.propose(replica, wanted, (record, made) -> {
             changesOut--;
-            emptying &= !empties;
+            claiming &= !claims;
             if (record == null || record.epoch() <= epoch) {
                 call.fail(ErrorCode.UNKNOWN, "the registry did not take the change");
-            } else if (empties
+            } else if (claims
                     && !made
                     && (record.epoch() > epoch + 1 || record.retention().equals(wanted))) {
-                call.fail(ErrorCode.UNKNOWN, "the stream's record has changed, and does not show who deleted from it");
+                call.fail(ErrorCode.UNKNOWN, "the stream's record has changed, and does not show by whom");
             } else {
-                if (empties && made) {
-                    call.markEmptiedBy(record);
+                if (claims && made) {
+                    call.markMade(record);
                 }
                 serveAgain(call);
             }

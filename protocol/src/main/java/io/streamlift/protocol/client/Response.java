@@ -43,9 +43,9 @@ public sealed interface Response {
      *
      * @param firstPosition that of the first event that is kept, by every rule; {@code nextPosition} if none is
      * @param nextPosition the committed end
-     * @param emptied whether this very request, a deletion that expects the stream to exist, has made the record
+     * @param made whether this very request has made the record. Said only of a change that has a condition, or deletes for good
      */
-    record Retained(long id, StreamRecord record, long firstPosition, long nextPosition, boolean emptied)
+    record Retained(long id, StreamRecord record, long firstPosition, long nextPosition, boolean made)
             implements Response {
         public Retained(long id, StreamRecord record, long firstPosition, long nextPosition) {
             this(id, record, firstPosition, nextPosition, false);

@@ -87,7 +87,7 @@ final class ResponseCodec {
             retained.record().write(out);
             out.varint(retained.firstPosition());
             out.varint(retained.nextPosition());
-            out.bool(retained.emptied());
+            out.bool(retained.made());
         } else if (response instanceof Response.Window window) {
             writeHead(WINDOW, response, out);
             out.varint(window.requests());

@@ -208,11 +208,39 @@ class ChangeInDoubtTest {
         askUntilTheRegistryHears(Kind.LIFT_COUNT);
         cluster.runUntil(() -> stream.record().retention().maxCount() == Retention.UNLIMITED);
         stream.retainAndAwait(count(5));
+        cluster.runFor(ofSeconds(5));
 
         cluster.network().heal();
         cluster.runFor(ofSeconds(30));
 
         assertThat(stream.record().retention().maxCount()).isEqualTo(5);
+    }
+
+    /** The simulator's checks of each answer fail this. */
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "CONDITIONAL_DELETE.*")
+    void aConditionalDeletionTakesNoCreditForAnothers(Kind kind) {
+        var append = stream.append("2");
+        deleter.retain(stream, END, kind.change(), _ -> {});
+        var other = stream.retain(Request.ANY_POSITION, kind.change());
+        var twin = stream.retain(END, kind.change());
+
+        cluster.await(append);
+        cluster.await(other);
+        cluster.await(twin);
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aDeletionForGoodTellsWhereTheStreamEnded() {
+        var deletion = stream.retain(Request.ANY_POSITION, Kind.CONDITIONAL_DELETE_FOR_GOOD.change());
+        long end = END;
+        while (cluster.await(stream.append("more")) == SimClient.Outcome.STORED) {
+            end++;
+        }
+
+        assertThat(end).isGreaterThan(END);
+        assertThat(((Response.Retained) cluster.await(deletion)).nextPosition()).isGreaterThanOrEqualTo(end);
     }
 
     /** The simulator's watch over the node's answers fails this if the call is left open. */
