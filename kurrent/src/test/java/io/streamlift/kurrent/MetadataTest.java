@@ -14,8 +14,8 @@ import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 /** A set of a count of 100 is repeated, after another's of 200 has been stored. */
@@ -34,7 +34,7 @@ class MetadataTest {
     /** The other is stored, and put in force, between this one's check that it is the latest and its change of limits. */
     @Test
     void aSetThatIsOvertakenLeavesTheLaterLimitsInForce() throws IOException {
-        var record = new AtomicReference<>(new StreamRecord(1, NodeList.of(1), NodeList.EMPTY));
+        var records = new CopyOnWriteArrayList<>(List.of(new StreamRecord(1, NodeList.of(1), NodeList.EMPTY)));
         var overtaken = new AtomicBoolean();
         try (ScriptedNode node = new ScriptedNode(request -> switch (request) {
             case Request.Append _ -> new Response.Appended(request.id(), 0, 1);
@@ -43,21 +43,22 @@ class MetadataTest {
             when Metadata.isKeptIn(retain.stream().toString()) -> {
                 boolean first = !overtaken.getAndSet(true);
                 if (first) {
-                    record.set(record.get().retaining(new Retention(0, Retention.UNLIMITED, 200, false)));
+                    records.add(records.getLast().retaining(new Retention(0, Retention.UNLIMITED, 200, false)));
                 }
                 yield ScriptedNode.retained(request, Retention.EVERYTHING, first ? 1 : 2);
             }
             default -> {
                 if (request instanceof Request.Retain retain
-                        && retain.ifEpoch() == record.get().epoch()) {
-                    record.set(record.get().retaining(retain.wanted()));
+                        && retain.ifEpoch() == records.getLast().epoch()) {
+                    records.add(records.getLast().retaining(retain.wanted()));
                 }
-                yield new Response.Retained(request.id(), record.get(), 0, 5);
+                yield new Response.Retained(request.id(), records.getLast(), 0, 5);
             }
         })) {
             var set = Metadata.set(node.streams(), "s$$", new Expectation(0), counting(100));
 
-            assertThat(set.handle((_, _) -> record.get().retention().maxCount()).join())
+            assertThat(set.handle((_, _) -> records.getLast().retention().maxCount())
+                            .join())
                     .isEqualTo(200);
             assertThat(set.join().accepted()).isTrue();
         }

@@ -24,7 +24,6 @@ public final class Notary {
 
     private record Waiter(long question, long sinceMillis, Runnable task) {}
 
-    private final Membership membership;
     private final Journal journal;
     private final Peers peers;
     private final Registrar registrar;
@@ -59,7 +58,6 @@ public final class Notary {
             int shard,
             long memoryBytes) {
         maxWaiters = memoryBytes / MEMORY_PER_WAITER_BYTES;
-        this.membership = membership;
         this.journal = journal;
         this.peers = peers;
         this.registrar = registrar;
