@@ -205,8 +205,10 @@ class ChangeInDoubtTest {
 
     @Test
     void limitsWhoseAnswerIsLostAreNotSetAgainOverLaterOnes() {
-        askUntilTheRegistryHears(Kind.LIFT_COUNT);
+        SimClient patient = cluster.addPatientClient();
+        patient.retain(stream, Request.ANY_POSITION, count(Retention.UNLIMITED), _ -> {});
         cluster.runUntil(() -> stream.record().retention().maxCount() == Retention.UNLIMITED);
+        cluster.nodes().forEach(node -> cluster.cut(patient.endpoint(), node.endpoint()));
         stream.retainAndAwait(count(5));
         cluster.runFor(ofSeconds(5));
 
@@ -220,14 +222,16 @@ class ChangeInDoubtTest {
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "CONDITIONAL_DELETE.*")
     void aConditionalDeletionTakesNoCreditForAnothers(Kind kind) {
-        var append = stream.append("2");
-        deleter.retain(stream, END, kind.change(), _ -> {});
-        var other = stream.retain(Request.ANY_POSITION, kind.change());
-        var twin = stream.retain(END, kind.change());
+        SimClient patient = cluster.addPatientClient();
+        cluster.registry().stop();
+        cluster.runFor(ofSeconds(2));
+        patient.retain(stream, END, kind.change(), _ -> {});
+        cluster.runFor(ofSeconds(1));
+        cluster.nodes().forEach(node -> cluster.cut(patient.endpoint(), node.endpoint()));
+        cluster.registry().start();
+        stream.appendAndAwaitAck("2");
+        stream.retainAndAwait(kind.change());
 
-        cluster.await(append);
-        cluster.await(other);
-        cluster.await(twin);
         cluster.healAndVerify();
     }
 
