@@ -188,3 +188,5 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Replaced metadata put its limits in force after its successor was confirmed](replaced-metadata-stays-in-force.md)
 - [A deletion was told "done" though its condition had failed](deletion-takes-credit-for-another.md)
 - [A gRPC read showed a stream that was being created anew as there and empty](recreated-stream-reads-as-empty.md)
+- [A gRPC append that its client cancelled was stored in part](cancelled-append-is-stored-in-part.md)
+- [A stream said "deleted", and went on acknowledging appends that later vanished](deleted-stream-takes-appends.md)

@@ -36,8 +36,14 @@ final class AppendCall implements Receiver {
         if (draft == null) {
             throw outOfOrder();
         }
-        Expectation expected = Expectation.of(draft.target());
-        Problem.afterChange(call, draft.submit(streams.forChangeIn(call)), outcome -> {
+        Draft whole = draft;
+        Expectation expected = Expectation.of(whole.target());
+        // P1: only the end of the call says that no event is missing.
+        call.unlessCancelled(() -> submit(whole, expected));
+    }
+
+    private void submit(Draft whole, Expectation expected) {
+        Problem.afterChange(call, whole.submit(streams.forChangeIn(call)), outcome -> {
             AppendAnswer.Builder answer = AppendAnswer.newBuilder();
             if (outcome.accepted()) {
                 answer.setWritten(Wire.written(outcome.nextPosition()));

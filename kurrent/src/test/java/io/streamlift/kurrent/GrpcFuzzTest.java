@@ -45,6 +45,7 @@ class GrpcFuzzTest {
     private static final int SETTINGS = 4;
     private static final int END_STREAM = 1;
     private static final int END_HEADERS = 4;
+    private static final byte[] PING_ANSWER = {0, 0, 8, 6, 1, 0, 0, 0, 0};
 
     /** What callers send in a call: the first three are for the first three methods. */
     static List<byte[]> bodies() {
@@ -167,6 +168,10 @@ class GrpcFuzzTest {
         sent.writeCharSequence("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", ISO_8859_1);
         frame(sent, SETTINGS, 0, new byte[0]);
         channel.writeInbound(sent.writeBytes(frames));
+        // An append waits for the answers to pings, which are numbered from 1.
+        for (long ping = 1; ping <= 3 && channel.isOpen(); ping++) {
+            channel.writeInbound(Unpooled.buffer().writeBytes(PING_ANSWER).writeLong(ping));
+        }
         channel.runPendingTasks();
         channel.advanceTimeBy(1, TimeUnit.SECONDS);
         channel.runScheduledPendingTasks();

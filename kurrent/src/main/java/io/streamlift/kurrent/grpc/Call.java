@@ -196,6 +196,19 @@ public final class Call {
         return ended || shares.memory().isClosed() || shares.slot().isClosed() || !stream.isActive();
     }
 
+    /** Runs the action unless the caller had already decided to cancel. Some end their side as usual just before they do. */
+    public void unlessCancelled(Runnable action) {
+        RoundTrips.await(stream, () -> {
+            try {
+                if (!hasEnded()) {
+                    action.run();
+                }
+            } catch (RuntimeException e) {
+                fail(CallException.of(e));
+            }
+        });
+    }
+
     /** Runs the action when both sides have ended the call, or either has broken it off. */
     public void whenGone(Runnable action) {
         var _ = stream.closeFuture().addListener(_ -> action.run());

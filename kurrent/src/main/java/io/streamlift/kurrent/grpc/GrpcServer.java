@@ -88,6 +88,7 @@ public final class GrpcServer {
                         accept(stream, connectionSlot, turnedAway);
                     }
                 }),
+                new RoundTrips(),
                 new Watch(connection.channel(), memory, connectionSlot));
         var _ = connection.writeAndFlush(new DefaultHttp2WindowUpdateFrame(CONNECTION_WINDOW_BYTES));
     }

@@ -243,14 +243,14 @@ final class Keeper {
             call.fail(ErrorCode.REFUSED, "another change of the stream's retention is under way");
         } else if (shard.registrar.isOverloaded()) {
             call.fail(ErrorCode.REFUSED, "the node is overloaded");
-        } else if ((conditional || loosens(request.wanted())) && shard.registrar.isOutOfTouch()) {
+        } else if (mustClose(request) && shard.registrar.isOutOfTouch()) {
             // At once, or the client's time would run out with this attempt still waiting, and so "unknown".
             call.fail(ErrorCode.REFUSED, "the registry does not answer");
         } else if (!request.wanted().deleted() && !leader.makeWayForRetention()) {
             call.fail(
                     ErrorCode.REFUSED,
                     "the stream is being copied, and a change of retention has already made that start again; retry later");
-        } else if (replica.state().isClosed() || !(conditional || loosens(request.wanted()))) {
+        } else if (replica.state().isClosed() || !mustClose(request)) {
             // What the old limits have taken must stay gone under the new.
             change(call, request.wanted().from(deletesAll ? end : firstKept()), claims(request));
         } else if (record.isMoving()) {
@@ -299,6 +299,11 @@ final class Keeper {
             }
             serveAgain(call);
         });
+    }
+
+    /** A deletion for good takes all that is appended until it is known, so it too must stop the appends first. */
+    private boolean mustClose(Request.Retain request) {
+        return claims(request) || loosens(request.wanted());
     }
 
     /** Whether the request succeeds only if it is the one to make the change, and not whenever the record is as it wants. */

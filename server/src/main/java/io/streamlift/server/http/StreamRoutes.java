@@ -83,10 +83,15 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
         }
         return client.withDeadline(request.requester().timeLeft(DEADLINE))
                 .describe(stream)
+                // P8: until its quorum has learnt of a deletion, it may still be read. Asking its leader fails once it
+                // has.
+                .thenCompose(info -> info.record().retention().deleted()
+                        ? client.withDeadline(request.requester().timeLeft(DEADLINE))
+                                .retention(stream)
+                                .get()
+                                .thenApply(_ -> info)
+                        : CompletableFuture.completedFuture(info))
                 .thenApply(info -> Reply.json(out -> {
-                    if (info.record().retention().deleted()) {
-                        throw ApiException.deleted("the stream " + stream + " has been deleted");
-                    }
                     out.writeNumberProperty("epoch", info.epoch());
                     Json.strings(out, "nodes", info.nodes());
                     out.writeNumberProperty("factor", info.factor());

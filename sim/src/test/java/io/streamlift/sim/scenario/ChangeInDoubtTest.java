@@ -35,12 +35,13 @@ class ChangeInDoubtTest {
     enum Kind {
         TRUNCATE,
         LIFT_COUNT,
+        DELETE_FOR_GOOD,
         CONDITIONAL_TRUNCATE,
         CONDITIONAL_DELETE,
         CONDITIONAL_DELETE_FOR_GOOD;
 
         long expected() {
-            return this == TRUNCATE || this == LIFT_COUNT ? Request.ANY_POSITION : END;
+            return this == TRUNCATE || this == LIFT_COUNT || this == DELETE_FOR_GOOD ? Request.ANY_POSITION : END;
         }
 
         RetentionChange change() {
@@ -48,7 +49,7 @@ class ChangeInDoubtTest {
                 case TRUNCATE, CONDITIONAL_TRUNCATE -> new RetentionChange(1, null, false);
                 case LIFT_COUNT -> count(Retention.UNLIMITED);
                 case CONDITIONAL_DELETE -> new RetentionChange(Request.END, null, false);
-                case CONDITIONAL_DELETE_FOR_GOOD -> new RetentionChange(Request.END, null, true);
+                case DELETE_FOR_GOOD, CONDITIONAL_DELETE_FOR_GOOD -> new RetentionChange(Request.END, null, true);
             };
         }
     }
@@ -69,7 +70,7 @@ class ChangeInDoubtTest {
     }
 
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "CONDITIONAL.*")
+    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "CONDITIONAL.*|DELETE_FOR_GOOD")
     void aConditionalChangeThatIsMadeAsItsLeaderDiesTakesNoLaterAppend(Kind kind) {
         askUntilTheRegistryHears(kind);
         a.crash();
@@ -78,7 +79,7 @@ class ChangeInDoubtTest {
     }
 
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "CONDITIONAL.*")
+    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "CONDITIONAL.*|DELETE_FOR_GOOD")
     void aConditionalChangeThatIsMadeLongAfterItsLeaderDiedTakesNoLaterAppend(Kind kind) {
         cluster.registry().slowBy(ofSeconds(10));
         askUntilTheRegistryHears(kind);

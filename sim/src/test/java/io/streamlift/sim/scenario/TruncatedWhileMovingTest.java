@@ -83,7 +83,7 @@ class TruncatedWhileMovingTest {
                 .toList();
         streams.forEach(each -> Traffic.fill(each, 256));
         cluster.runFor(ofSeconds(15));
-        long plannedBefore = cluster.counters().get("moves_planned_total");
+        long plannedBefore = cluster.counters().getOrDefault("moves_planned_total", 0L);
 
         cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 3).withCap(1 << 20));
         for (first = 1; first <= 120; first++) {
@@ -96,7 +96,7 @@ class TruncatedWhileMovingTest {
         }
 
         assertThat(streams).allMatch(each -> each.quorum().size() == 3);
-        assertThat(cluster.counters().get("moves_planned_total") - plannedBefore)
+        assertThat(cluster.counters().getOrDefault("moves_planned_total", 0L) - plannedBefore)
                 .isLessThan(2L * streams.size());
     }
 

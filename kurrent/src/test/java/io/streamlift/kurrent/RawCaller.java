@@ -1,0 +1,116 @@
+package io.streamlift.kurrent;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.streamlift.protocol.budget.Budget;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** The API on a socket, and one connection to it that makes one call, frame by frame. */
+final class RawCaller implements AutoCloseable {
+    private static final int RESET = 3;
+    private static final int SETTINGS = 4;
+    private static final int PING = 6;
+    private static final int END_OR_ACK = 1;
+    private static final int CALL = 1;
+    private static final byte[] CANCEL = {0, 0, 0, 8};
+
+    record Frame(int type, boolean flagged, int stream, byte[] payload) {
+        boolean isPing() {
+            return type == PING && !flagged;
+        }
+
+        boolean endsTheCall() {
+            return stream == CALL && flagged;
+        }
+    }
+
+    private final MultiThreadIoEventLoopGroup threads = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    private final Socket socket = new Socket();
+    private final DataInputStream in;
+
+    RawCaller(ScriptedNode node) throws IOException {
+        KurrentApi api = new KurrentApi(
+                "http://a:1",
+                _ -> completedFuture(Optional.of(node)),
+                () -> node.streams().client(),
+                () -> {
+                    throw new AssertionError("no test asks for gossip");
+                },
+                () -> true);
+        Channel listener = new ServerBootstrap()
+                .group(threads)
+                .channel(NioServerSocketChannel.class)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        api.adopt(channel.pipeline(), new Budget(1).open(() -> {}));
+                    }
+                })
+                .bind("127.0.0.1", 0)
+                .syncUninterruptibly()
+                .channel();
+        socket.connect(listener.localAddress());
+        in = new DataInputStream(socket.getInputStream());
+        send("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(ISO_8859_1));
+        send(new Frame(SETTINGS, false, 0, new byte[0]));
+    }
+
+    void send(byte[] frames) throws IOException {
+        socket.getOutputStream().write(frames);
+    }
+
+    void answer(Frame ping) throws IOException {
+        send(new Frame(PING, true, 0, ping.payload));
+    }
+
+    void cancel() throws IOException {
+        send(new Frame(RESET, false, CALL, CANCEL));
+    }
+
+    /** The next frame that is a ping, or ends the call. */
+    Frame awaitPingOrEnd() throws IOException {
+        Frame frame = read();
+        return frame.isPing() || frame.endsTheCall() ? frame : awaitPingOrEnd();
+    }
+
+    /** All that is sent until the call ends. Pings are answered. */
+    String awaitEnd() throws IOException {
+        Frame frame = read();
+        if (frame.isPing()) {
+            answer(frame);
+        }
+        return new String(frame.payload, ISO_8859_1) + (frame.endsTheCall() ? "" : awaitEnd());
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+        threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    private void send(Frame frame) throws IOException {
+        send(ByteBuffer.allocate(9 + frame.payload.length)
+                .putInt(frame.payload.length << 8 | frame.type)
+                .put((byte) (frame.flagged ? END_OR_ACK : 0))
+                .putInt(frame.stream)
+                .put(frame.payload)
+                .array());
+    }
+
+    private Frame read() throws IOException {
+        int head = in.readInt();
+        return new Frame(head & 0xFF, (in.readByte() & END_OR_ACK) != 0, in.readInt(), in.readNBytes(head >>> 8));
+    }
+}
