@@ -100,6 +100,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [An accepted drain left a wave, or itself, unable to end](drain-that-blocks-a-wave.md)
 - [A wave never ended while streams were being created](wave-never-ends-while-streams-are-created.md)
 - [Two of three copies stayed in one zone for good, in a healthy cluster](two-copies-in-one-zone.md)
+- [One wave onto chosen nodes hid every other stream that lay on them in too few zones](onto-excuses-other-streams.md)
 - [One wrong clock deleted unexpired events, or had a retry stored twice](one-wrong-clock.md)
 - [A node that booted alone trusted one machine's clock (partly open)](lone-node-trusts-one-clock.md)
 - [A retry that began within two minutes outlasted the memory of ids](retry-outlasts-the-ids.md)

@@ -10,5 +10,4 @@
 
 **Cost.** When a cluster with fewer zones than its factor gains a zone, repair starts to move copies there without being asked. An upgrade may wait for a zone that is down, for up to the grace period.
 
-**Left.** The registry counts streams by their nodes, so it cannot tell those that a wave put `--onto` nodes in too few zones from others on the same nodes. It leaves both alone for as long as it remembers that wave (`ZoneIssues`).
-Ignoring waves that have ended would undo what their operators chose. A fix needs a mark in each stream's record, and in the counts by shape, which was not built.
+**Later.** The exception for waves with `--onto` [was too wide](onto-excuses-other-streams.md).

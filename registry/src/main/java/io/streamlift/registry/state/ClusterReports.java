@@ -89,7 +89,7 @@ final class ClusterReports {
         }
         Zones zones = new Zones(nodes, waves);
         StreamName last = tables.records.scan(NameRange.ALL.after(request.after()), (stream, row) -> {
-            if (holds(request.condition(), Shape.of(row.record()), availability, zones)) {
+            if (holds(request.condition(), Shape.of(row), availability, zones)) {
                 found.add(new StreamEntry(stream, row.record()));
             }
             return found.size() < request.limit();
@@ -121,7 +121,7 @@ final class ClusterReports {
         return switch (condition) {
             case DEGRADED ->
                 quorum.majority(nodes::isUp)
-                        && (!quorum.all(nodes::isUp) || zones.isCrowded(quorum))
+                        && (!quorum.all(nodes::isUp) || zones.isCrowded(shape))
                         && !nodes.isLost(quorum);
             case WAITING -> availability.mayWait(shape);
             case LOST -> nodes.isLost(quorum);

@@ -128,6 +128,12 @@ public final class RecordTable {
         }
     }
 
+    /** Replaces a row with one of the same epoch. That cannot go among the plans, since a start tells by the epoch which of them stand. */
+    public void amend(StreamName stream, Row row) {
+        inHand.put(stream, row);
+        write(stream, row, row);
+    }
+
     private Row inTables(StreamName stream) {
         return rowOf(store.get(RECORDS, stream.utf8()));
     }

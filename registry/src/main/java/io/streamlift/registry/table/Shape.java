@@ -1,24 +1,26 @@
 package io.streamlift.registry.table;
 
 import io.streamlift.protocol.cluster.NodeList;
-import io.streamlift.protocol.cluster.StreamRecord;
 import org.jspecify.annotations.Nullable;
 
-/** A record without its epoch. Placement keeps shapes few, so counts by shape answer most questions with no scan. */
-public record Shape(NodeList quorum, NodeList next) {
-    public static Shape of(StreamRecord record) {
-        return new Shape(record.quorum(), record.next());
+/** A {@link Row} without what differs from stream to stream. Placement keeps shapes few, so counts by shape answer most questions with no scan. */
+public record Shape(NodeList quorum, NodeList next, long chosen) {
+    public static Shape of(Row row) {
+        return new Shape(row.record().quorum(), row.record().next(), row.chosen());
     }
 
     /** Quorums are runs of neighbouring ids, which the usual multiplier of 31 maps onto each other. */
     @Override
     public int hashCode() {
-        return mix(mix(quorum.size(), quorum), next);
+        return mix(mix(31 * Long.hashCode(chosen) + quorum.size(), quorum), next);
     }
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof Shape shape && quorum.equals(shape.quorum) && next.equals(shape.next);
+        return other instanceof Shape shape
+                && quorum.equals(shape.quorum)
+                && next.equals(shape.next)
+                && chosen == shape.chosen;
     }
 
     private static int mix(int seed, NodeList nodes) {

@@ -32,7 +32,7 @@ public final class Tally {
             Count count = new Count();
             count.value = value.varlong();
             total += count.value;
-            counts.put(new Shape(NodeList.read(key), NodeList.read(key)), count);
+            counts.put(new Shape(NodeList.read(key), NodeList.read(key), key.varlong()), count);
         });
     }
 
@@ -104,6 +104,7 @@ public final class Tally {
         key.raw(prefix, 0, prefix.length);
         shape.quorum().write(key);
         shape.next().write(key);
+        key.varint(shape.chosen());
         return key.toByteArray();
     }
 }

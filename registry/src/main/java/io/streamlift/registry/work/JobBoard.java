@@ -84,8 +84,8 @@ public final class JobBoard {
         Posting drop = standing(DROP, Job.Kind.DROP);
         Posting finish = new Posting(new Job(FINISH, Job.Kind.FINISH, waves.capOfStopped(), true), new BitSet());
         tables.census.forEach((shape, count) -> {
-            if (targets.needsRepair(shape.quorum())) {
-                if (shape.isMoving() || targets.canRepair(shape.quorum())) {
+            if (targets.needsRepair(shape)) {
+                if (shape.isMoving() || targets.canRepair(shape)) {
                     repair.nodes().set(targets.worker(shape.quorum()));
                 }
             } else if (shape.isMoving() && count > claimed(running, shape, count)) {

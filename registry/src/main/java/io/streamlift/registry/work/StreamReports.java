@@ -9,6 +9,7 @@ import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Row;
+import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,12 +67,13 @@ public final class StreamReports {
         if (record.isMoving()) {
             return "it is being moved to " + names(record.next());
         }
+        Shape shape = Shape.of(row);
         List<String> reasons = new ArrayList<>();
-        if (down(quorum).isEmpty() && new Zones(nodes, waves).isCrowded(quorum)) {
+        if (down(quorum).isEmpty() && new Zones(nodes, waves).isCrowded(shape)) {
             reasons.add("it spans fewer zones than it could");
         }
-        if (targets.needsRepair(quorum)) {
-            reasons.add(prospect("repair", quorum, targets.forRepair(stream, quorum)));
+        if (targets.needsRepair(shape)) {
+            reasons.add(prospect("repair", quorum, targets.forRepair(stream, shape)));
         } else if (!down(quorum).isEmpty()) {
             reasons.add("repair waits out the grace period of " + names(down(quorum)));
         }

@@ -4,6 +4,7 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.placement.Placement;
 import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.Shape;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -43,19 +44,21 @@ final class Targets {
         return quorum.majority(nodes::isUp) && !nodes.isLost(quorum) ? quorum.first(nodes::isUp) : NodeList.NOBODY;
     }
 
-    boolean needsRepair(NodeList quorum) {
-        return hasOverdue(quorum) || zones.canSpread(quorum, anywhere);
+    boolean needsRepair(Shape shape) {
+        return hasOverdue(shape.quorum()) || zones.canSpread(shape, anywhere);
     }
 
-    boolean canRepair(NodeList quorum) {
-        return hasOverdue(quorum) ? canReplace(quorum, NodeList.NOBODY) : zones.canSpread(quorum, anywhere);
+    boolean canRepair(Shape shape) {
+        return hasOverdue(shape.quorum())
+                ? canReplace(shape.quorum(), NodeList.NOBODY)
+                : zones.canSpread(shape, anywhere);
     }
 
     /** Empty if there is none for now. */
-    NodeList forRepair(StreamName stream, NodeList quorum) {
-        return hasOverdue(quorum)
-                ? replace(stream, quorum, NodeList.NOBODY)
-                : zones.spread(quorum, anywhere, nodes.slot(stream.slot()), stream.slot());
+    NodeList forRepair(StreamName stream, Shape shape) {
+        return hasOverdue(shape.quorum())
+                ? replace(stream, shape.quorum(), NodeList.NOBODY)
+                : zones.spread(shape, anywhere, nodes.slot(stream.slot()), stream.slot());
     }
 
     private boolean hasOverdue(NodeList quorum) {

@@ -49,11 +49,11 @@ public final class Wave {
     /** Those that have its goal's shape. A node of theirs may be retired at any time, and only the shape tells. */
     final Tally reached;
 
-    /** Whether the last two are kept. They are not for a wave that an earlier version has counted. */
-    boolean talliesAll = true;
-
     /** The nodes that were retired while a drain was active. A stream may have been moved to one just before. */
     NodeList retiredMeanwhile = NodeList.EMPTY;
+
+    /** The number of its {@code onto}, or 0 if it has none. Waves that name the same nodes share one, which keeps shapes few. */
+    long chosen;
 
     WaveSpec spec;
     State state = State.RUNNING;
@@ -154,6 +154,10 @@ public final class Wave {
         return onto.isEmpty() || onto.contains(nodes.get(node).name());
     }
 
+    boolean hasOntoOf(Wave other) {
+        return onto.equals(other.onto);
+    }
+
     /** A slot table for the nodes of {@code onto} alone. The ring by itself would give some of them 40% more than their share. */
     NodeList usualOnto(int slot) {
         Placement all = nodes.placement();
@@ -210,8 +214,8 @@ public final class Wave {
         wave.shortAtEnd = in.varlong();
         wave.lostAtEnd = in.varlong();
         wave.windingDown = in.bool();
-        wave.talliesAll = in.hasMore() && in.bool();
-        wave.retiredMeanwhile = in.hasMore() ? NodeList.read(in) : NodeList.EMPTY;
+        wave.retiredMeanwhile = NodeList.read(in);
+        wave.chosen = in.varlong();
         return wave;
     }
 
@@ -235,7 +239,7 @@ public final class Wave {
         out.varint(shortAtEnd);
         out.varint(lostAtEnd);
         out.bool(windingDown);
-        out.bool(talliesAll);
         retiredMeanwhile.write(out);
+        out.varint(chosen);
     }
 }

@@ -14,8 +14,10 @@ import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.table.Tally;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -59,6 +61,9 @@ public final class Waves {
 
     /** The upgrades that have a say, latest first: the oldest that is active or has just ended, and all since. */
     private List<Wave> contenders = List.of();
+
+    /** For each {@link Wave#chosen}, one of the waves that have it. */
+    private final Map<Long, Wave> choosers = new HashMap<>();
 
     public Waves(Tables tables) {
         this.tables = tables;
@@ -137,6 +142,13 @@ public final class Waves {
             recount(other -> other.kind == Kind.UPGRADE
                     && !other.range.intersect(wave.range).isEmpty());
         }
+        if (!spec.onto().isEmpty()) {
+            wave.chosen = all.values().stream()
+                    .filter(wave::hasOntoOf)
+                    .mapToLong(other -> other.chosen)
+                    .findFirst()
+                    .orElse(wave.id);
+        }
         all.put(wave.id, wave);
         dirty.add(wave);
         reindex();
@@ -203,6 +215,29 @@ public final class Waves {
         }
         NodeList goal = new Targets(tables.nodes, this).forWave(wave, stream, usual);
         return goal.isEmpty() ? usual : goal;
+    }
+
+    /**
+     * The row with its {@link Row#chosen} brought up to date. The active upgrade that has the stream decides. Without one, the
+     * last decision holds for as long as the stream stays on those nodes.
+     */
+    public Row withChoice(StreamName stream, Row row) {
+        if (choosers.isEmpty() && row.chosen() == 0) {
+            return row;
+        }
+        Wave ruler = all.get(ruler(stream, row));
+        Wave chooser = chooser(ruler != null && ruler.isActive() ? ruler.chosen : row.chosen());
+        NodeList quorum = row.record().quorum();
+        return row.withChosen(
+                chooser != null && quorum.all(chooser::allows) && new Zones(tables.nodes, this).sharesAZone(quorum)
+                        ? chooser.chosen
+                        : 0);
+    }
+
+    /** A wave whose {@code onto} has this number, or null if none is remembered. */
+    @Nullable
+    Wave chooser(long chosen) {
+        return choosers.get(chosen);
     }
 
     /** Whether a plan would change the factor to another than the stream's latest upgrade asked for. */
@@ -316,7 +351,7 @@ public final class Waves {
         Zones zones = new Zones(tables.nodes, this);
         return shape -> isAlive(shape)
                 && (shape.quorum().count(id -> tables.nodes.get(id).isRetired()) > 0
-                        || (wave.kind == Kind.UPGRADE && zones.isCrowded(shape.quorum())));
+                        || (wave.kind == Kind.UPGRADE && zones.isCrowded(shape)));
     }
 
     /** Whether a later upgrade is taking streams that it took over to the factor that the earlier one wanted, and has the nodes for it. */
@@ -341,20 +376,32 @@ public final class Waves {
 
     private void sweep(Wave wave) {
         wave.sweptTo = tables.records.scan(wave.range.after(wave.sweptTo), (stream, row) -> {
-            count(wave, stream, row, 1);
+            count(wave, stream, amend(stream, row), 1);
             return true;
         });
         wave.counted = wave.sweptTo == null;
         dirty.add(wave);
     }
 
+    /** A stream that is where a wave wants it has no change of record at which to note that wave's choice of nodes. */
+    private Row amend(StreamName stream, Row before) {
+        Row after = withChoice(stream, before);
+        if (after.chosen() != before.chosen()) {
+            tables.records.amend(stream, after);
+            tables.census.add(Shape.of(before), -1);
+            tables.census.add(Shape.of(after), 1);
+            changed(stream, before, after);
+        }
+        return after;
+    }
+
     private void count(Wave wave, StreamName stream, Row row, int sign) {
         if (wave.selects(stream, row)) {
             wave.selected += sign;
             if (isPending(wave, stream, row)) {
-                wave.pending.add(Shape.of(row.record()), sign);
-            } else if (wave.talliesAll) {
-                (wave.isShort(stream, row.record()) ? wave.overruled : wave.reached).add(Shape.of(row.record()), sign);
+                wave.pending.add(Shape.of(row), sign);
+            } else {
+                (wave.isShort(stream, row.record()) ? wave.overruled : wave.reached).add(Shape.of(row), sign);
             }
             dirty.add(wave);
         }
@@ -364,7 +411,6 @@ public final class Waves {
         for (Wave wave : active) {
             if (affected.test(wave)) {
                 wave.tallies().forEach(Tally::clear);
-                wave.talliesAll = true;
                 wave.selected = 0;
                 wave.counted = false;
                 wave.sweptTo = null;
@@ -374,6 +420,8 @@ public final class Waves {
     }
 
     private void reindex() {
+        choosers.clear();
+        all.values().stream().filter(wave -> wave.chosen != 0).forEach(wave -> choosers.put(wave.chosen, wave));
         active = all.values().stream().filter(Wave::isActive).toList();
         windingDown = all.values().stream().filter(Wave::isWindingDown).toList();
         contenders = all.tailMap(tables.globals.oldestContender).values().stream()
@@ -420,6 +468,7 @@ public final class Waves {
                     .ifPresent(wave -> {
                         all.remove(wave.id);
                         dirty.remove(wave);
+                        reindex();
                         tables.meta.delete(Meta.key(Meta.Kind.WAVE, wave.id));
                     });
         }

@@ -11,6 +11,7 @@ import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.RecordTable;
 import io.streamlift.registry.table.Row;
+import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +26,7 @@ public final class WorkFinder {
     private static final int MAX_READS = 1024;
 
     private interface Choice {
-        NodeList target(Targets among, StreamName stream, NodeList quorum);
+        NodeList target(Targets among, StreamName stream, Shape shape);
     }
 
     private final Tables tables;
@@ -47,8 +48,7 @@ public final class WorkFinder {
             return drops();
         }
         if (request.job() == JobBoard.REPAIR) {
-            return scan(
-                    NameRange.ALL, (_, row) -> targets.needsRepair(row.record().quorum()), Targets::forRepair);
+            return scan(NameRange.ALL, (_, row) -> targets.needsRepair(Shape.of(row)), Targets::forRepair);
         }
         if (request.job() == JobBoard.FINISH) {
             return scan(NameRange.ALL, this::isAbandoned, (_, _, _) -> NodeList.EMPTY);
@@ -60,7 +60,7 @@ public final class WorkFinder {
         return scan(
                 wave.range,
                 (stream, row) -> waves.isPending(wave, stream, row),
-                (among, stream, quorum) -> among.forWave(wave, stream, quorum));
+                (among, stream, shape) -> among.forWave(wave, stream, shape.quorum()));
     }
 
     private Work scan(NameRange range, BiPredicate<StreamName, Row> inJob, Choice choice) {
@@ -70,7 +70,7 @@ public final class WorkFinder {
         RecordTable.Visitor visitor = (stream, row) -> {
             StreamRecord record = row.record();
             if (targets.worker(record.quorum()) == request.node() && inJob.test(stream, row)) {
-                NodeList target = record.isMoving() ? retreatOf(record) : choose(choice, stream, record.quorum());
+                NodeList target = record.isMoving() ? retreatOf(record) : choose(choice, stream, Shape.of(row));
                 if (record.isMoving() || !target.isEmpty()) {
                     items.add(new WorkItem(stream, record, target));
                 }
@@ -92,9 +92,9 @@ public final class WorkFinder {
     }
 
     /** A slow node is better than none. */
-    private NodeList choose(Choice choice, StreamName stream, NodeList quorum) {
-        NodeList target = choice.target(preferred, stream, quorum);
-        return target.isEmpty() && !request.avoid().isEmpty() ? choice.target(targets, stream, quorum) : target;
+    private NodeList choose(Choice choice, StreamName stream, Shape shape) {
+        NodeList target = choice.target(preferred, stream, shape);
+        return target.isEmpty() && !request.avoid().isEmpty() ? choice.target(targets, stream, shape) : target;
     }
 
     /** A node stops when its disk is full, so a copy must not go on until then. See {@link WorkItem#target}. */
@@ -107,7 +107,7 @@ public final class WorkFinder {
 
     private boolean isAbandoned(StreamName stream, Row row) {
         return row.record().isMoving()
-                && !targets.needsRepair(row.record().quorum())
+                && !targets.needsRepair(Shape.of(row))
                 && waves.active().stream()
                         .noneMatch(
                                 wave -> wave.state == WaveStatus.State.RUNNING && waves.isPending(wave, stream, row));

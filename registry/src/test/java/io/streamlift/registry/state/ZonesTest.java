@@ -56,6 +56,43 @@ class ZonesTest {
     }
 
     @Test
+    void aWaveOntoChosenNodesExcusesOnlyItsOwnStreams() {
+        scene.ask(new SetDefaultFactor(3));
+        scene.kill(3);
+        scene.create(1, "s");
+        scene.create(1, "there already");
+        scene.startWave(WaveSpec.of(Selection.ofPrefix("t"), 3).withOnto(List.of("n1", "n2", "n4")));
+        scene.pass(1_000);
+        scene.create(1, "too late");
+        scene.registry = new Registry(scene.store);
+        scene.start(scene.node(3));
+        assertThat(scene.status().degraded()).isEqualTo(2);
+
+        scene.settle();
+
+        assertThat(scene.record(STREAM).quorum().stream()).contains(3);
+        assertThat(scene.record(StreamName.of("too late")).quorum().stream()).contains(3);
+        assertThat(scene.record(StreamName.of("there already")).epoch()).isEqualTo(1);
+        assertThat(scene.status().degraded()).isZero();
+    }
+
+    @Test
+    void aStreamIsJudgedAmongTheNodesOfTheLatestWaveThatHasIt() {
+        scene.create(1, "s");
+        scene.startWave(WaveSpec.of(Selection.EVERYTHING, 3).withOnto(List.of("n1", "n2", "n4")));
+        scene.settle();
+        long wave = scene.startWave(WaveSpec.of(Selection.EVERYTHING, 3).withOnto(List.of("n1", "n2", "n3", "n4")));
+        scene.pass(1_000);
+        assertThat(scene.status().degraded()).isEqualTo(1);
+        assertThat(scene.wave(wave).state()).isEqualTo(WaveStatus.State.RUNNING);
+
+        scene.settle();
+
+        assertThat(scene.record(STREAM).quorum().stream()).contains(3);
+        assertThat(scene.wave(wave).state()).isEqualTo(WaveStatus.State.DONE);
+    }
+
+    @Test
     void streamsStayOnTheNodesThatAnOperatorChose() {
         scene.create(1, "s");
         long wave = scene.startWave(WaveSpec.of(Selection.EVERYTHING, 3).withOnto(List.of("n1", "n2", "n4")));

@@ -2,7 +2,6 @@ package io.streamlift.sim.scenario;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.Selection;
@@ -10,19 +9,16 @@ import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
-import io.streamlift.sim.known.ExpectedToFail;
 import io.streamlift.sim.world.Trace;
 import io.streamlift.sim.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
 
-/** Streams that stay in fewer zones than they could span. */
-@ExtendWith(ExpectedToFail.class)
-class ZoneIssues {
+/** Only the streams that an operator has put there stay in fewer zones than they could span. */
+class ChosenNodesTest {
     @Test
     void aWaveOntoChosenNodesExcusesOnlyItsOwnStreams() {
-        assumeTrue(quorumAfterAZoneWasDown(false).contains("c"), "without that wave the stream is mended");
+        assertThat(quorumAfterAZoneWasDown(false)).as("without that wave").contains("c");
 
         assertThat(quorumAfterAZoneWasDown(true)).contains("c");
     }
