@@ -36,6 +36,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [One client could run a node out of memory by reading](one-reader-exhausts-the-heap.md)
 - [Pausing a capped wave made it copy faster](pause-lifts-the-cap.md)
 - [One wave's cap held up all other waves, drains and repairs](one-cap-holds-every-move.md)
+- [The moves of a cancelled wave crawled at the cap of a paused one](stopped-waves-share-a-cap.md)
 - [The admin of a prefix could keep the operator from starting a wave](prefix-admin-takes-every-wave.md)
 - [A node was reported proven, and some of its streams then could not lose a peer](proven-before-every-replica-is.md)
 - [A forward read of a busy stream went on until it had its limit](read-chases-the-tail.md)

@@ -11,5 +11,4 @@ A move becomes a repair whenever a member of its quorum is down, and a copy that
 
 **Cost.** Several capped waves together may now copy the sum of their caps. No format changes.
 
-**Still open.** The moves that paused and cancelled waves have left under way still share the strictest cap of those waves (`CapIssues`). A running wave, a drain or a repair that wants such a stream takes its move over.
-A record does not say which wave began its move. A node could keep the last cap that it knew for each wave, but lowering the cap of a paused wave would then have no effect.
+**Later.** The moves that stopped waves had left under way [still shared one cap](stopped-waves-share-a-cap.md).

@@ -126,7 +126,7 @@ final class Jobs {
 
     void update(List<Job> jobs) {
         for (Puller puller : List.copyOf(pullers.values())) {
-            if (jobs.stream().noneMatch(job -> job.id() == puller.job.id())) {
+            if (jobs.stream().noneMatch(job -> job.id() == puller.job.id() && job.kind() == puller.job.kind())) {
                 puller.listed = false;
                 pullers.remove(puller.job.id());
                 if (puller.job.kind() == Job.Kind.WAVE) {
@@ -173,7 +173,7 @@ final class Jobs {
         }
     }
 
-    /** Each wave has its own cap, and the moves that stopped ones left under way share one. Feedback applies to all or none. */
+    /** Each wave has its own cap, also for the moves that it has left under way. Feedback applies to all or none. */
     private void limit(List<Job> jobs) {
         List<Job> present = jobs.stream()
                 .filter(job -> job.kind() == Job.Kind.WAVE || job.kind() == Job.Kind.FINISH)

@@ -23,22 +23,17 @@ public final class Caps {
 
     private Map<Long, Cap> byJob = Map.of();
 
-    /** That of the moves which paused and cancelled waves have left under way. */
-    private @Nullable Cap stopped;
-
     private @Nullable Cap loosest;
 
     /** Takes the jobs that caps apply to. This shard has an equal share of each cap. */
     void set(List<Job> jobs, int shards) {
         Map<Long, Cap> known = byJob;
         byJob = new LinkedHashMap<>();
-        stopped = null;
         loosest = null;
         for (Job job : jobs) {
             Cap cap = known.getOrDefault(job.id(), new Cap());
             cap.rate = job.capBytesPerSecond() > 0 ? (double) Math.ceilDiv(job.capBytesPerSecond(), shards) : NO_CAP;
             byJob.put(job.id(), cap);
-            stopped = job.kind() == Job.Kind.FINISH ? cap : stopped;
             loosest = loosest == null || cap.rate > loosest.rate ? cap : loosest;
         }
     }
@@ -81,6 +76,6 @@ public final class Caps {
     }
 
     private @Nullable Cap capOf(long job) {
-        return job == EXEMPT ? null : byJob.getOrDefault(job, job != UNCLAIMED && stopped != null ? stopped : loosest);
+        return job == EXEMPT ? null : byJob.getOrDefault(job, loosest);
     }
 }

@@ -43,8 +43,9 @@ public final class Mover {
             return job.kind() == Job.Kind.REPAIR;
         }
 
+        /** A job that finishes a paused wave's moves is given that wave's plans as soon as it is resumed. */
         long wave() {
-            return job.kind() == Job.Kind.WAVE ? job.id() : 0;
+            return urgent() ? 0 : job.id();
         }
 
         /** The job whose cap applies. */

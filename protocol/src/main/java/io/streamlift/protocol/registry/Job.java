@@ -18,7 +18,7 @@ public record Job(long id, Kind kind, long capBytesPerSecond, boolean paced, lon
         REPAIR,
         /** Their records left the node out, and it has not yet said that it dropped them. */
         DROP,
-        /** They are in mid-move, and no running job selects them. */
+        /** They are in mid-move, and no running job selects them. The job has the id and the cap of the wave that began those moves, if one did. */
         FINISH,
         WAVE
     }

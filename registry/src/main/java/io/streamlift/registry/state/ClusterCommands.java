@@ -129,7 +129,7 @@ final class ClusterCommands {
                     request.boot() == 0
                             || (node.isUp() && node.id() == request.nodeId() && node.boot == request.boot()),
                     "node '" + node.name() + "' is down, or has restarted since its copy was inspected");
-            changes.install(request.stream(), row, recovered);
+            changes.install(request.stream(), row, recovered, 0);
         }
         return new Records(List.of(recovered));
     }

@@ -10,16 +10,17 @@ import io.streamlift.protocol.wire.WireWriter;
  * @param born how many waves had ended when the stream was created; none of those has a say over it
  * @param wave the wave that it obeyed at its last change, or 0; no earlier one has a say over it
  * @param chosen if two members share a zone because a wave was told to move it onto them, the number of that wave's list of nodes; or 0
+ * @param mover the wave that began the move that is under way, or 0
  */
-public record Row(StreamRecord record, long born, long wave, long chosen) {
+public record Row(StreamRecord record, long born, long wave, long chosen, long mover) {
     public static final Row NONE = new Row(StreamRecord.NONE, 0, 0);
 
     public Row(StreamRecord record, long born, long wave) {
-        this(record, born, wave, 0);
+        this(record, born, wave, 0, 0);
     }
 
     public Row withChosen(long number) {
-        return new Row(record, born, wave, number);
+        return new Row(record, born, wave, number, mover);
     }
 
     static Row decode(byte[] bytes) {
@@ -27,7 +28,7 @@ public record Row(StreamRecord record, long born, long wave, long chosen) {
     }
 
     static Row read(WireReader in) {
-        return new Row(StreamRecord.read(in), in.varlong(), in.varlong(), in.varlong());
+        return new Row(StreamRecord.read(in), in.varlong(), in.varlong(), in.varlong(), in.varlong());
     }
 
     byte[] encode() {
@@ -41,5 +42,6 @@ public record Row(StreamRecord record, long born, long wave, long chosen) {
         out.varint(born);
         out.varint(wave);
         out.varint(chosen);
+        out.varint(mover);
     }
 }

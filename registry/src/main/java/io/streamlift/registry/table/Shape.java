@@ -4,15 +4,15 @@ import io.streamlift.protocol.cluster.NodeList;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Row} without what differs from stream to stream. Placement keeps shapes few, so counts by shape answer most questions with no scan. */
-public record Shape(NodeList quorum, NodeList next, long chosen) {
+public record Shape(NodeList quorum, NodeList next, long chosen, long mover) {
     public static Shape of(Row row) {
-        return new Shape(row.record().quorum(), row.record().next(), row.chosen());
+        return new Shape(row.record().quorum(), row.record().next(), row.chosen(), row.mover());
     }
 
     /** Quorums are runs of neighbouring ids, which the usual multiplier of 31 maps onto each other. */
     @Override
     public int hashCode() {
-        return mix(mix(31 * Long.hashCode(chosen) + quorum.size(), quorum), next);
+        return mix(mix(31 * Long.hashCode(chosen * 0x9E3779B1L + mover) + quorum.size(), quorum), next);
     }
 
     @Override
@@ -20,7 +20,8 @@ public record Shape(NodeList quorum, NodeList next, long chosen) {
         return other instanceof Shape shape
                 && quorum.equals(shape.quorum)
                 && next.equals(shape.next)
-                && chosen == shape.chosen;
+                && chosen == shape.chosen
+                && mover == shape.mover;
     }
 
     private static int mix(int seed, NodeList nodes) {

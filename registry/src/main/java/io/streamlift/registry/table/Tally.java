@@ -32,7 +32,7 @@ public final class Tally {
             Count count = new Count();
             count.value = value.varlong();
             total += count.value;
-            counts.put(new Shape(NodeList.read(key), NodeList.read(key), key.varlong()), count);
+            counts.put(new Shape(NodeList.read(key), NodeList.read(key), key.varlong(), key.varlong()), count);
         });
     }
 
@@ -105,6 +105,7 @@ public final class Tally {
         shape.quorum().write(key);
         shape.next().write(key);
         key.varint(shape.chosen());
+        key.varint(shape.mover());
         return key.toByteArray();
     }
 }

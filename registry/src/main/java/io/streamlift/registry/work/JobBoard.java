@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Which jobs each node has, worked out from the counts by shape. Not stored, and never more than a second old. */
@@ -82,21 +83,30 @@ public final class JobBoard {
                 .toList();
         Posting repair = standing(REPAIR, Job.Kind.REPAIR);
         Posting drop = standing(DROP, Job.Kind.DROP);
-        Posting finish = new Posting(new Job(FINISH, Job.Kind.FINISH, waves.capOfStopped(), true), new BitSet());
+        Map<Long, BitSet> finishing = new TreeMap<>();
         tables.census.forEach((shape, count) -> {
             if (targets.needsRepair(shape)) {
                 if (shape.isMoving() || targets.canRepair(shape)) {
                     repair.nodes().set(targets.worker(shape.quorum()));
                 }
             } else if (shape.isMoving() && count > claimed(running, shape, count)) {
-                finish.nodes().set(targets.worker(shape.quorum()));
+                finishing
+                        .computeIfAbsent(waves.finisherOf(shape), _ -> new BitSet())
+                        .set(targets.worker(shape.quorum()));
             }
         });
         tables.nodes.all().forEach(node -> drop.nodes().set(node.id(), node.toDrop > 0));
 
-        List<Posting> all = new ArrayList<>(List.of(repair, drop, finish));
+        List<Posting> all = new ArrayList<>(List.of(repair, drop));
+        finishing.forEach((id, workers) -> {
+            Wave wave = waves.get(id);
+            if (wave == null || wave.state != WaveStatus.State.RUNNING) {
+                all.add(new Posting(
+                        new Job(id, Job.Kind.FINISH, wave == null ? 0 : wave.spec.capBytesPerSecond(), true), workers));
+            }
+        });
         for (Wave wave : running) {
-            BitSet workers = new BitSet();
+            BitSet workers = finishing.getOrDefault(wave.id, new BitSet());
             long millisLeft = wave.millisLeft(tables.globals.wallMillis);
             Map<Integer, Long> streams = new HashMap<>();
             waves.forEachPending(wave, (shape, count) -> {

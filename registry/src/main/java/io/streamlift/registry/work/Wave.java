@@ -74,7 +74,7 @@ public final class Wave {
     long shortAtEnd;
     long lostAtEnd;
 
-    /** It was cancelled, and moves that it began may still be under way. */
+    /** It has ended, but moves that it began may still be under way. */
     boolean windingDown;
 
     private final Set<String> onto;

@@ -15,6 +15,7 @@ import io.streamlift.registry.table.Tally;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,6 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -161,7 +161,7 @@ public final class Waves {
         if (!wave.isActive()) {
             wave.shortAtEnd = shortOfGoal(wave, _ -> true);
             wave.lostAtEnd = shortOfGoal(wave, shape -> tables.nodes.isLost(shape.quorum()));
-            wave.windingDown = state == State.CANCELLED;
+            wave.windingDown = state == State.CANCELLED || movers().contains(wave.id);
             wave.tallies().forEach(Tally::clear);
             wave.forgetOwnSlots();
             wave.endRank = tables.globals.wavesEnded++;
@@ -293,15 +293,10 @@ public final class Waves {
         dirty.clear();
     }
 
-    /** The strictest cap of the paused and cancelled waves that may have moves under way, or 0 for none. */
-    long capOfStopped() {
-        Stream<Wave> paused = active.stream()
-                .filter(wave -> wave.state == State.PAUSED && (!wave.counted || remaining(wave, this::isUnderWay) > 0));
-        return Stream.concat(paused, windingDown.stream())
-                .mapToLong(wave -> wave.spec.capBytesPerSecond())
-                .filter(cap -> cap > 0)
-                .min()
-                .orElse(0);
+    /** The job that finishes a move which no running wave wants: that of the wave which began it, so that its cap still holds. */
+    long finisherOf(Shape shape) {
+        Wave wave = all.get(shape.mover());
+        return wave != null && (wave.isActive() || wave.windingDown) ? wave.id : JobBoard.FINISH;
     }
 
     boolean isPending(Wave wave, StreamName stream, Row row) {
@@ -430,20 +425,32 @@ public final class Waves {
                 .reversed();
     }
 
-    /** A cancelled wave no longer counts its streams, so it winds down until active waves account for every move. */
     private void endWindingDown() {
         List<Wave> due = windingDown.stream()
                 .filter(wave -> tables.globals.nowMillis - wave.endedUptimeMillis >= STALE_PLAN_MILLIS)
                 .toList();
-        if (!due.isEmpty()
-                && tables.census.sum(this::isUnderWay)
-                        <= active.stream()
-                                .mapToLong(wave -> remaining(wave, this::isUnderWay))
-                                .sum()) {
-            due.forEach(wave -> wave.windingDown = false);
-            dirty.addAll(due);
-            reindex();
+        if (due.isEmpty()) {
+            return;
         }
+        Set<Long> movers = movers();
+        for (Wave wave : due) {
+            if (!movers.contains(wave.id)) {
+                wave.windingDown = false;
+                dirty.add(wave);
+                reindex();
+            }
+        }
+    }
+
+    /** The waves that began the moves under way. */
+    private Set<Long> movers() {
+        Set<Long> movers = new HashSet<>();
+        tables.census.forEach((shape, _) -> {
+            if (isUnderWay(shape)) {
+                movers.add(shape.mover());
+            }
+        });
+        return movers;
     }
 
     private boolean isUnderWay(Shape shape) {

@@ -50,16 +50,16 @@ public final class WorkFinder {
         if (request.job() == JobBoard.REPAIR) {
             return scan(NameRange.ALL, (_, row) -> targets.needsRepair(Shape.of(row)), Targets::forRepair);
         }
-        if (request.job() == JobBoard.FINISH) {
-            return scan(NameRange.ALL, this::isAbandoned, (_, _, _) -> NodeList.EMPTY);
-        }
         Wave wave = waves.get(request.job());
-        if (wave == null || wave.state != WaveStatus.State.RUNNING) {
+        if (wave == null && request.job() != JobBoard.FINISH) {
             return new Work(List.of(), null);
+        }
+        if (wave == null || wave.state != WaveStatus.State.RUNNING) {
+            return scan(wave == null ? NameRange.ALL : wave.range, this::isLeftToFinish, (_, _, _) -> NodeList.EMPTY);
         }
         return scan(
                 wave.range,
-                (stream, row) -> waves.isPending(wave, stream, row),
+                (stream, row) -> waves.isPending(wave, stream, row) || isLeftToFinish(stream, row),
                 (among, stream, shape) -> among.forWave(wave, stream, shape.quorum()));
     }
 
@@ -105,8 +105,9 @@ public final class WorkFinder {
         return roomy.size() < record.nodes().size() ? roomy : NodeList.EMPTY;
     }
 
-    private boolean isAbandoned(StreamName stream, Row row) {
+    private boolean isLeftToFinish(StreamName stream, Row row) {
         return row.record().isMoving()
+                && waves.finisherOf(Shape.of(row)) == request.job()
                 && !targets.needsRepair(Shape.of(row))
                 && waves.active().stream()
                         .noneMatch(

@@ -1,5 +1,6 @@
 package io.streamlift.sim.scenario;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -83,6 +84,56 @@ class CapsTest {
                 .as("a minute after c was retired")
                 .hasSize(3)
                 .doesNotContain("c");
+    }
+
+    @Test
+    void theMovesThatACancelledWaveHasLeftAreNotHeldToTheCapOfAPausedOne() {
+        assertThat(endsBesideAWaveThatIsPaused(false))
+                .as("beside a running wave the move ends")
+                .isTrue();
+
+        assertThat(endsBesideAWaveThatIsPaused(true)).as("the move has ended").isTrue();
+    }
+
+    private static boolean endsBesideAWaveThatIsPaused(boolean paused) {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream capped = cluster.createStreamOn("a");
+        SimStream other = cluster.createStreamOn("a");
+        Traffic.fill(capped, 1_024);
+        Traffic.fill(other, 4_096);
+        long slow = cluster.startWave(waveOf(capped).withCap(1_000));
+        cluster.runFor(ofSeconds(10));
+        if (paused) {
+            var _ = cluster.registry().administer(new AdminRequest.PauseWave(slow));
+        }
+        long fast = cluster.startWave(waveOf(other).withCap(500_000));
+        cluster.runUntil(() -> other.record().isMoving());
+        cluster.runFor(ofSeconds(1));
+        var _ = cluster.registry().administer(new AdminRequest.CancelWave(fast));
+        cluster.runFor(ofMinutes(2));
+        assertThat(capped.record().isMoving())
+                .as("the other wave still has its cap")
+                .isTrue();
+        return !other.record().isMoving();
+    }
+
+    @Test
+    void aMoveKeepsItsCapWhenAPausedWaveTakesItsStreamOver() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = cluster.createStreamOn("a");
+        Traffic.fill(stream, 1_024);
+        long first = cluster.startWave(waveOf(stream).withCap(1_000));
+        cluster.runFor(ofSeconds(10));
+        var _ = cluster.registry()
+                .administer(new AdminRequest.PauseWave(
+                        cluster.startWave(waveOf(stream).withCap(1_000))));
+
+        cluster.runFor(ofMinutes(1));
+        assertThat(stream.record().isMoving()).isTrue();
+
+        var _ = cluster.registry().administer(new AdminRequest.SetWaveCap(first, 0));
+        cluster.runFor(ofSeconds(20));
+        assertThat(stream.quorum()).hasSize(3);
     }
 
     private static WaveSpec waveOf(SimStream stream) {
