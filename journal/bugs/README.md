@@ -90,6 +90,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [`read` and `tail` stopped at one valid event, and printed others altered](read-alters-json.md)
 - [`read` printed a gap, and exited 0](read-prints-a-gap.md)
 - [A node was retired without force though its disk had the only copy of an event](retiring-a-disk-that-is-needed.md)
+- [A stream was called lost though only one of its three nodes was retired](called-lost-with-a-majority-left.md)
 - [A node was called safe to wipe while new streams were given one copy on it](safe-while-new-streams-get-one-copy.md)
 - [A second recovery passed over a copy that was only shorter](second-recovery-passes-over-a-prefix.md)
 - [A recovery could splice two histories where a commit came later than its ballot](recovery-trusts-a-late-commit.md)

@@ -4,7 +4,6 @@ The documents were compared with what they promised at `90fe847`. These are open
 
 | What happens | Why it is open | Test |
 |---|---|---|
-| A stream is called lost though only one node of three is retired. | The [fix for a silent loss](retiring-a-disk-that-is-needed.md) caused it. A member that crashed cannot show that its disk is current, so going on may lose events. Saying "waiting" would be as untrue, since nothing is left to wait for, and would bar `stream recover`. | `OperatorIssues` |
 | A stream at factor 1 waits for a dead sync node. | The [fix for a lost move](owner-aborts-without-asking.md) caused it. It now needs a [reboot](restart-beside-a-dead-peer.md). | `FrozenStreamIssues` |
 | Appends wait for the registry behind a conditional deletion. | Only the registry knows whether the deletion was made. An append that is taken meanwhile could be [deleted after it was acknowledged](deletion-takes-later-appends.md). The fact would have to move from the record into the stream's log. | `FrozenStreamIssues` |
 | A conditional retry ends "unknown" after its event was freed. | It [used to be told of a conflict](winner-is-told-conflict.md). To recognise it, a node would have to keep the id of every deleted append for ever, and so never free their space. | `RetentionIssues` |

@@ -16,5 +16,5 @@ If the disk is gone, `--force --accept-data-loss` lets them go on with what the 
 **Cost.** The workload runner now retires a wiped node itself where the registry used to do so unasked: on a busy machine its kill and its wipe overlapped, and the new refusal failed `WorkloadTest`. A lost disk beside a crashed peer now needs an operator, even with `--replace-lost-disk`. The registry knows which nodes need a word but not which streams, so plain `--force` makes every stream that the two share at factor 3 lost.
 A retirement may wait two seconds for the peers. The view and a node's row in the registry have one more field; older rows still open.
 
-**Later.** Such a stream is lost while a majority of its nodes remains. If those were cut off from the registry they went on serving it, and a recovery onto another node could have forked it. The registry now refuses
+**Later.** Such a stream [now counts as waiting](called-lost-with-a-majority-left.md). It stops while a majority of its nodes remains. If those were cut off from the registry they went on serving it, and a recovery onto another node could have forked it. The registry now refuses
 the recovery until so many of them have reported that the rest are no majority (`RetirementTest.suchAStreamIsNotRecoveredWhileAMajorityThatHasNotHeardOfTheLossMayServeIt`).

@@ -155,13 +155,13 @@ public final class NodeCommand {
             @Option(
                             names = "--force",
                             description = "Even if it is up and holds streams, or its disk may have the only copy of an"
-                                    + " event. Such streams then count as lost until they are recovered. It first"
+                                    + " event. Such streams then do not serve until recovered. It first"
                                     + " says how many there are, and on a terminal asks whether to go on.")
                     boolean force,
             @Option(
                             names = "--accept-data-loss",
                             description = "With --force, if its disk is gone: streams that wait for it to vouch for a"
-                                    + " crashed peer go on with what their other nodes hold, and are not lost.")
+                                    + " crashed peer go on with what their other nodes hold, and need no recovery.")
                     boolean acceptDataLoss,
             @Mixin Target target,
             @Mixin Output output) {

@@ -11,6 +11,7 @@ import io.streamlift.node.log.RecoveryPlan;
 import io.streamlift.node.log.RecoveryPlan.Copy;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -32,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -44,6 +46,7 @@ import picocli.CommandLine.Parameters;
         header = "Bring lost streams back from their best surviving copies, accepting loss.",
         description = "Copies rank as in an election. Acknowledged events that no copy knows of are gone, and their"
                 + " positions will be used again."
+                + " It also takes streams that wait for the disk of a node that was retired by force."
                 + " A stream comes back at factor 1; grow it with a wave. Without --accept-data-loss this only"
                 + " shows the copies. Exits 1 if any of the streams is still lost.",
         footer = {
@@ -60,7 +63,7 @@ final class RecoverCommand implements Callable<Integer> {
     @Nullable
     String name;
 
-    @Option(names = "--all", description = "Every lost stream.")
+    @Option(names = "--all", description = "Every stream that is lost, or waits for a retired node's disk.")
     boolean all;
 
     @Option(names = "--accept-data-loss", description = "Do it.")
@@ -141,7 +144,7 @@ final class RecoverCommand implements Callable<Integer> {
     private boolean recoverOne(Session session, ClusterStatus status, String stream) {
         StreamRecord record = session.client().blocking().describe(stream).record();
         if (record.quorum().majority(id -> ReplicaReport.infoOf(status, id).state() != NodeInfo.State.RETIRED)
-                && !session.client().view().join().isLost(record)) {
+                && !session.client().view().join().needsRecovery(record)) {
             throw new IllegalStateException(stream + " is not lost: a majority of its quorum is not retired");
         }
         Recovery recovery = recover(session, status, new StreamEntry(StreamName.of(stream), record));
@@ -153,14 +156,23 @@ final class RecoverCommand implements Callable<Integer> {
     }
 
     private boolean recoverAll(Session session, ClusterStatus status) {
+        boolean lost = recoverAll(session, status, StreamCondition.LOST, _ -> true);
+        ClusterView view = session.client().view().join();
+        boolean waiting = view.unvouched().isEmpty()
+                || recoverAll(session, status, StreamCondition.WAITING, view::needsRetiredDisk);
+        return lost && waiting;
+    }
+
+    private boolean recoverAll(
+            Session session, ClusterStatus status, StreamCondition condition, Predicate<StreamRecord> wanted) {
         boolean complete = true;
         StreamName after = null;
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             do {
                 var page = session.ask(
-                        new AdminRequest.ListStreams(StreamCondition.LOST, after, PAGE_STREAMS),
-                        RegistryReply.Streams.class);
+                        new AdminRequest.ListStreams(condition, after, PAGE_STREAMS), RegistryReply.Streams.class);
                 List<CompletableFuture<Recovery>> begun = page.streams().stream()
+                        .filter(stream -> wanted.test(stream.record()))
                         .map(stream -> CompletableFuture.supplyAsync(() -> recover(session, status, stream), threads)
                                 .exceptionally(failure -> brokeOff(stream, failure)))
                         .toList();

@@ -146,9 +146,9 @@ public final class Auditor {
         }
     }
 
-    /** A lost stream can have no round, and its replicas will never vote again. */
+    /** A stream that needs a recovery can have no round, and its replicas will never vote again. */
     private boolean isUnproven(ReplicaState state) {
-        return !state.waitsFor().isEmpty() && !shard.membership.view().isLost(state.record());
+        return !state.waitsFor().isEmpty() && !shard.membership.view().needsRecovery(state.record());
     }
 
     private boolean isProvable(ReplicaState state) {

@@ -145,7 +145,7 @@ final class Inquiries {
         StreamName stream = replica.stream();
         Question question = !replica.record().exists() && calls.stream().anyMatch(this::mayCreate)
                 ? Question.CREATE
-                : isLost(replica) ? Question.LOOK_UP_FRESH : Question.LOOK_UP;
+                : needsRecovery(replica) ? Question.LOOK_UP_FRESH : Question.LOOK_UP;
         Inquiry inquiry = new Inquiry(stream, question, calls, shard.nowMillis());
         open.put(stream, inquiry);
         waitingCalls += calls.size();
@@ -168,7 +168,7 @@ final class Inquiries {
             return;
         }
 
-        if (replica.record().exists() && !isLost(replica)) {
+        if (replica.record().exists() && !needsRecovery(replica)) {
             inquiry.endCalls(call -> route.accept(call, replica));
             return;
         }
@@ -181,7 +181,7 @@ final class Inquiries {
         if (!replica.record().exists()) {
             inquiry.covered.forEach(call -> answerAbsent(call, inquiry.question));
         } else if (inquiry.question == Question.LOOK_UP_FRESH && answer.equals(replica.record())) {
-            inquiry.covered.forEach(Inquiries::answerLost);
+            inquiry.covered.forEach(call -> answerStopped(call, answer));
         } else {
             left.addAll(inquiry.covered);
         }
@@ -212,11 +212,18 @@ final class Inquiries {
         }
     }
 
-    private static void answerLost(Call call) {
-        call.fail(
-                ErrorCode.LOST,
-                "most of the nodes that held " + call.request().stream()
-                        + " are retired, or needed one that is; see `streamlift stream recover --help`");
+    private void answerStopped(Call call, StreamRecord record) {
+        StreamName stream = call.request().stream();
+        String help = "; see `streamlift stream recover --help`";
+        if (shard.membership.view().isLost(record)) {
+            call.fail(ErrorCode.LOST, "most of the nodes that held " + stream + " are retired" + help);
+        } else {
+            call.fail(
+                    ErrorCode.REFUSED,
+                    stream
+                            + " waits for an operator, since a retired node's disk may have events that its other nodes lack"
+                            + help);
+        }
     }
 
     /** Not a refusal, which a client would wait out here: another node may know the stream without the registry. */
@@ -238,8 +245,8 @@ final class Inquiries {
                 || (request instanceof Request.Append append && append.expected() <= 0);
     }
 
-    private boolean isLost(Replica replica) {
-        return shard.membership.view().isLost(replica.record());
+    private boolean needsRecovery(Replica replica) {
+        return shard.membership.view().needsRecovery(replica.record());
     }
 
     private boolean isHome(StreamName stream) {

@@ -124,7 +124,7 @@ final class LeftCopies {
         question.holders.put(holder.node(), holder.boot());
         StreamRecord record = replica.record();
         if (!record.quorum().majority(node -> holds(question, node))
-                || shard.membership.view().isLost(record)) {
+                || shard.membership.view().needsRecovery(record)) {
             return;
         }
         questions.remove(replica.stream());

@@ -80,7 +80,7 @@ final class Restorer {
                     String fault = faultOf(copy, part, replica);
                     if (fault != null) {
                         caller.send(new Response.Failure(request.id(), ErrorCode.INVALID, fault));
-                    } else if (!shard.membership.view().isLost(replica.record())) {
+                    } else if (!shard.membership.view().needsRecovery(replica.record())) {
                         // This node's view may only be behind.
                         refuse.accept(request.stream() + " is not lost");
                     } else if (shard.sealer.isBehindOn(replica)) {

@@ -66,14 +66,20 @@ public record ClusterView(
         return slots.get(stream.slot());
     }
 
-    /** Whether no majority of the stream's quorum can ever form again. See {@link Quorums#isLost}. */
+    /** Whether a majority of the stream's quorum is retired. */
     public boolean isLost(StreamRecord record) {
-        return record.exists()
-                && Quorums.isLost(record.quorum(), this::isRetired, id -> unvouched.getOrDefault(id, NodeList.EMPTY));
+        return record.exists() && Quorums.isLost(record.quorum(), this::isRetired);
     }
 
-    /** Whether the stream is lost though a majority of its nodes remains, which must then be kept from serving it. */
+    /** Whether the stream is lost or {@link #needsRetiredDisk}. It then holds still until an operator recovers it. */
+    public boolean needsRecovery(StreamRecord record) {
+        return record.exists()
+                && Quorums.needsRecovery(
+                        record.quorum(), this::isRetired, id -> unvouched.getOrDefault(id, NodeList.EMPTY));
+    }
+
+    /** Whether a majority of the stream's nodes remains, but must be kept from serving it, since it may lack what a retired disk has. */
     public boolean needsRetiredDisk(StreamRecord record) {
-        return !unvouched.isEmpty() && isLost(record) && record.quorum().majority(id -> !isRetired(id));
+        return !unvouched.isEmpty() && needsRecovery(record) && !isLost(record);
     }
 }

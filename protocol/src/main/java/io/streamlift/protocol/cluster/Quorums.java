@@ -31,13 +31,18 @@ public final class Quorums {
         return rest.size() == voters.size() ? rest : counting(rest, quorum, needs);
     }
 
+    /** Whether so many members are retired that the rest are no majority. */
+    public static boolean isLost(NodeList quorum, IntPredicate retired) {
+        return quorum.count(retired) > 0 && !quorum.majority(member -> !retired.test(member));
+    }
+
     /**
      * Whether no majority of votes that count can ever form again. A member's vote is gone once it is retired, or once a
      * member is retired that had yet to vouch for it: only that one's disk may show what a crash made it forget.
      *
      * @param unvouched gives the peers that still needed a retired node's word
      */
-    public static boolean isLost(NodeList quorum, IntPredicate retired, IntFunction<NodeList> unvouched) {
+    public static boolean needsRecovery(NodeList quorum, IntPredicate retired, IntFunction<NodeList> unvouched) {
         return quorum.count(retired) > 0
                 && !quorum.majority(member -> !retired.test(member)
                         && quorum.count(peer -> unvouched.apply(peer).contains(member)) == 0);

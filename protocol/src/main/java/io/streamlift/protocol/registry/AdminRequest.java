@@ -79,7 +79,7 @@ public sealed interface AdminRequest extends RegistryRequest {
      *
      * @param force must be set if the node is up and holds streams, or if its disk may hold the only copy of an event
      * @param acceptDataLoss with {@code force}, lets the streams that wait for the node to vouch for a crashed peer go on
-     *     with what the other members hold. Otherwise they count as lost, so that a recovery can use the node's disk.
+     *     with what the other members hold. Otherwise they wait for a recovery, which can use the node's disk.
      * @param maxStreams how many streams the operator has agreed to give up. If force would give up more, nothing changes and the
      *     answer is {@code AtStake}.
      */

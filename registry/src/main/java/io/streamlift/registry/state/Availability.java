@@ -85,6 +85,9 @@ final class Availability {
     }
 
     private boolean canServe(Shape shape, IntPredicate runs, boolean withUnprovenReplicas) {
+        if (nodes.needsRecovery(shape.quorum())) {
+            return false;
+        }
         int first = shape.quorum().get(0);
         // A lone owner that has crashed in mid-move asks its sync nodes before it serves.
         if (shape.quorum().size() == 1

@@ -74,10 +74,15 @@ final class ClusterCommands {
 
     private static String consequences(Dependents dependents, boolean acceptDataLoss) {
         long goingOn = dependents.unasked + dependents.witnessed + (acceptDataLoss ? dependents.unproven : 0);
-        long lost = dependents.total() - goingOn;
+        long waiting = dependents.stranded + (acceptDataLoss ? 0 : dependents.unproven);
+        long lost = dependents.total() - goingOn - waiting;
         return (lost == 0
                         ? ""
                         : ". " + lost + " of its streams are lost; keep its disk for `streamlift stream recover`")
+                + (waiting == 0
+                        ? ""
+                        : ". " + waiting
+                                + " of its streams wait for `streamlift stream recover`; keep its disk for that")
                 + (goingOn == 0
                         ? ""
                         : ". " + goingOn + " streams go on without its word, and may lack acknowledged events");
@@ -94,7 +99,7 @@ final class ClusterCommands {
                 dependents.describe() + ". Bring it back and drain it, or retire it by force"
                         + (dependents.unproven == 0
                                 ? ""
-                                : ": all of these then count as lost until they are recovered. If its disk is gone,"
+                                : ": none of these then serves until it is recovered. If its disk is gone,"
                                         + " --force --accept-data-loss lets the " + dependents.unproven
                                         + " go on with what their other nodes hold"));
     }
@@ -113,11 +118,11 @@ final class ClusterCommands {
                 retention.deleted() ? retention : retention.from(request.firstPosition()),
                 record.recovery().then(epoch, request.source(), request.end()));
         if (!record.equals(recovered)) {
-            require(nodes.isLost(record.quorum()), "stream '" + request.stream() + "' is not lost");
+            require(nodes.needsRecovery(record.quorum()), "stream '" + request.stream() + "' is not lost");
             require(
                     record.epoch() == request.epoch(),
                     "stream '" + request.stream() + "' is at epoch " + record.epoch() + ", not " + request.epoch());
-            // A stream can be lost though a majority remains, and those nodes stop only once they hear of that.
+            // A stream can need a recovery though a majority remains, and those nodes stop only once they hear of that.
             require(
                     !record.quorum()
                             .majority(id -> !nodes.get(id).isRetired()

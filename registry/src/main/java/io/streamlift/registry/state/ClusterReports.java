@@ -122,10 +122,10 @@ final class ClusterReports {
             case DEGRADED ->
                 quorum.majority(nodes::isUp)
                         && (!quorum.all(nodes::isUp) || zones.isCrowded(shape))
-                        && !nodes.isLost(quorum);
+                        && !nodes.needsRecovery(quorum);
             case WAITING -> availability.mayWait(shape);
             case LOST -> nodes.isLost(quorum);
-            case MOVING -> shape.isMoving() && !nodes.isLost(quorum);
+            case MOVING -> shape.isMoving() && !nodes.needsRecovery(quorum);
         };
     }
 }

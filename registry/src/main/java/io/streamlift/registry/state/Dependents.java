@@ -27,6 +27,9 @@ final class Dependents {
     /** Streams that are lost already, and that a recovery may have to take from this disk. */
     long lost;
 
+    /** Streams that keep a majority, but need the disk of a node that is retired already, or would then. A recovery may need this one too. */
+    long stranded;
+
     /** Streams whose remaining majority includes a member that has crashed, and may have forgotten what this disk has. */
     long unproven;
 
@@ -50,7 +53,7 @@ final class Dependents {
     private final long lastAliveMillis;
     private final Set<Integer> unvouched = new TreeSet<>();
 
-    /** The quorums of the lost streams that do not list the node. */
+    /** The quorums that need a recovery and do not list the node. */
     private final Set<NodeList> lostElsewhere = new HashSet<>();
 
     /** The request was first made at that time, by the registry's clock. */
@@ -66,7 +69,7 @@ final class Dependents {
     }
 
     long total() {
-        return doomed + lost + unproven + unasked + witnessed + leftOver;
+        return doomed + lost + stranded + unproven + unasked + witnessed + leftOver;
     }
 
     /** The members of the {@link #unproven} streams that need the node's word. */
@@ -84,6 +87,10 @@ final class Dependents {
             counts.add(lost + " streams are lost, and " + name
                     + " may have their last copy, which `streamlift stream recover` can use");
         }
+        if (stranded > 0) {
+            counts.add(stranded + " streams cannot go on without `streamlift stream recover`, and " + name
+                    + " may have their best copy");
+        }
         if (unproven > 0) {
             counts.add(unproven + " streams may have events that are only on " + name + ", which has yet to vouch for "
                     + unvouched.stream().map(id -> nodes.get(id).name()).collect(Collectors.joining(", "))
@@ -99,7 +106,8 @@ final class Dependents {
         }
         if (leftOver > 0) {
             counts.add(name + " may have the last copy of " + leftOver
-                    + " lost streams that had left it, which `streamlift stream recover` can use");
+                    + (lostElsewhere.stream().allMatch(nodes::isLost) ? " lost" : " lost or waiting")
+                    + " streams that had left it, which `streamlift stream recover` can use");
         }
         return String.join("; ", counts);
     }
@@ -107,7 +115,7 @@ final class Dependents {
     private void add(Shape shape, long streams) {
         NodeList quorum = shape.quorum();
         if (!shape.lists(node.id())) {
-            if (nodes.isLost(quorum)) {
+            if (nodes.needsRecovery(quorum)) {
                 lostElsewhere.add(quorum);
             }
             addIfWitnessed(quorum, streams);
@@ -118,6 +126,8 @@ final class Dependents {
         } else if (nodes.wouldBeLostWith(quorum, node.id())) {
             doomed += streams;
             doomedReplicated += quorum.majority(id -> id != node.id()) ? streams : 0;
+        } else if (nodes.needsRecoveryWithout(quorum, node.id())) {
+            stranded += streams;
         } else if (quorum.contains(node.id())) {
             NodeList others =
                     quorum.filter(id -> id != node.id() && !nodes.get(id).isRetired());

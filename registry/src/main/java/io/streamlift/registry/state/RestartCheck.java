@@ -123,7 +123,7 @@ final class RestartCheck {
             return;
         }
         // A move may be promoted at any moment, so the stream must be able to do without the node in both quorums.
-        if (isIndispensable(shape.quorum()) || isIndispensable(shape.next()) || nodes.isLost(shape.quorum())) {
+        if (isIndispensable(shape.quorum()) || isIndispensable(shape.next()) || nodes.needsRecovery(shape.quorum())) {
             unreplicated += streams;
         } else if (!canSpare(shape.quorum()) || !canSpare(shape.next())) {
             atRisk += streams;

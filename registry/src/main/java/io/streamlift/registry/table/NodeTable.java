@@ -72,13 +72,26 @@ public final class NodeTable {
     }
 
     public boolean isLost(NodeList quorum) {
-        return Quorums.isLost(quorum, id -> get(id).isRetired(), id -> get(id).unvouched);
+        return Quorums.isLost(quorum, id -> get(id).isRetired());
+    }
+
+    /** Whether the quorum is lost or {@link #needsRetiredDisk}. */
+    public boolean needsRecovery(NodeList quorum) {
+        return needsRecoveryWithout(quorum, NodeList.NOBODY);
+    }
+
+    /** Whether a majority remains, but one of it crashed and needed the word of a node that has since been retired. */
+    public boolean needsRetiredDisk(NodeList quorum) {
+        return needsRecovery(quorum) && !isLost(quorum);
     }
 
     /** Whether retiring that node would make the quorum lost. */
     public boolean wouldBeLostWith(NodeList quorum, int node) {
-        return !isLost(quorum)
-                && Quorums.isLost(quorum, id -> id == node || get(id).isRetired(), id -> get(id).unvouched);
+        return !isLost(quorum) && Quorums.isLost(quorum, id -> id == node || get(id).isRetired());
+    }
+
+    public boolean needsRecoveryWithout(NodeList quorum, int node) {
+        return Quorums.needsRecovery(quorum, id -> id == node || get(id).isRetired(), id -> get(id).unvouched);
     }
 
     /** Whether the node is retired, or has been down for longer than the grace period. */

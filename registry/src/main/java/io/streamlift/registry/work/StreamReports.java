@@ -61,6 +61,10 @@ public final class StreamReports {
             return "it is lost, since these are retired: "
                     + names(quorum.filter(id -> nodes.get(id).isRetired()));
         }
+        if (nodes.needsRetiredDisk(quorum)) {
+            return "it waits for `streamlift stream recover`, since it may have events that are only on the disks of these retired nodes: "
+                    + names(quorum.filter(id -> nodes.get(id).isRetired()));
+        }
         if (targets.worker(quorum) == NodeList.NOBODY) {
             return "it waits for nodes that are down: " + names(down(quorum));
         }

@@ -41,7 +41,9 @@ final class Targets {
 
     /** The node that gets the stream's jobs, or nobody while too few are up to move it. */
     int worker(NodeList quorum) {
-        return quorum.majority(nodes::isUp) && !nodes.isLost(quorum) ? quorum.first(nodes::isUp) : NodeList.NOBODY;
+        return quorum.majority(nodes::isUp) && !nodes.needsRecovery(quorum)
+                ? quorum.first(nodes::isUp)
+                : NodeList.NOBODY;
     }
 
     boolean needsRepair(Shape shape) {

@@ -111,7 +111,7 @@ public final class WaveReports {
         }
         Targets targets = new Targets(nodes, waves);
         Predicate<Shape> waits =
-                shape -> targets.worker(shape.quorum()) == NodeList.NOBODY && !nodes.isLost(shape.quorum());
+                shape -> targets.worker(shape.quorum()) == NodeList.NOBODY && !nodes.needsRecovery(shape.quorum());
         long waiting = waves.remaining(wave, waits);
         if (waiting > 0) {
             obstacles.add(waiting + " streams wait for nodes that are down: " + names(nodes, node -> !node.isUp()));
@@ -126,6 +126,11 @@ public final class WaveReports {
         if (unplaced > 0) {
             obstacles.add(unplaced + " streams have too few nodes to go to"
                     + (unable.isEmpty() ? "" : "; down, draining or nearly full: " + unable));
+        }
+        long stranded = waves.shortOfGoal(wave, shape -> nodes.needsRetiredDisk(shape.quorum()));
+        if (stranded > 0) {
+            obstacles.add(
+                    stranded + " streams need the disk of a retired node, and wait for `streamlift stream recover`");
         }
         long degraded = waves.awaitingRepair(wave);
         if (degraded > 0) {

@@ -454,7 +454,7 @@ public final class Waves {
     }
 
     private boolean isUnderWay(Shape shape) {
-        return shape.isMoving() && !tables.nodes.isLost(shape.quorum());
+        return shape.isMoving() && !tables.nodes.needsRecovery(shape.quorum());
     }
 
     private void dismissOldestContender() {

@@ -125,7 +125,7 @@ public final class WorkFinder {
                 reads[0]++;
                 StreamRecord record = tables.records.stored(stream).record();
                 NodeList quorum = record.quorum();
-                boolean mayFree = ripe && !tables.nodes.isLost(quorum) && quorum.majority(tables.nodes::isUp);
+                boolean mayFree = ripe && !tables.nodes.needsRecovery(quorum) && quorum.majority(tables.nodes::isUp);
                 if (mayFree || !note.learnt()) {
                     items.add(new WorkItem(stream, record, mayFree ? quorum : NodeList.EMPTY));
                 }

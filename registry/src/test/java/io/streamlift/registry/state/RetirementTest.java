@@ -18,7 +18,9 @@ import io.streamlift.protocol.registry.RegistryReply.Records;
 import io.streamlift.protocol.registry.RegistryReply.Rejected;
 import io.streamlift.protocol.registry.RegistryReply.Ticketed;
 import io.streamlift.protocol.registry.RegistryReply.Unavailable;
+import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.Ticket;
+import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.kv.Batch;
 import io.streamlift.registry.kv.Cursor;
@@ -74,7 +76,7 @@ class RetirementTest {
         scene.pass(5_000);
 
         assertThat(((Done) scene.ask(ticketed(new Retire("n3", true)))).message())
-                .contains("1 of its streams are lost");
+                .contains("1 of its streams wait for `streamlift stream recover`");
     }
 
     @Test
@@ -99,7 +101,8 @@ class RetirementTest {
         assertThat(scene.status().lost()).isZero();
 
         assertThat(scene.ask(new Retire("n3", true, false, 2))).isInstanceOf(Done.class);
-        assertThat(scene.status().lost()).isEqualTo(2);
+        assertThat(scene.status().lost()).isEqualTo(1);
+        assertThat(scene.status().waiting()).isEqualTo(1);
     }
 
     private Ordered ticketed(Retire retire) {
@@ -107,17 +110,37 @@ class RetirementTest {
     }
 
     @Test
-    void forceLeavesSuchAStreamLostAndUnrepairedEvenAfterARestart() {
+    void forceLeavesSuchAStreamWaitingAndUnrepairedEvenAfterARestart() {
         scene.kill(1);
         scene.kill(3);
-        assertThat(((Done) scene.ask(new Retire("n3", true))).message()).contains("1 of its streams are lost");
+        assertThat(((Done) scene.ask(new Retire("n3", true))).message())
+                .contains("1 of its streams wait for `streamlift stream recover`");
 
         scene.registry = new Registry(scene.store);
         scene.start(scene.node(1));
 
-        assertThat(scene.status().lost()).isEqualTo(1);
-        assertThat(scene.view().isLost(scene.record(STREAM))).isTrue();
+        assertThat(scene.status().lost()).isZero();
+        assertThat(scene.status().waiting()).isEqualTo(1);
+        assertThat(scene.view().needsRetiredDisk(scene.record(STREAM))).isTrue();
         assertThat(scene.jobKinds(1)).isEmpty();
+    }
+
+    @Test
+    void suchAStreamKeepsAWaveFromBeingDoneAndItsOtherDisksFromBeingGivenUp() {
+        scene.kill(1);
+        scene.kill(3);
+        scene.ask(new Retire("n3", true));
+        scene.start(scene.node(1));
+        long wave = scene.startWave(WaveSpec.of(Selection.EVERYTHING, 3));
+        scene.settle();
+
+        assertThat(scene.wave(wave).hasEnded()).isFalse();
+        assertThat(scene.wave(wave).obstacle()).contains("stream recover");
+        assertThat(scene.rejection(new Retire("n2", false))).contains("1 streams would be lost");
+
+        scene.ask(new Recover(STREAM, scene.record(STREAM).epoch(), "n2", 0, 0));
+        scene.settle();
+        assertThat(scene.wave(wave).hasEnded()).isTrue();
     }
 
     @Test

@@ -86,6 +86,14 @@ public record ReplicaReport(
      */
     public static List<String> awaited(ClusterStatus status, StreamRecord record, List<ReplicaReport> replicas) {
         NodeList members = record.quorum().filter(id -> infoOf(status, id).state() != NodeInfo.State.RETIRED);
+        List<String> neededDisks = names(status, record.quorum().filter(id -> !members.contains(id))).stream()
+                .filter(name -> replicas.stream()
+                        .anyMatch(replica -> replica.waitsFor != null && replica.waitsFor.contains(name)))
+                .sorted()
+                .toList();
+        if (!neededDisks.isEmpty()) {
+            return neededDisks;
+        }
         Map<Integer, NodeList> needs = new HashMap<>();
         for (int i = 0; i < record.factor(); i++) {
             List<String> waitsFor = replicas.get(i).waitsFor;

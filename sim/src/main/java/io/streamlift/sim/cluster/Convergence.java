@@ -112,7 +112,7 @@ final class Convergence {
         boolean someAreStuck = false;
         for (SimStream stream : cluster.streams()) {
             StreamRecord record = stream.record();
-            Optional<String> unmended = excuses.mayBeUnreadable(stream) && !stream.isLost()
+            Optional<String> unmended = excuses.mayBeUnreadable(stream) && !stream.needsRecovery()
                     ? cluster.otherCopies().unmended(stream)
                     : Optional.empty();
             if (unmended.isPresent()) {
@@ -200,21 +200,24 @@ final class Convergence {
 
     /** Each node is asked at its door, where no dead connection can turn "lost" into "unknown". */
     private Optional<String> unspokenLoss() {
-        Map<String, CompletableFuture<Response>> answers = new LinkedHashMap<>();
+        Map<String, CompletableFuture<Boolean>> answers = new LinkedHashMap<>();
         for (SimStream stream : cluster.streams()) {
-            if (stream.isLost()) {
+            if (stream.needsRecovery()) {
+                ErrorCode due = stream.isLost() ? ErrorCode.LOST : ErrorCode.REFUSED;
                 cluster.nodes()
                         .forEach(node -> answers.put(
-                                stream + ": " + node,
-                                node.door().append(stream, stream.prepare(Request.ANY_POSITION, "lost"), true)));
+                                stream + ": " + node + " does not answer " + due,
+                                node.door()
+                                        .append(stream, stream.prepare(Request.ANY_POSITION, "lost"), true)
+                                        .thenApply(answer -> answer instanceof Response.Failure failure
+                                                && (failure.code() == due || failure.code() == ErrorCode.DELETED))));
             }
         }
         cluster.runFor(answers.isEmpty() ? Duration.ZERO : SLOWEST_LOOK);
         return answers.entrySet().stream()
-                .filter(answer -> !(answer.getValue().getNow(null) instanceof Response.Failure failure
-                        && (failure.code() == ErrorCode.LOST || failure.code() == ErrorCode.DELETED)))
+                .filter(answer -> !answer.getValue().getNow(false))
                 .findFirst()
-                .map(answer -> answer.getKey() + " does not say that the stream is lost");
+                .map(Map.Entry::getKey);
     }
 
     private void requireAppends(List<SimStream> streams) {
@@ -225,11 +228,13 @@ final class Convergence {
             SimClient.Outcome outcome = cluster.await(outcomes.get(i));
             // An attempt on a connection that turns out to be dead leaves a doubt, which outranks "lost" and "deleted".
             for (int left = cluster.nodes().size();
-                    left > 0 && (stream.isLost() || stream.isDeleted()) && outcome == SimClient.Outcome.UNKNOWN;
+                    left > 0 && (stream.needsRecovery() || stream.isDeleted()) && outcome == SimClient.Outcome.UNKNOWN;
                     left--) {
                 outcome = cluster.await(stream.append("healed"));
             }
-            SimClient.Outcome due = stream.isLost() ? SimClient.Outcome.LOST : SimClient.Outcome.STORED;
+            SimClient.Outcome due = stream.isLost()
+                    ? SimClient.Outcome.LOST
+                    : stream.needsRecovery() ? SimClient.Outcome.REFUSED : SimClient.Outcome.STORED;
             boolean deleted = outcome == SimClient.Outcome.DELETED;
             if (outcome != due && !deleted && !excuses.mayBeUnreadable(stream)) {
                 throw new Violation(
@@ -241,7 +246,7 @@ final class Convergence {
     private void requireReads(List<SimStream> streams) {
         for (SimStream stream : streams) {
             Optional<List<String>> events = stream.tryReadAll();
-            if (stream.isLost()) {
+            if (stream.needsRecovery()) {
                 cluster.count("lost_streams");
                 if (events.isPresent()) {
                     throw new Violation("P5", stream + ": a lost stream was read");
@@ -275,6 +280,6 @@ final class Convergence {
     }
 
     private boolean isOwed(SimStream stream) {
-        return !stream.isLost() && !excuses.mayBeUnreadable(stream);
+        return !stream.needsRecovery() && !excuses.mayBeUnreadable(stream);
     }
 }

@@ -97,7 +97,7 @@ final class Durability {
         Map<Integer, Autopsy> autopsies = new HashMap<>();
         for (SimStream stream : cluster.streams()) {
             long gone = stream.history().keeping().reclaimableBelow();
-            if (gone == 0 || stream.isLost()) {
+            if (gone == 0 || stream.needsRecovery()) {
                 continue;
             }
             NodeList sound =

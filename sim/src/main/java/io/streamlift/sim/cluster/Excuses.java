@@ -176,7 +176,7 @@ final class Excuses {
     private boolean wouldLoseSecondDisk(SimStream stream, int node) {
         NodeList quorum = stream.record().quorum();
         return quorum.contains(node)
-                && !stream.isLost()
+                && !stream.needsRecovery()
                 && quorum.majority(id -> id != node)
                 && !quorum.majority(
                         id -> id != node && !cluster.registry().view().isRetired(id));
@@ -210,7 +210,7 @@ final class Excuses {
     }
 
     boolean mayBeCalledLost(SimStream stream) {
-        return stream.isLost() || mayBeUnreadable(stream);
+        return stream.needsRecovery() || mayBeUnreadable(stream);
     }
 
     /** Subscribers that are past the loss, or may yet be told an end that is, cannot go on. The others must. */
@@ -218,7 +218,7 @@ final class Excuses {
         cluster.clients().stream()
                 .flatMap(client -> client.tails().stream())
                 .filter(tail -> tail.stream().equals(stream))
-                .filter(tail -> stream.isLost()
+                .filter(tail -> stream.needsRecovery()
                         || tail.nextPosition() == Request.END
                         || !stream.history().isChecked(tail.nextPosition() - 1))
                 .toList()

@@ -61,7 +61,7 @@ final class OtherCopies {
             Autopsy freed = examine(machine);
             if (machine.equals(heir)
                     && stream.equals(restored)
-                    && stream.isLost()
+                    && stream.needsRecovery()
                     && freed.isAbandoned(stream.name())) {
                 // No recovery can use this copy any more, and the operator has ordered another put in its place.
                 return;

@@ -72,6 +72,11 @@ public final class SimStream {
         return cluster.registry().view().isLost(record);
     }
 
+    /** Whether it is lost, or waits for the disk of a node that was retired by force. */
+    public boolean needsRecovery() {
+        return cluster.registry().view().needsRecovery(record);
+    }
+
     /** The names of the machines that hold its quorum. */
     public List<String> quorum() {
         return record.quorum().stream()

@@ -72,7 +72,7 @@ public final class Statuses {
             NodeList quorum = stream.record().quorum();
             NodeList next = stream.record().next();
             boolean shrinksOntoIt = next.size() < 3 && next.contains(node.id());
-            if (quorum.size() >= 3 && quorum.contains(node.id()) && !shrinksOntoIt && !stream.isLost()) {
+            if (quorum.size() >= 3 && quorum.contains(node.id()) && !shrinksOntoIt && !stream.needsRecovery()) {
                 quorums.put(stream, quorum);
             }
         }
@@ -149,18 +149,25 @@ public final class Statuses {
         }
     }
 
-    /** {@link Convergence} has the same streams answer "lost", and all others serve. */
+    /** {@link Convergence} has the same streams answer "lost", those that wait for a retired disk refuse, and all others serve. */
     void requireLostShown() {
         Set<StreamName> lost = cluster.streams().stream()
                 .filter(SimStream::isLost)
                 .map(SimStream::name)
                 .collect(Collectors.toSet());
+        Set<StreamName> waiting = cluster.streams().stream()
+                .filter(stream -> stream.needsRecovery() && !stream.isLost())
+                .map(SimStream::name)
+                .collect(Collectors.toSet());
         ClusterStatus status = cluster.registry().status();
         if (status.lost() != lost.size()
-                || status.waiting() > 0
+                || status.waiting() != waiting.size()
+                || !listed(StreamCondition.WAITING).equals(waiting)
                 || !listed(StreamCondition.LOST).equals(lost)) {
             throw new Violation(
-                    "P9", "%d streams are lost and none waits, but the status is %s".formatted(lost.size(), status));
+                    "P9",
+                    "%d streams are lost and %d wait, but the status is %s"
+                            .formatted(lost.size(), waiting.size(), status));
         }
     }
 
@@ -180,7 +187,7 @@ public final class Statuses {
             if (stream.record().lists(id)) {
                 machine.door().inspect(stream.name(), copy -> {
                     cluster.count("proofs_checked");
-                    if (!copy.waitsFor().isEmpty() && !cluster.registry().view().isLost(copy.record())) {
+                    if (!copy.waitsFor().isEmpty() && !cluster.registry().view().needsRecovery(copy.record())) {
                         throw new Violation(
                                 "P9",
                                 "%s is called proven, but its %s waits for %s"

@@ -226,7 +226,7 @@ class DisksTest {
         a.retireKeepingDisk();
 
         cluster.runFor(ofSeconds(3));
-        assertThat(cluster.await(stream.append("a rival"))).isEqualTo(SimClient.Outcome.LOST);
+        assertThat(cluster.await(stream.append("a rival"))).isEqualTo(SimClient.Outcome.REFUSED);
         cluster.healAndVerify();
         stream.salvageOnto("a", requireNonNull(stream.oldDisks().getLast().copyOf(stream, 1)));
         assertThat(stream.readAll()).endsWith("only on a and b");

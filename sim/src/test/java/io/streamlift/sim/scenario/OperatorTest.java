@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** What an operator is told. */
 class OperatorTest {
-    private static final String WARNING = "1 of its streams are lost";
+    private static final String WARNING = "1 of its streams wait for `streamlift stream recover`";
 
     @Test
     void aStreamThatServesIsNotCountedAsWaitingUntilItsNodeDies() {
@@ -52,6 +52,30 @@ class OperatorTest {
     void aRetirementByForceWaitsForAPeerThatHasJustDiedToo() {
         assertThat(retireOneOfTwoDead(ofSeconds(3))).contains(WARNING);
         assertThat(retireOneOfTwoDead(ofMillis(500))).contains(WARNING);
+    }
+
+    @Test
+    void aStreamIsNotLostWhileAMajorityOfItsQuorumHasItsDisks() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c", "d");
+        SimStream stream = cluster.createStreamOn("a");
+        stream.moveAndAwaitSettled("a", "b", "c");
+        stream.appendAndAwaitAck("on every disk");
+        cluster.runFor(ofSeconds(10));
+        cluster.node("c").kill();
+        cluster.node("b").kill();
+        cluster.node("b").start();
+        cluster.runFor(ofSeconds(10));
+
+        cluster.node("c").retireKeepingDisk();
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(cluster.await(stream.append("second"))).isEqualTo(SimClient.Outcome.REFUSED);
+        assertThat(cluster.registry().status().lost()).isZero();
+        assertThat(cluster.registry().status().waiting()).isOne();
+
+        stream.salvageOnto("d");
+        stream.appendAndAwaitAck("third");
+        assertThat(stream.readAll()).containsExactly("on every disk", "third");
     }
 
     /** The last event is only on the two that die, so once c is retired nobody can vouch that a still has it. */

@@ -1,0 +1,42 @@
+package io.streamlift.system;
+
+import static io.streamlift.system.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.local.LocalProcess;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What an operator sees of a stream that needs the disk of a node which was retired by force, and how it goes on. */
+class RetiredDiskTest {
+    @Test
+    void theStreamIsListedAsWaitingAndIsRecoveredWithAllThatAreLost() throws Exception {
+        try (TestCluster cluster = new TestCluster("retired-disk", 4)) {
+            cluster.appendToEach(List.of("chat/1"));
+            cluster.wave("chat/", 3, "node-1", "node-2", "node-3");
+            LocalProcess crashed = cluster.local.process("node-2");
+            LocalProcess retired = cluster.local.process("node-3");
+            // A frozen node cannot tell the registry that it no longer counts on the other.
+            crashed.pause();
+            retired.kill();
+            crashed.kill();
+            eventually("it waits", () -> cluster.status().waiting() == 1);
+
+            cluster.cli("node retire node-3 --force").succeeded();
+            crashed.start();
+
+            eventually(
+                    "it waits for the retired disk",
+                    () -> cluster.cli("stream list --waiting").out().contains("waits for node-3"));
+            assertThat(cluster.status().lost()).isZero();
+            eventually(
+                    "it is recovered",
+                    () -> cluster.cli("stream recover --all --accept-data-loss --from-dir "
+                                    + retired.dataDir().resolve("node"))
+                            .out()
+                            .contains("chat/1 is recovered"));
+            cluster.appendToEach(List.of("chat/1"));
+            assertThat(cluster.readAll("chat/1")).hasSize(2);
+        }
+    }
+}
