@@ -12,9 +12,4 @@ This step rests on the operator's word, so the model does not cover it.
 
 **Cost.** A member's `/healthz` now fails while it has no majority, and a vouched member's until there is a leader.
 
-**Still open.** A survivor that lacks a command which a node has seen stops for good (`bin/known-issues lone-registry-survivor-stops-for-good`). Three ways on were thought through, and none was built.
-
-1. *Let the operator accept the loss.* The registry would deny streams that exist, create them again on other nodes, and give out epochs a second time. That forks streams, which is worse than stopping.
-2. *Go on if only ticks and heartbeats are missing.* Heartbeats carry the disk positions and the shunned peers that later boots rely on, and nothing shows that no retirement or revoked token is among the missing commands.
-3. *Rebuild from the nodes.* The registry would refuse everything until every node that is not retired had sent its view, its boot number and the record of each of its replicas, and would keep the highest epoch of each stream.
-   The operator would repeat the lost changes to settings and tokens. This looks sound, but it is a new protocol on both sides, and needs a model first.
+**Later.** A survivor that lacks a command which a node has seen still stops, but there is now [a way on](no-way-on-from-a-registry-that-is-behind.md).
