@@ -154,6 +154,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Large appends exhausted the heap, or overflowed a buffer](large-appends-exhaust-the-heap.md)
 - [A merge needed room for a second copy of its longest stream](merge-needs-room-for-a-whole-stream.md)
 - [A disk that something else filled stopped the node](filled-disk-stops-a-node.md)
+- [A node did not start on a disk that something else had filled](no-start-on-a-filled-disk.md)
 - [A stream that was being written never left a slow disk](written-stream-stays-on-a-slow-disk.md)
 - [A leader that could not commit ran out of memory](uncommitted-grows-with-each-election.md)
 - [A lagging member ran out of memory in its own election](candidate-fetches-without-bound.md)

@@ -41,6 +41,11 @@ final class SlowVolume implements Volume {
     }
 
     @Override
+    public void measureFree() {
+        volume.measureFree();
+    }
+
+    @Override
     public long freeBytes() {
         return volume.freeBytes();
     }

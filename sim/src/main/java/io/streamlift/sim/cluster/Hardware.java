@@ -17,7 +17,8 @@ public record Hardware(String zone, int shards, long memoryBytes, boolean tinyJo
             UpkeepTimes.BRIEF,
             256 << 10,
             5_000,
-            10_000);
+            10_000,
+            0);
 
     public static Hardware ordinary(String zone, int shards) {
         return new Hardware(zone, shards, 256 << 20, false);

@@ -1,6 +1,7 @@
 package io.streamlift.storage.disk;
 
 import io.streamlift.storage.engine.JoinToken;
+import io.streamlift.storage.engine.Reserve;
 import io.streamlift.storage.engine.Volume;
 import io.streamlift.storage.file.Folder;
 import java.io.File;
@@ -21,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * <pre>
  * node.lock
  * registry-members
+ * reserve        room for a start on a full disk
  * join-token     only while a new node/ waits to be admitted
  * node/          identity, and the files of the journal and the store
  * set-aside-1/   what node/ once was
@@ -123,7 +125,8 @@ final class DiskVolume implements Volume, AutoCloseable {
         }
     }
 
-    private void measureFree() {
+    @Override
+    public void measureFree() {
         freeMeasuredNanos = System.nanoTime();
         freeBytes = root.toFile().getUsableSpace();
     }
@@ -153,6 +156,7 @@ final class DiskVolume implements Volume, AutoCloseable {
         }
         for (String name : names) {
             if (!(name.equals(LOCK)
+                    || name.equals(Reserve.NAME)
                     || name.startsWith(SET_ASIDE)
                     || name.startsWith(JoinToken.NAME)
                     || name.startsWith(DiskStorage.REGISTRY_MEMBERS)

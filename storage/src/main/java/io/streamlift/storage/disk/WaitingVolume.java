@@ -58,6 +58,11 @@ final class WaitingVolume implements Volume {
         return waiting.get() > 0 ? 0 : volume.freeBytes();
     }
 
+    @Override
+    public void measureFree() {
+        volume.measureFree();
+    }
+
     private void make(Runnable change) {
         var _ = get(() -> {
             change.run();

@@ -11,16 +11,29 @@ import io.streamlift.storage.upkeep.UpkeepTimes;
  *     bounds a restart's replay
  * @param flushMillis and at the latest this long after a seal
  * @param shrinkMillis spare segments and cached indexes are given back when nothing is journalled for this long
+ * @param reserveBytes the size of the {@link Reserve}, or 0 for none
  */
 public record EngineSettings(
-        Geometry geometry, StoreSizes store, UpkeepTimes upkeep, long flushBytes, long flushMillis, long shrinkMillis) {
+        Geometry geometry,
+        StoreSizes store,
+        UpkeepTimes upkeep,
+        long flushBytes,
+        long flushMillis,
+        long shrinkMillis,
+        int reserveBytes) {
     /** So small that a few events split batches, recycle segments, and flush and merge the store. For simulated disks. */
     public static final EngineSettings TINY = new EngineSettings(
-            new Geometry(128, 8 << 10, 16 << 10, 3), StoreSizes.TINY, UpkeepTimes.BRIEF, 24 << 10, 2_000, 5_000);
+            new Geometry(128, 8 << 10, 16 << 10, 3), StoreSizes.TINY, UpkeepTimes.BRIEF, 24 << 10, 2_000, 5_000, 0);
 
     /** For a real disk, with this much of the heap for the store. */
     public static EngineSettings standard(long memoryBytes) {
         return new EngineSettings(
-                Geometry.STANDARD, StoreSizes.within(memoryBytes), UpkeepTimes.STANDARD, 96 << 20, 15_000, 60_000);
+                Geometry.STANDARD,
+                StoreSizes.within(memoryBytes),
+                UpkeepTimes.STANDARD,
+                96 << 20,
+                15_000,
+                60_000,
+                Geometry.STANDARD.segmentBytes() + (2 << 20));
     }
 }

@@ -34,7 +34,11 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class StorageEngine implements NodeStorage, AutoCloseable {
+    /** On a full disk a replay may hold this many buffers: the two that the last process had, and what it had yet to seal. */
+    private static final int MAX_UNSPILLED_BUFFERS = 3;
+
     private final Volume volume;
+    private final Reserve reserve;
     private final EngineSettings settings;
     private final Workers workers;
     private final InstantSource clock;
@@ -60,6 +64,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
             Consumer<Throwable> fatal) {
         this.volume = volume;
         this.settings = settings;
+        reserve = new Reserve(volume, settings.reserveBytes());
         this.clock = clock;
         this.salts = salts;
         fuse = new Fuse(volume, fatal);
@@ -216,6 +221,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         if (full) {
             recovery.deleteSpareSegments();
             store().deleteDrafts();
+            reserve.releaseIfNeeded();
         }
         store().makeDurable();
         if (full) {
@@ -226,19 +232,23 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         if (recovery.end() > progress.journalEnd()) {
             recovery.makeDurable();
         }
+        volume.measureFree();
     }
 
     private void writeDuringStartUp(List<Seal> seals, long replayFrom) {
         check(running == null, "once shards are open, only they seal");
         Recovery recovery = requireNonNull(replayed, "nothing is sealed before the journal is replayed");
         store().apply(seals, replayFrom, recovery.end());
-        if (store().fullness() >= 1) {
+        // A running node can wait for room to spill, and serves reads meanwhile.
+        boolean fits = volume.freeBytes() >= store().bufferedBytes() + settings.reserveBytes();
+        if (store().fullness() >= (fits ? 1 : MAX_UNSPILLED_BUFFERS)) {
             store().spillNow(clock.millis());
         }
     }
 
     private Running start(Recovery recovery) {
         check(store().progress().replayFrom() == recovery.end(), "the replay is finished before shards open");
+        reserve.take();
         Journal journal =
                 new Journal(volume.folder(), recovery, workers.gatherer(), workers.journal(), workers.preparer());
         return new Running(journal, store(), volume, settings, workers, clock);

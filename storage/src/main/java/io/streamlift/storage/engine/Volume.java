@@ -15,4 +15,7 @@ public interface Volume {
     long usedBytes();
 
     long freeBytes();
+
+    /** Has {@link #freeBytes} measured again, if it is not always exact. */
+    default void measureFree() {}
 }
