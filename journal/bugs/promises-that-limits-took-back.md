@@ -13,7 +13,7 @@ The documents were compared with what they promised at `90fe847`. These are open
 | After a recovery, a retry stores deleted events anew. | See [below](#a-retry-after-a-recovery). | `RetentionIssues` |
 | An id from the middle of a bulk append is stored again. | See [below](#an-id-from-the-middle-of-a-bulk-append). | `EventIdsIssues` |
 | A peer that returns while the registry is down does not count. | The others stopped counting it so that they need not wait for it after a crash, and only the registry remembers that. | `FrozenStreamIssues` |
-| A node that is cut off honours a revoked token. | It cannot tell that from an outage of the registry, which it must serve through. | None |
+| A node that is cut off honours a revoked token. | It [now asks its peers](cut-off-node-honours-a-revoked-token.md). If they are cut off too, it cannot tell that from an outage of the registry, which it must serve through. | `cut-off-node-honours-a-revoked-token` |
 
 No fix was attempted for the rows that give their own reason.
 

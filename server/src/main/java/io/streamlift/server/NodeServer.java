@@ -12,6 +12,7 @@ import io.streamlift.node.host.Host;
 import io.streamlift.node.host.NodeSettings;
 import io.streamlift.node.host.Scratchpad;
 import io.streamlift.protocol.registry.Fitness;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.registry.link.MembersFile;
 import io.streamlift.registry.link.RegistryLink;
 import io.streamlift.server.access.Gate;
@@ -59,6 +60,7 @@ public final class NodeServer {
 
     private static final long PROOF_PATIENCE_MILLIS = 30_000;
     private static final long PROOF_CHECK_MILLIS = 500;
+    private static final long TOKEN_CHECK_MILLIS = 500;
 
     private final NodeOptions options;
     private final DiskStorage storage;
@@ -194,6 +196,12 @@ public final class NodeServer {
         LOG.info("Stopped");
     }
 
+    private void checkTokens() {
+        if (isServing()) {
+            gate.askPeersIfCutOff(request -> ownClient().admin().send(request, RegistryReply.Tokens.class));
+        }
+    }
+
     private boolean isServing() {
         return serving.isDone() && !stopping;
     }
@@ -236,6 +244,7 @@ public final class NodeServer {
             Endpoint endpoint = new Serving(id, cluster, node);
             port.serve(endpoint);
             serving.complete(endpoint);
+            acceptor.repeat(TOKEN_CHECK_MILLIS, NodeServer.this::checkTokens);
             Warnings warnings = new Warnings(LOG::warn, LOG::info);
             acceptor.repeat(Warnings.CHECK_MILLIS, () -> warnings.check(stats().values()));
             LOG.info(

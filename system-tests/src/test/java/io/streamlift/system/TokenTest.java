@@ -23,7 +23,9 @@ import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Secret;
 import io.streamlift.protocol.access.Token;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
@@ -299,6 +301,34 @@ class TokenTest {
         for (LocalProcess process : secured.local.processes()) {
             assertThat(Files.readString(process.log())).doesNotContain(secret);
         }
+    }
+
+    @Test
+    void aNodeThatIsCutOffFromTheRegistryLearnsOfARevocationThroughItsPeers() throws Exception {
+        Token token = secured.token(new Grant(READ, "chat/"));
+        LocalProcess node = secured.local.nodes().getLast();
+        Probe probe = Probe.with(Credentials.ofToken(secured.certs("ca.pem"), token.text()));
+        String metrics = node.http() + "/metrics";
+        eventually(
+                "it knows the token",
+                () -> probe.get(metrics, 5_000).filter(page -> page.ok()).isPresent());
+        secured.local.faults().cutFromRegistry(node);
+        try {
+            eventually(
+                    "it is cut off",
+                    () -> cluster.status().nodes().stream()
+                            .anyMatch(each -> each.info().name().equals(node.name())
+                                    && each.info().state() == NodeInfo.State.DOWN));
+
+            cluster.client.admin().revokeToken(token.id()).join();
+
+            eventually(
+                    "it has heard",
+                    () -> probe.get(metrics, 5_000).filter(page -> !page.ok()).isPresent());
+        } finally {
+            secured.local.faults().heal(node);
+        }
+        eventually("it is back", () -> cluster.status().nodes().stream().allMatch(ClusterStatus.NodeStatus::isHealthy));
     }
 
     @Test

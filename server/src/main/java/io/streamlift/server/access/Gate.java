@@ -9,6 +9,7 @@ import io.streamlift.protocol.access.Token;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.stream.StreamName;
@@ -90,6 +91,13 @@ public final class Gate {
     public void overhear(RegistryReply reply) {
         if (isSecured() && reply instanceof RegistryReply.Pulse pulse) {
             tokens.heardOf(pulse.tokensVersion());
+        }
+    }
+
+    /** To be called every so often while the node serves, with a way to ask the registry through any node of the cluster. */
+    public void askPeersIfCutOff(Function<AdminRequest, CompletableFuture<RegistryReply.Tokens>> anyNode) {
+        if (isSecured()) {
+            tokens.askPeersIfCutOff(anyNode);
         }
     }
 

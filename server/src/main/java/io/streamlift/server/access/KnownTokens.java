@@ -10,12 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * This node's copy of the registry's tokens. It is fetched again when a heartbeat's answer shows a newer version, or a
- * client shows a newer token; and kept, however old, while the registry is silent.
+ * client shows a newer token; and kept, however old, while the registry is silent. A node that has lost the registry asks through its peers.
  */
 final class KnownTokens {
     /** Anyone can claim to have a newer token, so fetches are spaced, and those who wait share one. */
@@ -23,6 +24,9 @@ final class KnownTokens {
 
     /** The most that wait for one fetch. */
     private static final int MAX_WAITING = 20_000;
+
+    /** Three missed heartbeats. */
+    private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
 
     private record Entry(String digest, Caller caller) {}
 
@@ -37,12 +41,24 @@ final class KnownTokens {
 
     private long lastFetchNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(FETCH_GAP_MILLIS);
     private int waiting;
+    private volatile long heardNanos = System.nanoTime();
+    private final AtomicBoolean askingPeers = new AtomicBoolean();
 
     KnownTokens(Function<RegistryRequest, CompletableFuture<RegistryReply>> registry) {
         this.registry = registry;
     }
 
+    /** Does nothing while heartbeats are answered, or the last such question is open. */
+    void askPeersIfCutOff(Function<AdminRequest, CompletableFuture<RegistryReply.Tokens>> anyNode) {
+        if (System.nanoTime() - heardNanos >= SILENCE_NANOS && askingPeers.compareAndSet(false, true)) {
+            var _ = anyNode.apply(new AdminRequest.ListTokens(table.version()))
+                    .thenAccept(tokens -> adopt(tokens).forEach(Caller::revoke))
+                    .whenComplete((_, _) -> askingPeers.set(false));
+        }
+    }
+
     void heardOf(long version) {
+        heardNanos = System.nanoTime();
         if (version > table.version()) {
             var _ = fetch();
         }
