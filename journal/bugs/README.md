@@ -130,6 +130,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Appends whose caller had gone locked everyone out of HTTP and gRPC](abandoned-appends-lock-others-out.md)
 - [One idle token kept everyone from opening a tail](one-token-holds-every-subscription.md)
 - [A revoked token kept working while it flooded the registry](revoked-token-floods-dry-runs.md)
+- [A node that was cut off from the registry honoured a revoked token](cut-off-node-honours-a-revoked-token.md)
 - [The system deleted sound copies, since it took "left out" for "held elsewhere"](left-out-was-taken-for-copied.md)
 - [An owner on an old disk aborted its move, and with it events that three disks had acknowledged](owner-aborts-without-asking.md)
 - [Damaged history stayed damaged beside a sound copy](mends-that-never-came.md)
@@ -182,6 +183,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [At factor 1, a slightly old disk passed for a good one](old-disk-passes-for-good.md)
 - [A sound witness was given up without force, and an old disk then passed for a good one](retirement-throws-away-a-testimony.md)
 - [A process that a copy of its disk had displaced could still answer, or keep a tail silent](displaced-process-slips-past-its-fence.md)
+- [A stream at factor 1 forks if its node and its witness are both started from snapshots](node-and-witness-both-cloned.md)
 - [A process that restarted beside a dead peer froze its streams](restart-beside-a-dead-peer.md)
 - [A stream in mid-promotion froze without the registry, and one whose leader was cut off from it was never repaired](moves-need-the-registry.md)
 - [A stream that is truncated often never finishes a move](deletions-starve-a-move.md)
