@@ -131,14 +131,14 @@ final class Dependents {
         } else if (quorum.contains(node.id())) {
             NodeList others =
                     quorum.filter(id -> id != node.id() && !nodes.get(id).isRetired());
-            NodeList independent = others.filter(id -> !needsItsWord(nodes.get(id)));
+            NodeList independent = others.filter(id -> !needsWordOf(node.id(), nodes.get(id)));
             if (quorum.majority(independent::contains)) {
                 pending |= !quorum.majority(id -> independent.contains(id) && hasReported(nodes.get(id)));
             } else {
                 unproven += streams;
                 others.filter(id -> !independent.contains(id)).stream().forEach(unvouched::add);
             }
-        } else if (quorum.size() == 1 && needsItsWord(nodes.get(quorum.get(0)))) {
+        } else if (quorum.size() == 1 && needsWordOf(node.id(), nodes.get(quorum.get(0)))) {
             unasked += streams;
         } else {
             addIfWitnessed(quorum, streams);
@@ -155,14 +155,14 @@ final class Dependents {
     }
 
     /** A peer that went down without a farewell may have crashed, and would then need it as soon as it is back. */
-    private boolean needsItsWord(NodeEntry peer) {
+    static boolean needsWordOf(int node, NodeEntry peer) {
         NodeHealth health = peer.health;
-        if (health.witnesses().contains(node.id())
-                || (!peer.compared && health.uncompared().contains(node.id()))) {
+        if (health.witnesses().contains(node)
+                || (!peer.compared && health.uncompared().contains(node))) {
             return true;
         }
         boolean stoppedCleanly = peer.farewell && peer.compared;
-        return !peer.isUp() && !(health.audited() && (stoppedCleanly || peer.shunned.contains(node.id())));
+        return !peer.isUp() && !(health.audited() && (stoppedCleanly || peer.shunned.contains(node)));
     }
 
     /**

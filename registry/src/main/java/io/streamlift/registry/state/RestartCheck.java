@@ -11,10 +11,12 @@ import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.work.Wave;
 import io.streamlift.registry.work.Waves;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -33,7 +35,15 @@ final class RestartCheck {
     private final int node;
     private final long probe;
     private final NavigableMap<Integer, String> obstacles = new TreeMap<>();
+
+    /** The quorums that do not list the node, and that are lost or may turn out to be. */
+    private final Set<NodeList> endangered = new HashSet<>();
+
+    /** Whether a node of such another quorum looks up, and has yet to report on the probe. */
+    private boolean othersPending;
+
     private boolean pending;
+    private long lastCopies;
     private long unreplicated;
     private long atRisk;
 
@@ -51,8 +61,8 @@ final class RestartCheck {
         tables.census.forEach((shape, _) -> {
             if (shape.lists(node)) {
                 shape.nodes().stream().forEach(member -> peers.putIfAbsent(member, new TreeSet<>()));
-            } else if (isWitnessedBy(tables.nodes, shape, node)) {
-                peers.putIfAbsent(shape.quorum().get(0), new TreeSet<>());
+            } else if (tables.nodes.get(node).toDrop > 0 || isWitnessedBy(tables.nodes, shape, node)) {
+                shape.quorum().stream().forEach(member -> peers.putIfAbsent(member, new TreeSet<>()));
             }
         });
         tables.census.forEach((shape, _) -> {
@@ -77,9 +87,14 @@ final class RestartCheck {
         RestartCheck check = new RestartCheck(
                 tables.nodes, Rejection.requireNode(tables.nodes, name).id(), probe);
         tables.census.forEach(check::add);
+        check.countLastCopies(tables);
         String inflow = check.inflow(tables, waves);
         return new RestartSafety(
-                check.pending, check.unreplicated, check.atRisk, !inflow.isEmpty(), check.explain() + inflow);
+                check.pending,
+                check.unreplicated + check.lastCopies,
+                check.atRisk,
+                !inflow.isEmpty(),
+                check.explain() + inflow);
     }
 
     /** Says why the node may be given streams with fewer than three replicas before it is stopped, or is empty. */
@@ -114,12 +129,8 @@ final class RestartCheck {
 
     private void add(Shape shape, long streams) {
         if (!shape.lists(node)) {
-            if (isWitnessedBy(nodes, shape, node)) {
-                NodeEntry owner = nodes.get(shape.quorum().get(0));
-                boolean unheard = owner.health.probe() < probe;
-                pending |= owner.isUp() && unheard;
-                unreplicated += !owner.isUp() || unheard ? streams : 0;
-            }
+            noteIfEndangered(shape);
+            unreplicated += mayNeedItsWord(shape) ? streams : 0;
             return;
         }
         // A move may be promoted at any moment, so the stream must be able to do without the node in both quorums.
@@ -127,6 +138,45 @@ final class RestartCheck {
             unreplicated += streams;
         } else if (!canSpare(shape.quorum()) || !canSpare(shape.next())) {
             atRisk += streams;
+        } else if (mayNeedItsWord(shape)) {
+            unreplicated += streams;
+        }
+    }
+
+    /** Whether the stream's only node is another, which may have crashed, and then needs this one as a witness or as a sync node. */
+    private boolean mayNeedItsWord(Shape shape) {
+        boolean witnesses = isWitnessedBy(nodes, shape, node);
+        boolean syncs = shape.quorum().size() == 1 && shape.lists(node);
+        if (!witnesses && !syncs) {
+            return false;
+        }
+        NodeEntry owner = nodes.get(shape.quorum().get(0));
+        if (owner.isUp() && (owner.health.probe() < probe || (syncs && !owner.health.audited()))) {
+            pending = true;
+            return true;
+        }
+        return (witnesses && !owner.isUp()) || (syncs && Dependents.needsWordOf(node, owner));
+    }
+
+    private void noteIfEndangered(Shape shape) {
+        if (nodes.get(node).toDrop == 0) {
+            return;
+        }
+        if (nodes.needsRecovery(shape.quorum()) || availability.mayWait(shape)) {
+            endangered.add(shape.quorum());
+        } else {
+            othersPending |= !shape.quorum()
+                    .majority(id -> nodes.isUp(id) && nodes.get(id).health.probe() >= probe);
+        }
+    }
+
+    /** A copy that a move has left behind is kept until the new quorum has confirmed its own, and may be all that a recovery has. */
+    private void countLastCopies(Tables tables) {
+        pending |= othersPending;
+        if (othersPending) {
+            lastCopies = nodes.get(node).toDrop;
+        } else if (!endangered.isEmpty()) {
+            lastCopies = tables.drops.count(node, endangered);
         }
     }
 
@@ -212,9 +262,14 @@ final class RestartCheck {
         String replicated = atRisk == 0
                 ? "No replicated stream needs " + name + "."
                 : "Up to " + atRisk + " replicated streams could wait for " + name + ": " + causes + ".";
+        String left = lastCopies == 0
+                ? ""
+                : " " + name + " may have the last copy of up to " + lastCopies
+                        + " streams that have left it, and that are lost or whose nodes do not answer; keep its disk.";
         return unreplicated == 0
-                ? replicated
-                : replicated + " " + unreplicated + " streams with fewer than three replicas will wait for as long as "
-                        + name + " is down, and need its disk.";
+                ? replicated + left
+                : replicated + left + " " + unreplicated
+                        + " streams with fewer than three replicas will wait for as long as " + name
+                        + " is down, and need its disk.";
     }
 }

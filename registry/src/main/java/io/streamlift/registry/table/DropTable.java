@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -63,8 +64,8 @@ public final class DropTable {
     private final Map<Copy, Note> unwritten = new HashMap<>();
     private final RecordTable records;
 
-    /** The last for each node. It is not stored, so it must be forgotten whenever a new count could differ. */
-    private final Map<Integer, Count> counts = new HashMap<>();
+    /** The last for each node. It is not stored, so it must be forgotten whenever a new count could differ. Queries fill it in too. */
+    private final Map<Integer, Count> counts = new ConcurrentHashMap<>();
 
     DropTable(KeyValueStore store, Writes writes, NodeTable nodes, RecordTable records) {
         this.records = records;

@@ -1,0 +1,17 @@
+# `node safe-to-restart` called a node safe to wipe though its disk was needed
+
+**How it showed.** In two ways, with real processes and the documented steps for replacing a disk.
+
+1. n1 was drained, and kept its left copies. n2 then lost its disk, and with it 11 of those streams. `safe-to-restart n1` said "Safe", the operator replaced n1's disk, and the last copies were gone.
+2. A lone owner lost power while its streams were being copied to n2. `safe-to-restart n2` said "Safe". After n2's disk had been replaced, the owner came back, and its streams waited for n2.
+
+**Who found it.** A tester who attacked the operator's tools.
+
+**Cause.** `node retire` counts both kinds of stream (`Dependents`), and the check had rules of its own (`RestartCheck`), which lacked them.
+
+**Fix.** The check counts the node's left copies of streams that are lost or may be waiting, and the streams of a lone owner that needs it as a sync node. A node that has just died still looks up,
+so the owner must have reported since the check began, and if the node has left copies, so must a majority of every quorum. Both kinds count as unreplicated, as lost streams do.
+
+**Tests.** `SafeToWipeTest`.
+
+**Cost.** While a node has left copies, its check probes every node that holds streams. If some stream is lost or waiting, the check reads the list of those copies once, which takes seconds for a million.

@@ -1,0 +1,76 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node whose disk {@code node retire} would not give up is not called safe either, however lately the fault began. */
+class SafeToWipeTest {
+    private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c", "d", "e");
+    private final SimStream stream = cluster.createStreamOn("a");
+
+    @BeforeEach
+    void letNoNewStreamNeedOneDisk() {
+        Traffic.fill(stream, 1_024);
+        var _ = cluster.registry().administer(new AdminRequest.SetDefaultFactor(3));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 8})
+    void aNodeWithTheLeftCopyOfAStreamWhoseNewOwnerHasDied(int seconds) {
+        moveToB();
+
+        cluster.node("b").crash();
+        cluster.runFor(ofSeconds(seconds));
+
+        assertThat(isSafe("a")).isFalse();
+    }
+
+    @Test
+    void aNodeWithTheLeftCopyOfALostStream() {
+        moveToB();
+
+        cluster.node("b").crash();
+        cluster.node("b").retire();
+        cluster.runFor(ofSeconds(8));
+
+        assertThat(isSafe("a")).isFalse();
+        assertThat(isSafe("c")).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 8})
+    void aSyncNodeOfALoneOwnerThatHasCrashed(int seconds) {
+        cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 3)
+                .withOnto(List.of("b", "c", "d"))
+                .withCap(1_000));
+        cluster.runFor(ofSeconds(10));
+        assertThat(stream.isMoving()).isTrue();
+        assertThat(isSafe("b")).isTrue();
+
+        cluster.node("a").crash();
+        cluster.runFor(ofSeconds(seconds));
+
+        assertThat(isSafe("b")).isFalse();
+    }
+
+    private void moveToB() {
+        stream.moveAndAwaitSettled("b");
+        cluster.runFor(ofSeconds(5));
+        assertThat(isSafe("a")).isTrue();
+    }
+
+    private boolean isSafe(String node) {
+        return cluster.statuses().checkRestart(cluster.node(node)).isSafe(false);
+    }
+}
