@@ -98,6 +98,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A clone or a namesake displaced a node that was running](newcomer-displaces-a-running-node.md)
 - [A paused node woke and replayed an old admin request](stale-admin-request.md)
 - [A wave was done while its streams had one copy or two](wave-done-too-soon.md)
+- [A wave with `--on NODE` was done though streams that it had selected had one copy](wave-on-a-node-forgets-its-streams.md)
 - [A cancelled wave dropped copies after a later one was done](plan-of-a-cancelled-wave.md)
 - [Streams that served were listed as waiting](serving-stream-listed-as-waiting.md)
 - [An accepted drain left a wave, or itself, unable to end](drain-that-blocks-a-wave.md)

@@ -139,6 +139,7 @@ public final class Wave {
         String node = spec.selection().node();
         return node == null
                 || row.wave() == id
+                || row.overruled().contains(id)
                 || row.record()
                                 .quorum()
                                 .count(member -> nodes.get(member).name().equals(node))

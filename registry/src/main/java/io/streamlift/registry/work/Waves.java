@@ -12,6 +12,7 @@ import io.streamlift.registry.table.Row;
 import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.table.Tally;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -201,6 +202,20 @@ public final class Waves {
             }
         }
         return row.wave();
+    }
+
+    /** For {@link Row#overruled}. */
+    public List<Long> overruledByNode(StreamName stream, Row row, long ruler) {
+        List<Long> ids = new ArrayList<>(0);
+        for (Wave wave : active) {
+            if (wave.id < ruler
+                    && wave.kind == Kind.UPGRADE
+                    && wave.spec.selection().node() != null
+                    && wave.selects(stream, row)) {
+                ids.add(wave.id);
+            }
+        }
+        return ids;
     }
 
     /**

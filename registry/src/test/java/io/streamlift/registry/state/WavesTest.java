@@ -374,6 +374,27 @@ class WavesTest {
     }
 
     @Test
+    void aWaveOnANodeGoesOnCountingTheStreamsThatALaterWaveMovesOffThatNode() {
+        scene.create(1, "stays");
+        scene.create(1, "taken");
+        long first = scene.startWave(WaveSpec.of(Selection.ofNode("n1"), 3));
+        scene.ask(new PauseWave(first));
+        scene.startWave(to("taken", 1).withOnto(List.of("n2")));
+        scene.settle();
+        // This one has the first count its streams again.
+        scene.startWave(to("taken", 2).withOnto(List.of("n2", "n3")));
+        scene.settle();
+        scene.registry = new Registry(scene.store);
+
+        scene.ask(new ResumeWave(first));
+        scene.settle();
+
+        WaveStatus status = scene.wave(first);
+        assertThat(List.of(status.state(), status.selected(), status.upgraded()))
+                .containsExactly(State.OVERRULED, 2L, 1L);
+    }
+
+    @Test
     void aMoveBegunByACancelledWaveIsStillFinished() {
         scene.create(1, "s");
         long id = scene.startWave(to("s", 3));
