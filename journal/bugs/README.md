@@ -142,7 +142,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [The registry hung on a leader that could not flush, or that the nodes could not reach](registry-hangs-on-its-leader.md)
 - [A registry leader with a slow disk did not give way](slow-registry-leader-stays.md)
 - [The survivors of a registry could not be brought back](vouched-survivors-elect-nobody.md)
-- [There was no way on from a registry that was behind its nodes](no-way-on-from-a-registry-that-is-behind.md)
+- [There is no way on from a registry that is behind its nodes](no-way-on-from-a-registry-that-is-behind.md)
 - [Any lost stream kept a node from replacing its disk](any-lost-stream-blocks-a-new-disk.md)
 - [`node retire --force` missed a peer that had just died, and counted only afterwards](force-misses-a-peer-that-just-died.md)
 - [Old copies that were vouched for overwrote a newer member that had been out of reach](vouched-copies-overwrite-a-running-member.md)

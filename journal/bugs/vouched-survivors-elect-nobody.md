@@ -12,4 +12,4 @@ This step rests on the operator's word, so the model does not cover it.
 
 **Cost.** A member's `/healthz` now fails while it has no majority, and a vouched member's until there is a leader.
 
-**Later.** A survivor that lacks a command which a node has seen still stops, but there is now [a way on](no-way-on-from-a-registry-that-is-behind.md).
+**Still open.** A survivor that lacks a command which a node has seen [stops for good](no-way-on-from-a-registry-that-is-behind.md).

@@ -27,7 +27,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -76,15 +75,6 @@ final class RecoverCommand implements Callable<Integer> {
             description =
                     "Also look for copies in this set-aside-N, or node/ of a retired node. It is only read, and events keep their positions, ids and times. May be repeated.")
     List<Path> paths = new ArrayList<>();
-
-    @Option(
-            names = "--former-cluster",
-            paramLabel = "ID",
-            description =
-                    "With --all, in a new cluster: take over every stream of that cluster, whose registry is gone for"
-                            + " good. Stop all its nodes, and give the node/ of each with --from-dir.")
-    @Nullable
-    UUID formerCluster;
 
     @Option(
             names = "--empty-on",
@@ -140,9 +130,6 @@ final class RecoverCommand implements Callable<Integer> {
             throw new IllegalArgumentException("name one stream, or give --all");
         }
         try (Session session = target.connect()) {
-            if (formerCluster != null) {
-                return recoverFormer(session, formerCluster) ? 0 : 1;
-            }
             ClusterStatus status = session.status();
             for (Path path : paths) {
                 directories.add(new OldDirectory(path, status.cluster(), output::warn));
@@ -152,31 +139,6 @@ final class RecoverCommand implements Callable<Integer> {
         } finally {
             directories.forEach(OldDirectory::close);
         }
-    }
-
-    /** All records are entered before any stream is recovered, since any directory may have the latest. */
-    private boolean recoverFormer(Session session, UUID id) {
-        if (!all || paths.isEmpty() || !accepted) {
-            throw new IllegalArgumentException("--former-cluster needs --all, --from-dir and --accept-data-loss");
-        }
-        paths.forEach(FormerCluster::requireStopped);
-        paths.forEach(path -> directories.add(new OldDirectory(path, id, output::warn)));
-        FormerCluster former = new FormerCluster(id, session, output);
-        boolean intact = true;
-        for (OldDirectory directory : directories) {
-            intact &= former.inherit(directory);
-        }
-        if (!intact && onDamage == null) {
-            throw new IllegalStateException("no stream has been recovered, because of that damage; see --on-damage");
-        }
-        ClusterStatus status = session.status();
-        NodeList quorum = former.quorumIn(status);
-        return recoverAll(
-                        session,
-                        status,
-                        StreamCondition.LOST,
-                        record -> record.quorum().equals(quorum))
-                && !former.isAnyNameTaken();
     }
 
     private boolean recoverOne(Session session, ClusterStatus status, String stream) {

@@ -2,7 +2,6 @@ package io.streamlift.node.log;
 
 import io.streamlift.node.log.RecoveryPlan.Copy;
 import io.streamlift.node.log.RecoveryPlan.Hidden;
-import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
@@ -81,26 +80,12 @@ public final class Salvage {
         journalBreaks++;
     }
 
-    /** The streams that have changes in the journal, which may be all that the disk has of them. */
-    public List<StreamName> replayedStreams() {
-        return replayed.keySet().stream().sorted().toList();
-    }
-
-    /** The latest record of the stream that can be read, or none. */
-    public StreamRecord recordOf(StreamName stream) {
-        return trailOf(stream).record();
-    }
-
-    private Trail trailOf(StreamName stream) {
-        return replayed.containsKey(stream) ? replayed.get(stream) : new Trail(stream);
-    }
-
     /**
      * What the disk holds of the stream, oldest first: one copy unless it is damaged, and none if it certainly has
      * nothing. It reads all the events. Once replay is over, any thread may ask.
      */
     public <T> List<Copy<T>> copiesOf(StreamName stream, T holder, int partBytes) {
-        Trail trail = trailOf(stream);
+        Trail trail = replayed.containsKey(stream) ? replayed.get(stream) : new Trail(stream);
         List<Remnant> remnants = trail.remnants();
         List<Copy<T>> copies = new ArrayList<>();
         for (int i = 0; i < remnants.size(); i++) {
@@ -150,7 +135,6 @@ public final class Salvage {
 
         private final List<Remnant> remnants = new ArrayList<>(0);
         private Hidden hidden = Hidden.NOTHING;
-        private StreamRecord lastRecord = StreamRecord.NONE;
         private long version;
         private int epoch;
         private int breaksBeforeLastChange;
@@ -168,15 +152,6 @@ public final class Salvage {
 
         List<Remnant> remnants() {
             return state == null ? remnants : List.of(remnantOf(state));
-        }
-
-        StreamRecord record() {
-            return state != null ? state.record() : lastRecord;
-        }
-
-        private void note(StreamRecord record) {
-            lastRecord = record.epoch() > lastRecord.epoch() ? record : lastRecord;
-            epoch = Math.max(epoch, record.epoch());
         }
 
         Hidden hidden() {
@@ -199,7 +174,6 @@ public final class Salvage {
                     return;
                 }
                 remnants.add(remnantOf(state));
-                lastRecord = state.record();
                 epoch = state.record().epoch();
                 state = null;
             }
@@ -215,14 +189,14 @@ public final class Salvage {
             StreamLog log = remnants.getLast().log;
             if (change instanceof Change.Learn(var record)) {
                 // The log so far keeps its epoch: the missing change may have dropped it.
-                note(record);
+                epoch = Math.max(epoch, record.epoch());
             } else if (change instanceof Change.Leave leave) {
-                note(leave.record());
+                epoch = Math.max(epoch, leave.record().epoch());
             } else if (change instanceof Change.Free) {
                 remnants.clear();
                 add(new StreamLog(), false, false);
             } else if (change instanceof Change.Drop drop) {
-                note(drop.record());
+                epoch = Math.max(epoch, drop.record().epoch());
                 remnants.clear();
                 add(new StreamLog(), false, false);
             } else if (change instanceof Change.Skip(var end, var lastTimeMillis)) {
@@ -255,9 +229,7 @@ public final class Salvage {
         /** A small stream has all its events in its state. The chunks may be from after a drop, so they are kept apart. */
         private void addOlderState() {
             try {
-                ReplicaState earlier = ReplicaState.of(stream, older.apply(stream));
-                lastRecord = earlier.record();
-                Remnant old = remnantOf(earlier);
+                Remnant old = remnantOf(ReplicaState.of(stream, older.apply(stream)));
                 remnants.add(new Remnant(old.epoch, old.log, false, old.isCertain));
                 epoch = old.epoch;
             } catch (MalformedException e) {

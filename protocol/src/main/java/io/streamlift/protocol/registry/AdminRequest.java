@@ -112,18 +112,6 @@ public sealed interface AdminRequest extends RegistryRequest {
     record Explain(List<StreamName> streams) implements AdminRequest {}
 
     /**
-     * Enters streams of a cluster whose registry is gone as lost streams of this one, so that they can be recovered from that cluster's
-     * disks. Each keeps its retention, and gets the epoch after the highest that is given for it. Its quorum is one retired node, which
-     * stands for the whole of that cluster. A stream that exists otherwise is left alone. Answered {@code Records}, as they are afterwards.
-     */
-    record Inherit(UUID cluster, List<StreamEntry> streams) implements AdminRequest {
-        /** The name of that retired node. */
-        public static String nodeName(UUID cluster) {
-            return "cluster-" + cluster;
-        }
-    }
-
-    /**
      * Makes one node the whole quorum of a lost stream, accepting the loss of whatever its copy lacks. Applies only to
      * that epoch. Answered {@code Records} with the new record.
      *

@@ -12,7 +12,6 @@ import io.streamlift.protocol.registry.AdminRequest.DryRun;
 import io.streamlift.protocol.registry.AdminRequest.Explain;
 import io.streamlift.protocol.registry.AdminRequest.GetActivity;
 import io.streamlift.protocol.registry.AdminRequest.GetWave;
-import io.streamlift.protocol.registry.AdminRequest.Inherit;
 import io.streamlift.protocol.registry.AdminRequest.ListPending;
 import io.streamlift.protocol.registry.AdminRequest.ListStreams;
 import io.streamlift.protocol.registry.AdminRequest.ListStreamsOn;
@@ -168,10 +167,6 @@ final class AdminRequestCodec {
             out.varint(recover.nodeId());
             out.varint(recover.boot() | HAS_END);
             recover.end().write(out);
-        });
-        codec.add(83, Inherit.class, in -> new Inherit(in.uuid(), in.list(StreamEntry::read)), (inherit, out) -> {
-            out.uuid(inherit.cluster());
-            out.list(inherit.streams(), StreamEntry::write);
         });
         codec.add(
                 81,

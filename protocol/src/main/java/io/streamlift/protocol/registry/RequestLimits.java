@@ -26,9 +26,6 @@ public final class RequestLimits {
     /** Each costs a random read. */
     public static final int MAX_EXPLAINED = 1_024;
 
-    /** So many of the longest names and records fit in one request. */
-    public static final int MAX_INHERITED = 256;
-
     public static final int MAX_GRANTS = 32;
 
     /** A wave's target nodes, by the length of their names. This keeps the list of all waves within one frame. */
@@ -95,8 +92,6 @@ public final class RequestLimits {
             checkLabel(member.name());
         } else if (request instanceof AdminRequest.Explain explain) {
             atMost(explain.streams().size(), MAX_EXPLAINED, "streams to explain at a time");
-        } else if (request instanceof AdminRequest.Inherit inherit) {
-            atMost(inherit.streams().size(), MAX_INHERITED, "streams to inherit at a time");
         } else if (request instanceof AdminRequest.CreateToken token) {
             checkLabel(token.name());
             checkLabel(token.digest());

@@ -2,32 +2,24 @@ package io.streamlift.registry.state;
 
 import static io.streamlift.registry.state.Rejection.require;
 
-import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
-import io.streamlift.protocol.registry.AdminRequest.Inherit;
 import io.streamlift.protocol.registry.AdminRequest.Recover;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Done;
 import io.streamlift.protocol.registry.RegistryReply.Records;
-import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Row;
 import io.streamlift.registry.table.Tables;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
 
 /** An operator's commands about settings, nodes and lost streams, checked and carried out. */
 final class ClusterCommands {
     private static final int MAX_INVITED = 16;
-
-    /** Leaves the stream epochs to go on with. */
-    private static final int MAX_INHERITED_EPOCH = 1 << 30;
 
     private final Tables tables;
     private final NodeTable nodes;
@@ -145,46 +137,6 @@ final class ClusterCommands {
             changes.install(request.stream(), row, recovered, 0);
         }
         return new Records(List.of(recovered));
-    }
-
-    Records inherit(Inherit request) {
-        require(!request.cluster().equals(tables.globals.cluster), "those streams are this cluster's own");
-        require(
-                request.streams().stream()
-                        .allMatch(entry -> entry.record().exists()
-                                && entry.record().epoch() < MAX_INHERITED_EPOCH
-                                && entry.record().recovery().epoch()
-                                        <= entry.record().epoch()),
-                "no stream can have such a record");
-        NodeList former = NodeList.of(nodeFor(request.cluster()).id());
-        roster.dealOwedSlots();
-        List<StreamRecord> records = new ArrayList<>();
-        for (StreamEntry entry : request.streams()) {
-            Row row = tables.records.current(entry.stream());
-            StreamRecord record = row.record();
-            if (!record.exists()
-                    || (record.quorum().equals(former)
-                            && record.epoch() <= entry.record().epoch())) {
-                record = entry.record().movedTo(former, NodeList.EMPTY);
-                changes.install(entry.stream(), row, record, 0);
-            }
-            records.add(record);
-        }
-        return new Records(records);
-    }
-
-    /** The node that stands for a former cluster. It is retired from the start. */
-    private NodeEntry nodeFor(UUID cluster) {
-        String name = Inherit.nodeName(cluster);
-        NodeEntry node = nodes.withToken(cluster);
-        if (node == null && nodes.named(name) == null) {
-            node = nodes.add(cluster, name);
-            nodes.setState(node.id(), NodeInfo.State.RETIRED);
-        }
-        if (node == null || !node.isRetired() || !node.name().equals(name)) {
-            throw new Rejection("a node of this cluster has the name or the id of cluster " + cluster);
-        }
-        return node;
     }
 
     Done invite(String name) {

@@ -7,7 +7,6 @@ import io.streamlift.storage.file.Folder;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
@@ -58,21 +57,6 @@ final class DiskVolume implements Volume, AutoCloseable {
         DiskFolder.flushDirectory(root);
         DiskFolder.flushDirectory(live);
         measure();
-    }
-
-    /** Whether a node is running on that {@code node/}. Changes nothing. */
-    static boolean isInUse(Path store) throws IOException {
-        Path real = store.toRealPath();
-        Path lock = real.resolveSibling(LOCK);
-        if (!real.endsWith(LIVE) || !Files.exists(lock)) {
-            return false;
-        }
-        if (LOCKED_HERE.contains(real.getParent())) {
-            return true;
-        }
-        try (FileChannel channel = FileChannel.open(lock, StandardOpenOption.READ)) {
-            return channel.tryLock(0, Long.MAX_VALUE, true) == null;
-        }
     }
 
     static List<Path> setAsideIn(Path root) {

@@ -14,8 +14,6 @@ import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.States;
 import io.streamlift.storage.table.StoreSizes;
 import io.streamlift.storage.table.UnreadableException;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -47,15 +45,6 @@ public final class SetAsideDirectory implements AutoCloseable {
     /** Whether the directory looks like one that {@link #open} is for. */
     public static boolean holdsStore(Path directory) {
         return Files.isDirectory(directory) && SealedStore.isIn(new DiskFolder(directory, false));
-    }
-
-    /** Whether a node is running on the directory, as far as this machine can tell. */
-    public static boolean isInUse(Path directory) {
-        try {
-            return DiskVolume.isInUse(directory);
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot tell whether a node is running on " + directory + ": " + e, e);
-        }
     }
 
     public static SetAsideDirectory open(Path directory) {
