@@ -93,6 +93,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A stream was called lost though only one of its three nodes was retired](called-lost-with-a-majority-left.md)
 - [A node was called safe to wipe while new streams were given one copy on it](safe-while-new-streams-get-one-copy.md)
 - [`node safe-to-restart` called a node safe to wipe though its disk was needed](safe-though-its-disk-is-needed.md)
+- [The cluster was "healthy" and a node "safe" beside a peer whose disk was full or hung](safe-beside-a-full-disk.md)
 - [A second recovery passed over a copy that was only shorter](second-recovery-passes-over-a-prefix.md)
 - [A recovery could splice two histories where a commit came later than its ballot](recovery-trusts-a-late-commit.md)
 - [A clone or a namesake displaced a node that was running](newcomer-displaces-a-running-node.md)

@@ -498,7 +498,7 @@ components:
               draining: { type: boolean }
               proven: { type: boolean, description: False from a restart until none of its replicas needs a particular peer in order to vote. }
               readiness:
-                enum: [unproven, unreachable, catching_up, backlogged, wrong_clock, ready]
+                enum: [unproven, unreachable, full, catching_up, backlogged, wrong_clock, ready]
                 description: Whether a node that is up could stand in for a peer that fails, and if not, why.
               replicas: { $ref: "#/components/schemas/Count" }
               leads: { $ref: "#/components/schemas/Count" }

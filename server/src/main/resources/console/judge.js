@@ -129,7 +129,7 @@ function* ofNodes(cluster) {
       "Its clock is over 30 s from the cluster's time, or from the registry's if no majority agrees. Check NTP.",
     ],
     [
-      (node) => node.state === "up" && isNearlyFull(node),
+      (node) => node.state === "up" && (isNearlyFull(node) || node.readiness === "full"),
       "nearly full",
       "A node refuses appends when its disk is almost full. Add nodes, then `streamlift rebalance`.",
     ],

@@ -43,6 +43,11 @@ record LoopHost(Loop loop, PeerLinks peers, RegistryLink registry, Gate gate) im
     }
 
     @Override
+    public boolean isDiskHanging() {
+        return registry.isDiskHanging();
+    }
+
+    @Override
     public void ask(RegistryRequest request, Consumer<RegistryReply> reply) {
         var _ = registry.ask(request).thenAccept(answer -> {
             gate.overhear(answer);

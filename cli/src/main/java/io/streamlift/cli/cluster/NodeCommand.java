@@ -90,7 +90,7 @@ public final class NodeCommand {
             header = "List the nodes, and count the streams.",
             description =
                     "A node that is up may not be ready to stand in for a peer: it is unproven (after a restart),"
-                            + " unreachable for some peer, catching up, backlogged, or on a wrong clock."
+                            + " unreachable for some peer, full, catching up, backlogged, or on a wrong clock."
                             + " The cluster is healthy if every process is up and"
                             + " ready, and no stream is degraded, waiting or lost. Retired nodes are shown while any stream lists them.")
     void list(@Mixin Target target, @Mixin Output output) {

@@ -33,6 +33,9 @@ public interface Host extends Executor {
     /** Asks the registry. The callback runs exactly once, on the loop, within a few seconds. */
     void ask(RegistryRequest request, Consumer<RegistryReply> reply);
 
+    /** Whether the flush of the registry's mark, which follows every heartbeat, has been under way for seconds. An idle node makes no other. */
+    boolean isDiskHanging();
+
     /** Is told just before a copy's events are deleted. The simulator then checks that other disks can read them. */
     default void freeing(StreamName stream) {}
 }

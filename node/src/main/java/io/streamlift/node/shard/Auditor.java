@@ -8,7 +8,10 @@ import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.NodeHealth;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.Witness;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.SealedState;
 import java.util.List;
@@ -41,6 +44,7 @@ public final class Auditor {
     private Findings current;
     private Findings last;
     private boolean audited;
+    private long flushedProbe = -1;
 
     Auditor(ShardContext shard, Leaders leaders) {
         this.shard = shard;
@@ -75,9 +79,25 @@ public final class Auditor {
                 last.witnesses,
                 last.lagging.union(shard.peers.returnedSince(last.peerReturns)),
                 shard.peers.unreachable(),
-                shard.load.fitness(),
+                shard.load.fitness().worse(shard.host.isDiskHanging() ? Fitness.BUSY : Fitness.FIT),
+                !shard.hasRoomForAppends(),
                 shard.peers.probeNumber(),
-                shard.peers.reached());
+                shard.peers
+                        .reached()
+                        .union(flushedProbe >= shard.peers.probeNumber() ? NodeList.of(shard.self()) : NodeList.EMPTY));
+    }
+
+    /**
+     * Tests the links to the probe's peers, and the disk, since an idle one that hangs shows no sign of it. The file of witnessed positions
+     * can be flushed with no stream's help, so the probe's number goes there, under the id of no node.
+     */
+    public void probe(RegistryReply.Probe probe) {
+        if (probe.number() > shard.peers.probeNumber()) {
+            shard.peers.probe(probe);
+            shard.storage.witness(
+                    new Witness(NodeList.NOBODY, 0, probe.number()),
+                    () -> flushedProbe = Math.max(flushedProbe, probe.number()));
+        }
     }
 
     /**

@@ -16,8 +16,10 @@ import io.streamlift.protocol.wire.WireWriter;
  * @param lagging the peers that may lack entries of a stream that this node leads
  * @param unreachable the peers that it has lost touch with, or is shunning
  * @param fitness whether it should lead streams
+ * @param full whether its disk has no room for appends
  * @param probe the latest {@link RegistryReply.Probe} that it has heard of, or 0
- * @param reached the peers of that probe that have answered a ping sent after the node heard of it
+ * @param reached the peers of that probe that have answered a ping sent after the node heard of it; and the node itself,
+ *     once its disk has flushed since then
  */
 public record NodeHealth(
         boolean audited,
@@ -27,6 +29,7 @@ public record NodeHealth(
         NodeList lagging,
         NodeList unreachable,
         Fitness fitness,
+        boolean full,
         long probe,
         NodeList reached) {
     /** The state of a node that has started and has not reported yet. */
@@ -36,7 +39,7 @@ public record NodeHealth(
 
     private static NodeHealth withoutTrouble(boolean audited) {
         NodeList none = NodeList.EMPTY;
-        return new NodeHealth(audited, none, 0, none, none, none, Fitness.FIT, 0, none);
+        return new NodeHealth(audited, none, 0, none, none, none, Fitness.FIT, false, 0, none);
     }
 
     /** Whether every replica of the node can vote without the help of any particular peer. */
@@ -54,6 +57,7 @@ public record NodeHealth(
                 lagging.union(other.lagging),
                 unreachable.union(other.unreachable),
                 fitness.worse(other.fitness),
+                full || other.full,
                 Math.min(probe, other.probe),
                 reached.filter(other.reached::contains));
     }
@@ -67,6 +71,7 @@ public record NodeHealth(
                 NodeList.read(in),
                 NodeList.read(in),
                 in.oneOf(Fitness.values()),
+                in.bool(),
                 in.varlong(),
                 NodeList.read(in));
     }
@@ -79,6 +84,7 @@ public record NodeHealth(
         lagging.write(out);
         unreachable.write(out);
         out.u8(fitness.ordinal());
+        out.bool(full);
         out.varint(probe);
         reached.write(out);
     }

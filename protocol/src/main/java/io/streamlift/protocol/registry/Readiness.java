@@ -6,6 +6,8 @@ public enum Readiness {
     UNPROVEN,
     /** It sends heartbeats, but a peer cannot reach it. */
     UNREACHABLE,
+    /** Its disk has no room for appends. */
+    FULL,
     /** Some of its replicas lack entries that their leaders have. Kafka would call them out of sync. */
     CATCHING_UP,
     /** It is not {@linkplain Fitness fit} to lead. */

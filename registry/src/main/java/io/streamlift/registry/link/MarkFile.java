@@ -32,6 +32,8 @@ public final class MarkFile {
 
     private static final int CHECKED_BYTES = BYTES - Integer.BYTES;
 
+    private static final long HANGING_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     /** Its thread ends when idle, and one save at most waits for it. */
     private final Executor writer = new ThreadPoolExecutor(
             0,
@@ -47,6 +49,8 @@ public final class MarkFile {
     private CompletableFuture<Boolean> saved = CompletableFuture.completedFuture(true);
     private boolean queued;
     private volatile boolean failing;
+    private volatile boolean writing;
+    private volatile long writingSinceNanos;
 
     /** Reads the file, if there is one. */
     public MarkFile(Path path) {
@@ -73,6 +77,11 @@ public final class MarkFile {
         return saved.copy();
     }
 
+    /** Whether a save has been waiting for the disk for seconds. */
+    public boolean isHanging() {
+        return writing && System.nanoTime() - writingSinceNanos > HANGING_NANOS;
+    }
+
     private synchronized RegistryMark take() {
         queued = false;
         saving = latest;
@@ -84,6 +93,8 @@ public final class MarkFile {
         mark.write(out);
         byte[] bytes = Arrays.copyOf(out.toByteArray(), BYTES);
         Bytes.putInt(bytes, CHECKED_BYTES, Checksums.of(bytes, 0, CHECKED_BYTES));
+        writingSinceNanos = System.nanoTime();
+        writing = true;
         boolean isNew = !Files.exists(path);
         try (FileChannel file = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             file.write(ByteBuffer.wrap(bytes), 0);
@@ -101,6 +112,7 @@ public final class MarkFile {
             }
             failing = true;
         }
+        writing = false;
         return !failing;
     }
 

@@ -114,6 +114,11 @@ public final class RegistryLink implements AutoCloseable {
         return question.reply;
     }
 
+    /** See {@link MarkFile#isHanging}. */
+    public boolean isDiskHanging() {
+        return marks != null && marks.isHanging();
+    }
+
     /** The address of the member that last said it leads. {@code AdminRequest.Status} gives names and liveness. */
     public Optional<String> leader() {
         return Optional.ofNullable(members.leaderAddress());

@@ -36,6 +36,9 @@ final class Availability {
         if (unreachable.get(node)) {
             return Readiness.UNREACHABLE;
         }
+        if (health.full()) {
+            return Readiness.FULL;
+        }
         if (lagging.get(node)) {
             return Readiness.CATCHING_UP;
         }
@@ -85,7 +88,9 @@ final class Availability {
     }
 
     private boolean canServe(Shape shape, IntPredicate runs, boolean withUnprovenReplicas) {
-        if (nodes.needsRecovery(shape.quorum())) {
+        if (nodes.needsRecovery(shape.quorum())
+                || !shape.quorum()
+                        .majority(id -> runs.test(id) && !nodes.get(id).health.full())) {
             return false;
         }
         int first = shape.quorum().get(0);

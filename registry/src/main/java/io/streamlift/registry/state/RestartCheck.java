@@ -227,6 +227,7 @@ final class RestartCheck {
         return switch (availability.of(member.id())) {
             case UNPROVEN -> "has restarted, and has replicas that are not proven yet";
             case UNREACHABLE -> "cannot be reached by some of its peers";
+            case FULL -> "has no room for appends";
             case CATCHING_UP -> "has replicas that are still catching up";
             case BACKLOGGED -> "is slow, or working off a backlog";
             case WRONG_CLOCK, READY -> missingLink(member, others);
@@ -243,6 +244,10 @@ final class RestartCheck {
     }
 
     private @Nullable String missingLink(NodeEntry member, NodeList others) {
+        if (!member.health.reached().contains(member.id())) {
+            pending = true;
+            return "has not flushed its disk since this check began";
+        }
         int missing = others.first(other -> other != member.id()
                 && nodes.isUp(other)
                 && !member.health.reached().contains(other));

@@ -68,6 +68,11 @@ public final class StreamReports {
         if (targets.worker(quorum) == NodeList.NOBODY) {
             return "it waits for nodes that are down: " + names(down(quorum));
         }
+        if (!quorum.majority(id -> nodes.isUp(id) && !nodes.get(id).health.full())) {
+            return "it takes no appends, since these have no room: "
+                    + names(quorum.filter(
+                            id -> nodes.isUp(id) && nodes.get(id).health.full()));
+        }
         if (record.isMoving()) {
             return "it is being moved to " + names(record.next());
         }

@@ -218,6 +218,7 @@ final class Scene {
                 own.lagging(),
                 own.unreachable().union(dead),
                 own.fitness(),
+                own.full(),
                 own.probe(),
                 own.reached());
     }

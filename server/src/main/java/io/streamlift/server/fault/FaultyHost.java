@@ -59,6 +59,11 @@ record FaultyHost(Host host, FaultSwitch faults) implements Host {
         return host.backlogBytes(peer);
     }
 
+    @Override
+    public boolean isDiskHanging() {
+        return host.isDiskHanging();
+    }
+
     private void timeOut(Consumer<RegistryReply> reply) {
         host.schedule(
                 TIMEOUT_MILLIS, () -> reply.accept(new RegistryReply.Unavailable("cut off by an injected fault")));

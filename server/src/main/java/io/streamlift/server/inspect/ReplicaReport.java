@@ -8,6 +8,7 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Quorums;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.protocol.registry.StreamEntry;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,11 +117,18 @@ public record ReplicaReport(
                 return names(status, silent).stream().sorted().toList();
             }
         }
-        if (Quorums.canServe(
-                record.quorum(), needs::containsKey, unreachable, id -> needs.getOrDefault(id, NodeList.EMPTY))) {
+        IntPredicate lacksRoom =
+                id -> needs.containsKey(id) && status.nodes().get(id - 1).readiness() == Readiness.FULL;
+        if (record.quorum().majority(id -> needs.containsKey(id) && !lacksRoom.test(id))
+                && Quorums.canServe(
+                        record.quorum(),
+                        needs::containsKey,
+                        unreachable,
+                        id -> needs.getOrDefault(id, NodeList.EMPTY))) {
             return List.of();
         }
         NodeList absent = members.filter(id -> !needs.containsKey(id)
+                || lacksRoom.test(id)
                 || needs.keySet().stream()
                         .anyMatch(peer -> unreachable.apply(peer).contains(id)));
         return names(status, absent).stream().sorted().toList();

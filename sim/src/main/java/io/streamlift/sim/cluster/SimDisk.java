@@ -30,6 +30,7 @@ public final class SimDisk {
 
     private static final long SOUND_MIN_NANOS = 30_000;
     private static final long SOUND_MAX_NANOS = 1_500_000;
+    private static final long HUNG_NANOS = 2_500_000_000L;
 
     private final World world;
     private final Dice dice;
@@ -38,6 +39,7 @@ public final class SimDisk {
     private MemoryDisk contents = new MemoryDisk();
     private long slowNanos;
     private boolean stalled;
+    private long stalledSinceNanos;
 
     SimDisk(World world, Hardware hardware) {
         this.world = world;
@@ -52,7 +54,13 @@ public final class SimDisk {
 
     /** Finishes no work until {@link #recover}. */
     public void stall() {
+        stalledSinceNanos = stalled ? stalledSinceNanos : world.nowNanos();
         stalled = true;
+    }
+
+    /** Stands in for the flush of the registry's mark, which is not simulated. */
+    boolean hasHung() {
+        return stalled && world.nowNanos() - stalledSinceNanos > HUNG_NANOS;
     }
 
     /** Fails every change after that many more. This is how a node is stopped in the middle of its own recovery. */

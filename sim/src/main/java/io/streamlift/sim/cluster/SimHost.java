@@ -93,6 +93,11 @@ final class SimHost implements Host {
     }
 
     @Override
+    public boolean isDiskHanging() {
+        return machine.disk().hasHung();
+    }
+
+    @Override
     public void freeing(StreamName stream) {
         cluster.otherCopies().freeing(machine, cluster.stream(stream));
     }

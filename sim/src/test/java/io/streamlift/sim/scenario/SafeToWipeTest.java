@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A node whose disk {@code node retire} would not give up is not called safe either, however lately the fault began. */
+/** Nodes that must not be called safe, however lately the fault began. */
 class SafeToWipeTest {
     private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c", "d", "e");
     private final SimStream stream = cluster.createStreamOn("a");
@@ -62,6 +62,44 @@ class SafeToWipeTest {
         cluster.runFor(ofSeconds(seconds));
 
         assertThat(isSafe("b")).isFalse();
+    }
+
+    @Test
+    void aNodeWhosePeerHasNoRoom() {
+        replicate();
+        cluster.node("b").disk().setCapacity(cluster.node("b").disk().usedBytes());
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(isSafe("a")).isFalse();
+        assertThat(cluster.registry().status().nodes()).anyMatch(node -> !node.isHealthy());
+        assertThat(cluster.registry().status().waiting()).isZero();
+
+        cluster.node("a").stop();
+        cluster.statuses().requireWaitingShown();
+        assertThat(cluster.registry().status().waiting()).isOne();
+    }
+
+    @Test
+    void aNodeWhosePeerIsIdleOnADiskThatHangs() {
+        replicate();
+        cluster.node("b").disk().stall();
+
+        assertThat(isSafe("a")).isFalse();
+    }
+
+    @Test
+    void norIsThatPeerHealthy() {
+        replicate();
+        cluster.node("b").disk().stall();
+        cluster.runFor(ofSeconds(6));
+
+        assertThat(cluster.registry().status().nodes()).anyMatch(node -> !node.isHealthy());
+    }
+
+    private void replicate() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        cluster.runFor(ofSeconds(90));
+        assertThat(isSafe("a")).isTrue();
     }
 
     private void moveToB() {
