@@ -90,7 +90,7 @@ public final class NodeCommand {
             header = "List the nodes, and count the streams.",
             description =
                     "A node that is up may not be ready to stand in for a peer: it is unproven (after a restart),"
-                            + " unreachable for some peer, catching up, backlogged, or on a wrong clock."
+                            + " unreachable for some peer, full, catching up, backlogged, or on a wrong clock."
                             + " The cluster is healthy if every process is up and"
                             + " ready, and no stream is degraded, waiting or lost. Retired nodes are shown while any stream lists them.")
     void list(@Mixin Target target, @Mixin Output output) {
@@ -158,7 +158,7 @@ public final class NodeCommand {
             @Option(
                             names = "--force",
                             description = "Even if it is up and holds streams, or its disk may have the only copy of an"
-                                    + " event. Such streams then count as lost until they are recovered. It first"
+                                    + " event. Such streams then do not serve until recovered. It first"
                                     + " says how many there are, and on a terminal asks whether to go on.")
                     boolean force,
             // Keeps streams serving that --force alone would stop. Off, because acknowledged events may then be gone
@@ -167,7 +167,7 @@ public final class NodeCommand {
             @Option(
                             names = "--accept-data-loss",
                             description = "With --force, if its disk is gone: streams that wait for it to vouch for a"
-                                    + " crashed peer go on with what their other nodes hold, and are not lost.")
+                                    + " crashed peer go on with what their other nodes hold, and need no recovery.")
                     boolean acceptDataLoss,
             @Mixin Target target,
             @Mixin Output output) {

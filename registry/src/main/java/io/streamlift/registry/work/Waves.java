@@ -12,17 +12,20 @@ import io.streamlift.registry.table.Row;
 import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.table.Tally;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +62,9 @@ public final class Waves {
 
     /** The upgrades that have a say, latest first: the oldest that is active or has just ended, and all since. */
     private List<Wave> contenders = List.of();
+
+    /** For each {@link Wave#chosen}, one of the waves that have it. */
+    private final Map<Long, Wave> choosers = new HashMap<>();
 
     public Waves(Tables tables) {
         this.tables = tables;
@@ -137,6 +143,13 @@ public final class Waves {
             recount(other -> other.kind == Kind.UPGRADE
                     && !other.range.intersect(wave.range).isEmpty());
         }
+        if (!spec.onto().isEmpty()) {
+            wave.chosen = all.values().stream()
+                    .filter(wave::hasOntoOf)
+                    .mapToLong(other -> other.chosen)
+                    .findFirst()
+                    .orElse(wave.id);
+        }
         all.put(wave.id, wave);
         dirty.add(wave);
         reindex();
@@ -149,7 +162,7 @@ public final class Waves {
         if (!wave.isActive()) {
             wave.shortAtEnd = shortOfGoal(wave, _ -> true);
             wave.lostAtEnd = shortOfGoal(wave, shape -> tables.nodes.isLost(shape.quorum()));
-            wave.windingDown = state == State.CANCELLED;
+            wave.windingDown = state == State.CANCELLED || movers().contains(wave.id);
             wave.tallies().forEach(Tally::clear);
             wave.forgetOwnSlots();
             wave.endRank = tables.globals.wavesEnded++;
@@ -191,6 +204,20 @@ public final class Waves {
         return row.wave();
     }
 
+    /** For {@link Row#overruled}. */
+    public List<Long> overruledByNode(StreamName stream, Row row, long ruler) {
+        List<Long> ids = new ArrayList<>(0);
+        for (Wave wave : active) {
+            if (wave.id < ruler
+                    && wave.kind == Kind.UPGRADE
+                    && wave.spec.selection().node() != null
+                    && wave.selects(stream, row)) {
+                ids.add(wave.id);
+            }
+        }
+        return ids;
+    }
+
     /**
      * The quorum for a stream that is being created: the usual one, or where a running upgrade would move it from there.
      * Otherwise a steady flow of new streams would keep that wave from ever having none left.
@@ -203,6 +230,29 @@ public final class Waves {
         }
         NodeList goal = new Targets(tables.nodes, this).forWave(wave, stream, usual);
         return goal.isEmpty() ? usual : goal;
+    }
+
+    /**
+     * The row with its {@link Row#chosen} brought up to date. The active upgrade that has the stream decides. Without one, the
+     * last decision holds for as long as the stream stays on those nodes.
+     */
+    public Row withChoice(StreamName stream, Row row) {
+        if (choosers.isEmpty() && row.chosen() == 0) {
+            return row;
+        }
+        Wave ruler = all.get(ruler(stream, row));
+        Wave chooser = chooser(ruler != null && ruler.isActive() ? ruler.chosen : row.chosen());
+        NodeList quorum = row.record().quorum();
+        return row.withChosen(
+                chooser != null && quorum.all(chooser::allows) && new Zones(tables.nodes, this).sharesAZone(quorum)
+                        ? chooser.chosen
+                        : 0);
+    }
+
+    /** A wave whose {@code onto} has this number, or null if none is remembered. */
+    @Nullable
+    Wave chooser(long chosen) {
+        return choosers.get(chosen);
     }
 
     /** Whether a plan would change the factor to another than the stream's latest upgrade asked for. */
@@ -258,15 +308,10 @@ public final class Waves {
         dirty.clear();
     }
 
-    /** The strictest cap of the paused and cancelled waves that may have moves under way, or 0 for none. */
-    long capOfStopped() {
-        Stream<Wave> paused = active.stream()
-                .filter(wave -> wave.state == State.PAUSED && (!wave.counted || remaining(wave, this::isUnderWay) > 0));
-        return Stream.concat(paused, windingDown.stream())
-                .mapToLong(wave -> wave.spec.capBytesPerSecond())
-                .filter(cap -> cap > 0)
-                .min()
-                .orElse(0);
+    /** The job that finishes a move which no running wave wants: that of the wave which began it, so that its cap still holds. */
+    long finisherOf(Shape shape) {
+        Wave wave = all.get(shape.mover());
+        return wave != null && (wave.isActive() || wave.windingDown) ? wave.id : JobBoard.FINISH;
     }
 
     boolean isPending(Wave wave, StreamName stream, Row row) {
@@ -316,7 +361,7 @@ public final class Waves {
         Zones zones = new Zones(tables.nodes, this);
         return shape -> isAlive(shape)
                 && (shape.quorum().count(id -> tables.nodes.get(id).isRetired()) > 0
-                        || (wave.kind == Kind.UPGRADE && zones.isCrowded(shape.quorum())));
+                        || (wave.kind == Kind.UPGRADE && zones.isCrowded(shape)));
     }
 
     /** Whether a later upgrade is taking streams that it took over to the factor that the earlier one wanted, and has the nodes for it. */
@@ -341,20 +386,32 @@ public final class Waves {
 
     private void sweep(Wave wave) {
         wave.sweptTo = tables.records.scan(wave.range.after(wave.sweptTo), (stream, row) -> {
-            count(wave, stream, row, 1);
+            count(wave, stream, amend(stream, row), 1);
             return true;
         });
         wave.counted = wave.sweptTo == null;
         dirty.add(wave);
     }
 
+    /** A stream that is where a wave wants it has no change of record at which to note that wave's choice of nodes. */
+    private Row amend(StreamName stream, Row before) {
+        Row after = withChoice(stream, before);
+        if (after.chosen() != before.chosen()) {
+            tables.records.amend(stream, after);
+            tables.census.add(Shape.of(before), -1);
+            tables.census.add(Shape.of(after), 1);
+            changed(stream, before, after);
+        }
+        return after;
+    }
+
     private void count(Wave wave, StreamName stream, Row row, int sign) {
         if (wave.selects(stream, row)) {
             wave.selected += sign;
             if (isPending(wave, stream, row)) {
-                wave.pending.add(Shape.of(row.record()), sign);
-            } else if (wave.talliesAll) {
-                (wave.isShort(stream, row.record()) ? wave.overruled : wave.reached).add(Shape.of(row.record()), sign);
+                wave.pending.add(Shape.of(row), sign);
+            } else {
+                (wave.isShort(stream, row.record()) ? wave.overruled : wave.reached).add(Shape.of(row), sign);
             }
             dirty.add(wave);
         }
@@ -364,7 +421,6 @@ public final class Waves {
         for (Wave wave : active) {
             if (affected.test(wave)) {
                 wave.tallies().forEach(Tally::clear);
-                wave.talliesAll = true;
                 wave.selected = 0;
                 wave.counted = false;
                 wave.sweptTo = null;
@@ -374,6 +430,8 @@ public final class Waves {
     }
 
     private void reindex() {
+        choosers.clear();
+        all.values().stream().filter(wave -> wave.chosen != 0).forEach(wave -> choosers.put(wave.chosen, wave));
         active = all.values().stream().filter(Wave::isActive).toList();
         windingDown = all.values().stream().filter(Wave::isWindingDown).toList();
         contenders = all.tailMap(tables.globals.oldestContender).values().stream()
@@ -382,24 +440,36 @@ public final class Waves {
                 .reversed();
     }
 
-    /** A cancelled wave no longer counts its streams, so it winds down until active waves account for every move. */
     private void endWindingDown() {
         List<Wave> due = windingDown.stream()
                 .filter(wave -> tables.globals.nowMillis - wave.endedUptimeMillis >= STALE_PLAN_MILLIS)
                 .toList();
-        if (!due.isEmpty()
-                && tables.census.sum(this::isUnderWay)
-                        <= active.stream()
-                                .mapToLong(wave -> remaining(wave, this::isUnderWay))
-                                .sum()) {
-            due.forEach(wave -> wave.windingDown = false);
-            dirty.addAll(due);
-            reindex();
+        if (due.isEmpty()) {
+            return;
+        }
+        Set<Long> movers = movers();
+        for (Wave wave : due) {
+            if (!movers.contains(wave.id)) {
+                wave.windingDown = false;
+                dirty.add(wave);
+                reindex();
+            }
         }
     }
 
+    /** The waves that began the moves under way. */
+    private Set<Long> movers() {
+        Set<Long> movers = new HashSet<>();
+        tables.census.forEach((shape, _) -> {
+            if (isUnderWay(shape)) {
+                movers.add(shape.mover());
+            }
+        });
+        return movers;
+    }
+
     private boolean isUnderWay(Shape shape) {
-        return shape.isMoving() && !tables.nodes.isLost(shape.quorum());
+        return shape.isMoving() && !tables.nodes.needsRecovery(shape.quorum());
     }
 
     private void dismissOldestContender() {
@@ -420,6 +490,7 @@ public final class Waves {
                     .ifPresent(wave -> {
                         all.remove(wave.id);
                         dirty.remove(wave);
+                        reindex();
                         tables.meta.delete(Meta.key(Meta.Kind.WAVE, wave.id));
                     });
         }
