@@ -28,7 +28,7 @@ and so did every restart. At the 470,000 events a second that this client reache
 5. Remember every id while the stream's table is small, and beyond that the first id, the last id and a digest of each append of more than 8 events. Refuse at a bound for the whole node.
 
 **Chosen:** 5. The same client stored 56 million events in 120 s, and no node died. In a second run, on a busy 32-core machine, the ids of 70 million events took 4.7 MB,
-and the stream took appends again 7.6 s after its leader was killed, and 4.1 s after all its nodes had restarted. A retry is still matched on all its ids. What is given up is noticing an append that reuses only ids from the middle of a bulk append.
+and the stream took appends again 7.6 s after its leader was killed, and 4.1 s after all its nodes had restarted. A retry is still matched on all its ids. What was given up was noticing an append that reuses only ids from the middle of a bulk append. That was [a bug](bugs/id-from-the-middle-of-a-bulk-append.md), and option 2 has since been added.
 An entry now holds its position, so it takes 32 bytes instead of 24. The ids beside a chunk gained a byte that says where appends end; those in the older form fail to parse, and the chunk is read instead.
 
 The bound is shared by a dynamic threshold, as in a switch's buffer: a stream may grow while it holds less than is free. A fixed share would be too small for one hot stream or too large for ten. It is for the node and not for

@@ -12,7 +12,6 @@ The documents were compared with what they promised at `90fe847`. These are open
 | What an age has hidden shows again after a boot with a slow clock and no agreement. | See [below](#a-boot-with-a-slow-clock). | `RetentionIssues` |
 | What a count has hidden shows again after a recovery. | See [below](#a-count-after-a-recovery). | `RetentionIssues` |
 | After a recovery, a retry stores deleted events anew. | See [below](#a-retry-after-a-recovery). | `RetentionIssues` |
-| An id from the middle of a bulk append is stored again. | See [below](#an-id-from-the-middle-of-a-bulk-append). | `EventIdsIssues` |
 | A peer that returns while the registry is down does not count. | The others stopped counting it so that they need not wait for it after a crash, and only the registry remembers that. | `FrozenStreamIssues` |
 | A node that is cut off honours a revoked token. | It cannot tell that from an outage of the registry, which it must serve through. | None |
 
@@ -40,12 +39,3 @@ The record and every surviving disk are the same in both. To tell them apart, th
 **The retry cannot be recognised.** The ids were only on the disks that are lost, and the record holds only a position, so the retry and a new append look alike. An expected position makes it safe.
 
 Not tried: refusing every append that has no condition for two minutes after such a recovery, or having `stream recover` wait that long. That would close the bug, at the price of a longer outage.
-
-## An id from the middle of a bulk append
-
-**Tried, and taken out.** The leader remembered every id of every append, and refused appends once the stream had used its share of memory. That is exact, but an id is kept for 240 s, so an import stood still
-for minutes at a time, and imports into many streams had the appends of another stream refused. Two tests of `EventIdsTest` failed, `aBulkImportIsNeverRefusedAndTheNextLeaderKnowsItsAppends` and
-`aBulkImportIntoManyStreamsLeavesRoomForTheIdsOfAHotOne`.
-
-Not built: a filter of the ids. It too grows with each event. For one false hit in a hundred appends of 5,000 events, it needs at least 19 bits for each, which is 166 MB for an import of 70 million.
-A refusal on a false hit would meet every retry of that append until the filter expired, so a hit would need a read of the disk. An index of recent ids on disk would close the bug.

@@ -18,6 +18,9 @@ import java.util.function.Consumer;
  * events themselves, and stops when that is long enough.
  */
 final class IdLoader {
+    static final String DAMAGED =
+            "the stream's recent history is damaged, so a retry could not be told from a new append";
+
     /** A longer gap between two chunks may be a step of the clock. Three of them fit in the slack for clock skew. */
     private static final long MAX_COUNTED_GAP_MILLIS = Limits.MAX_CLOCK_SKEW_MILLIS / 3;
 
@@ -86,7 +89,7 @@ final class IdLoader {
                 completed.run();
             } else if (page.isEmpty()) {
                 shard.history.mendAt(replica, reached - 1);
-                failed.accept("the stream's recent history is damaged, so a retry could not be told from a new append");
+                failed.accept(DAMAGED);
             } else {
                 readPage(completed, failed);
             }

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * kept in generations, so that forgetting is free, and they expire by the monotonic clock.
  *
  * <p>Once the table is large, a large append takes only three entries: its first id, its last id, and a digest of all
- * its ids. So a bulk import needs memory for each append and not for each event.
+ * its ids. That is enough for a retry. For an append that repeats only some of them, see {@link BulkIds}.
  */
 final class RecentIds {
     /** None of the append's ids is known. */
@@ -27,7 +28,7 @@ final class RecentIds {
     /** Every id of an append of up to this many events is always remembered. */
     static final int SMALL_APPEND_EVENTS = 8;
 
-    private static final long GENERATION_MILLIS = Limits.ID_MEMORY_MILLIS / 2;
+    static final long GENERATION_MILLIS = Limits.ID_MEMORY_MILLIS / 2;
 
     /** Growing a larger table would hold up the loop. */
     private static final int ORDINAL_BITS = 18;
@@ -135,6 +136,7 @@ final class RecentIds {
     private final IdBudget budget;
     private final long salt;
     private @Nullable Generation current;
+    private @Nullable BulkIds bulk;
     private long previousBytes;
     private long latestTimeMillis;
 
@@ -148,6 +150,15 @@ final class RecentIds {
         this.budget = budget;
         this.salt = salt;
         this.latestTimeMillis = latestTimeMillis;
+    }
+
+    /** A table from each id of an append to its place in that append. */
+    static RecentIds indexOf(EventBlock append, IdBudget budget, long salt) {
+        RecentIds index = new RecentIds(budget, 0, salt);
+        for (int i = 0, offset = 0; i < append.count(); i++, offset = append.after(offset)) {
+            index.generationFor(1, 0).add(append.idHigh(offset), append.idLow(offset), i);
+        }
+        return index;
     }
 
     /** No event of the stream has a later time than this. */
@@ -189,7 +200,16 @@ final class RecentIds {
         return first;
     }
 
+    /** Where the log may hold ids of an append although {@link #find} says that they are {@link #ABSENT}. */
+    List<BulkIds.Suspect> suspects(EventBlock append) {
+        return bulk == null ? List.of() : bulk.suspects(append);
+    }
+
     void forgetExpired(long nowMillis) {
+        if (bulk != null) {
+            bulk.forgetExpired(nowMillis);
+            bulk = bulk.isEmpty() ? null : bulk;
+        }
         while (current != null && current.expiryMillis < nowMillis) {
             current = current.previous;
         }
@@ -203,7 +223,7 @@ final class RecentIds {
     }
 
     long sizeBytes() {
-        return previousBytes + (current == null ? 0 : current.sizeBytes());
+        return previousBytes + (current == null ? 0 : current.sizeBytes()) + (bulk == null ? 0 : bulk.sizeBytes());
     }
 
     private void addAppend(SealedIds ids, int start, int end, long expiryMillis) {
@@ -218,6 +238,8 @@ final class RecentIds {
         if (!verbatim) {
             ByteBuffer digest = digest(halves, start, end);
             generation.add(digest.getLong(0), digest.getLong(Long.BYTES), ids.firstPosition() + start);
+            bulk = bulk == null ? new BulkIds(budget, salt) : bulk;
+            bulk.add(ids, start, end, expiryMillis);
         }
     }
 
@@ -235,7 +257,7 @@ final class RecentIds {
         return generation;
     }
 
-    private long find(long high, long low) {
+    long find(long high, long low) {
         long hash = hash(high, low, salt);
         for (Generation generation = current; generation != null; generation = generation.previous) {
             long position = generation.find(high, low, hash);
@@ -262,7 +284,7 @@ final class RecentIds {
         }
     }
 
-    private static long hash(long high, long low, long salt) {
+    static long hash(long high, long low, long salt) {
         long mixed = (high ^ salt) * 0x9E3779B97F4A7C15L;
         mixed = ((mixed ^ (mixed >>> 32)) + low) * 0xBF58476D1CE4E5B9L;
         return (mixed ^ (mixed >>> 31)) * 0x94D049BB133111EBL;

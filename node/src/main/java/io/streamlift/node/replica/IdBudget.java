@@ -13,7 +13,7 @@ public final class IdBudget {
     public static final int EXEMPT_BYTES = 1536;
 
     private static final long MIN_LIMIT_BYTES = 4 << 20;
-    private static final long MAX_VERBATIM_BYTES = 2 << 20;
+    private static final long MAX_VERBATIM_BYTES = 256 << 10;
 
     private final long limitBytes;
     private final long verbatimBytes;
@@ -21,7 +21,7 @@ public final class IdBudget {
 
     public IdBudget(long nodeMemoryBytes) {
         limitBytes = Math.max(MIN_LIMIT_BYTES, nodeMemoryBytes / 2);
-        verbatimBytes = Math.min(MAX_VERBATIM_BYTES, nodeMemoryBytes / 64);
+        verbatimBytes = Math.min(MAX_VERBATIM_BYTES, nodeMemoryBytes / 256);
     }
 
     /** Whether a stream whose ids take this much may have another append. */
@@ -40,6 +40,11 @@ public final class IdBudget {
      */
     public long verbatimBytes() {
         return Math.min(verbatimBytes, (freeBytes() - limitBytes / 2) / 16);
+    }
+
+    /** The most that one more filter of bulk appends may take. Filters only save reading, so they too keep to the first half. */
+    public long filterBytes() {
+        return (freeBytes() - limitBytes / 2) / 4;
     }
 
     /** Whether streams that are not in use should give up their ids, and read them again when they need them. */

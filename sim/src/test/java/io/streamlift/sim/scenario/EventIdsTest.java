@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** P6: what counts as a retry, and the bound on the memory that it takes to recognise one. */
 class EventIdsTest {
@@ -131,6 +133,84 @@ class EventIdsTest {
             }
             assertThat(ask(a, emptyEvents(1))).isInstanceOf(Response.Appended.class);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "10, false", "19, false", "0, true", "19, true"})
+    void anIdFromTheMiddleOfABulkAppendIsNotStoredAgain(int batch, boolean restarted) {
+        List<Event> events = importBatches(20).get(batch).events();
+        if (restarted) {
+            a.kill();
+            a.start();
+            stream.appendAndAwaitAck("after the restart");
+        }
+        long end = stream.inspectOn("a").committedEnd();
+
+        Event fresh = emptyEvents(1).events().getFirst();
+        for (List<Event> mixed : List.of(
+                events.subList(1_000, 1_001),
+                events.subList(1, 1_999),
+                List.of(events.get(1_000), fresh),
+                List.of(fresh, events.get(1_000)),
+                List.of(events.get(1_001), events.get(1_000)),
+                List.of(events.get(1_000), events.get(1_002)))) {
+            requireFailure(ask(a, anywhere(mixed)), ErrorCode.INVALID);
+        }
+        assertThat(stream.inspectOn("a").committedEnd()).as("events").isEqualTo(end);
+    }
+
+    /** The filters of 700,000 ids would take more than the half of the budget that they may have. */
+    @Test
+    void norIsItOnceThereIsNoMemoryForFilters() {
+        List<Append> batches = importBatches(35, 20_000);
+        Event fresh = emptyEvents(1).events().getFirst();
+
+        for (Append batch : batches.subList(30, 35)) {
+            requireFailure(ask(a, anywhere(List.of(fresh, batch.events().get(7)))), ErrorCode.INVALID);
+        }
+        assertThat(ask(a, anywhere(List.of(fresh)))).isInstanceOf(Response.Appended.class);
+        assertThat(stream.inspectOn("a").committedEnd()).as("events").isEqualTo(700_001);
+        assertThat(a.stats().get("id_bytes")).isLessThan(MEMORY_BYTES * 5 / 16);
+    }
+
+    @Test
+    void aSearchThatWaitsForTheDiskLetsNoRepeatedIdPast() {
+        List<Event> events = importBatches(20).get(3).events();
+        cluster.runFor(ofSeconds(30));
+        Append mixed = anywhere(List.of(emptyEvents(1).events().getFirst(), events.get(5)));
+
+        a.disk().stall();
+        CompletableFuture<Response> waiting = a.door().append(stream, mixed, false);
+        cluster.runFor(ofSeconds(2));
+        assertThat(waiting).isDone();
+        a.disk().recover();
+        cluster.runFor(ofSeconds(2));
+
+        requireFailure(ask(a, mixed), ErrorCode.INVALID);
+        assertThat(ask(a, emptyEvents(1))).isInstanceOf(Response.Appended.class);
+        assertThat(stream.inspectOn("a").committedEnd()).as("events").isEqualTo(40_001);
+    }
+
+    private List<Append> importBatches(int count) {
+        return importBatches(count, 2_000);
+    }
+
+    private List<Append> importBatches(int count, int events) {
+        List<Append> batches =
+                Stream.generate(() -> emptyEvents(events)).limit(count).toList();
+        batches.forEach(batch -> assertThat(cluster.await(stream.send(batch))).isEqualTo(SimClient.Outcome.STORED));
+        return batches;
+    }
+
+    private Append anywhere(List<Event> events) {
+        return stream.history().prepare(events, Request.ANY_POSITION);
+    }
+
+    private static void requireFailure(Response answer, ErrorCode code) {
+        assertThat(answer)
+                .isInstanceOfSatisfying(
+                        Response.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(code));
     }
 
     private Response ask(SimNode node, Append append) {
