@@ -307,6 +307,10 @@ final class RecoverCommand implements Callable<Integer> {
         if (plan.firstPosition() > 0) {
             notes.add("those before position " + plan.firstPosition() + " are gone");
         }
+        if (plan.losesIds()) {
+            notes.add("the ids of deleted events are lost, so until four minutes after its nodes were retired it takes"
+                    + " only appends with an expected position");
+        }
         if (plan.reusesPositions()) {
             notes.add(
                     plan.end() < plan.knownEnd()

@@ -123,10 +123,13 @@ public final class RecoveryPlan<T> {
     /** The events below it are gone, by the record or by any copy. */
     private final long firstKept;
 
+    /** Some copy has freed the events below it, which it does only once they are too old to be retried. */
+    private final long freedBelow;
+
     private final boolean endHidden;
     private final long firstPosition;
 
-    /** Consecutive, and empty if no event is kept. The first may begin with events that are gone, for their ids. */
+    /** Consecutive. The first may begin with events that are gone, for their ids, or have only such events. */
     private final List<Share<T>> shares;
 
     private RecoveryPlan(StreamRecord record, List<Copy<T>> offered) {
@@ -146,10 +149,11 @@ public final class RecoveryPlan<T> {
             }
         }
         top = highest;
+        freedBelow = floor;
         Point last = last();
         firstKept = Math.max(floor, record.retention().firstKept(last.position()));
         endHidden = !record.retention().deleted() && offered.stream().anyMatch(this::mayHideTheEnd);
-        shares = last.position() > firstKept ? earliestRun() : List.of();
+        shares = last.position() > firstKept ? earliestRun() : goneEvents();
         firstPosition = shares.isEmpty() ? firstKept : Math.max(firstKept, start());
     }
 
@@ -159,6 +163,7 @@ public final class RecoveryPlan<T> {
         abandoned = plan.abandoned;
         top = plan.top;
         firstKept = plan.firstKept;
+        freedBelow = plan.freedBelow;
         endHidden = plan.endHidden;
         this.shares = shares;
         this.firstPosition = firstPosition;
@@ -219,7 +224,15 @@ public final class RecoveryPlan<T> {
     }
 
     public boolean keepsEvents() {
-        return !shares.isEmpty();
+        return firstPosition < endPoint().position();
+    }
+
+    /** Whether the stream goes on without deleted events that may still be retried, and so cannot recognise them. */
+    public boolean losesIds() {
+        Copy<T> survivor = survivor();
+        long idsFrom =
+                endPoint().position() < firstPosition ? firstPosition : survivor != null ? survivor.floor : start();
+        return !record.retention().deleted() && Math.min(idsFrom, firstKept) > freedBelow;
     }
 
     /**
@@ -289,7 +302,8 @@ public final class RecoveryPlan<T> {
                 firstPosition,
                 nodeId,
                 boot,
-                Lineage.describe(endPoint(), committed()));
+                Lineage.describe(endPoint(), committed()),
+                losesIds());
     }
 
     /**
@@ -352,6 +366,15 @@ public final class RecoveryPlan<T> {
         long floor = Math.min(copy.floor, record.retention().firstPosition());
         return new Copy<>(
                 copy.holder, copy.epoch, floor, end, end, copy.readableUpTo(end), copy.hidden, new PartOf(copy.source));
+    }
+
+    /** The last stretch of a best log of which nothing is kept. Without its ids, a retry would bring its events back. */
+    private List<Share<T>> goneEvents() {
+        if (top == null || record.retention().deleted() || top.last.position() < firstKept || top.readable.isEmpty()) {
+            return List.of();
+        }
+        Stretch stretch = top.readable.getLast();
+        return stretch.end.equals(top.last) ? List.of(new Share<>(top, stretch)) : List.of();
     }
 
     /** The best log if it has no hole. Otherwise a worse one may reach further before its first. */

@@ -2,6 +2,7 @@ package io.streamlift.node.replica;
 
 import io.streamlift.node.host.Host;
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.ClusterTime;
 
 /**
@@ -49,6 +50,7 @@ public final class SteadyClock {
 
     private boolean agreed;
     private boolean corroborated;
+    private long registryWorkedMillis;
     private long agreedForMillis;
     private long agreedAtMillis;
     private long setbacks;
@@ -78,6 +80,7 @@ public final class SteadyClock {
                 isClose(own, time.earliestMillis(), reading) ? own : time.earliestMillis() - reading.answeredMillis();
         long high = isClose(own, time.latestMillis(), reading) ? own : time.latestMillis() - reading.askedMillis();
         corroborated |= time.corroborated();
+        registryWorkedMillis = Math.max(registryWorkedMillis, time.workedMillis());
         if (time.agreed() && reading.isPrompt()) {
             agreedForMillis += agreed ? Math.min(now - agreedAtMillis, MAX_COUNTED_MILLIS) : 0;
             agreedAtMillis = now;
@@ -143,6 +146,11 @@ public final class SteadyClock {
         long now = monotonicMillis(host);
         long since = now + slowestOffset - Limits.ID_MEMORY_MILLIS;
         return now - bootedMillis < Limits.ID_MEMORY_MILLIS ? Math.min(since, inheritedSinceMillis) : since;
+    }
+
+    /** Whether the stream's last forced recovery lost the ids of deleted events, and their retries may still come. */
+    public boolean isBlindToRetries(StreamRecord record) {
+        return registryWorkedMillis < record.recovery().blindUntilMillis();
     }
 
     /** Whether something that was stamped within {@link Limits#ID_MEMORY_MILLIS} may lie in the future. */

@@ -14,9 +14,11 @@ import org.jspecify.annotations.Nullable;
  * @param source a fingerprint of the chosen copy's rank
  * @param end that rank itself and its commit point, by which a copy can be seen to be a prefix of the chosen one. Earlier versions did not keep it
  * @param earlier the recovery before this one, if there was one and {@code end} is known
+ * @param blindUntilMillis by the registry's own clock, until when an append may be the retry of a deleted one whose ids
+ *     were lost; or 0
  */
 public record ForcedRecovery(
-        int epoch, long source, Rank end, @Nullable ForcedRecovery earlier) {
+        int epoch, long source, Rank end, @Nullable ForcedRecovery earlier, long blindUntilMillis) {
     public static final ForcedRecovery NONE = new ForcedRecovery(0, 0);
 
     /** How many recoveries are remembered with their ends. */
@@ -24,6 +26,14 @@ public record ForcedRecovery(
 
     /** Stands where the epoch would, which is never 0, if an end follows. */
     private static final int HAS_END = 0;
+
+    /** Stands twice where the epoch would if {@link #blindUntilMillis} follows. */
+    private static final int IS_BLIND = 0;
+
+    /** A recovery that lost no id that could still be needed. */
+    public ForcedRecovery(int epoch, long source, Rank end, @Nullable ForcedRecovery earlier) {
+        this(epoch, source, end, earlier, 0);
+    }
 
     /** A recovery whose end is not known. */
     public ForcedRecovery(int epoch, long source) {
@@ -41,6 +51,10 @@ public record ForcedRecovery(
         return new ForcedRecovery(newEpoch, newSource, newEnd, NONE.equals(before) ? null : before).limitedTo(MAX_ENDS);
     }
 
+    public ForcedRecovery blindUntil(long registryClockMillis) {
+        return new ForcedRecovery(epoch, source, end, earlier, registryClockMillis);
+    }
+
     private ForcedRecovery limitedTo(int ends) {
         return ends == 0 || !end.isKnown()
                 ? new ForcedRecovery(epoch, source)
@@ -48,24 +62,33 @@ public record ForcedRecovery(
     }
 
     static ForcedRecovery read(WireReader in) {
-        return read(in, MAX_ENDS);
+        return read(in, MAX_ENDS, true);
     }
 
-    private static ForcedRecovery read(WireReader in, int ends) {
+    private static ForcedRecovery read(WireReader in, int ends, boolean mayBeBlind) {
         int head = in.varint();
         if (head != HAS_END) {
             return new ForcedRecovery(head, in.fixed64());
         }
         int epoch = in.varint();
+        if (epoch == IS_BLIND && mayBeBlind) {
+            long untilMillis = in.varlong();
+            return read(in, ends, false).blindUntil(untilMillis);
+        }
         long source = in.fixed64();
         Rank end = Rank.read(in);
         if (ends == 0 || epoch == 0 || !end.isKnown()) {
             throw new MalformedException("a forced recovery that no registry would record");
         }
-        return new ForcedRecovery(epoch, source, end, in.bool() ? read(in, ends - 1) : null);
+        return new ForcedRecovery(epoch, source, end, in.bool() ? read(in, ends - 1, false) : null);
     }
 
     void write(WireWriter out) {
+        if (blindUntilMillis != 0) {
+            out.varint(IS_BLIND);
+            out.varint(IS_BLIND);
+            out.varint(blindUntilMillis);
+        }
         if (end.isKnown()) {
             out.varint(HAS_END);
         }

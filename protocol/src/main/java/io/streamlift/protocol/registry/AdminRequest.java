@@ -120,14 +120,23 @@ public sealed interface AdminRequest extends RegistryRequest {
      * @param nodeId the id that the node had when its copy was inspected
      * @param boot its boot then. The request is refused unless it is up in that boot; with 0, nothing is checked
      * @param end the rank of that copy
+     * @param losesIds whether that copy lacks deleted events that may be young enough to be retried
      */
     record Recover(
-            StreamName stream, int epoch, String node, long source, long firstPosition, int nodeId, int boot, Rank end)
+            StreamName stream,
+            int epoch,
+            String node,
+            long source,
+            long firstPosition,
+            int nodeId,
+            int boot,
+            Rank end,
+            boolean losesIds)
             implements AdminRequest {
         /** A recovery that does not say where its copy ends, as older logs have it. */
         public Recover(
                 StreamName stream, int epoch, String node, long source, long firstPosition, int nodeId, int boot) {
-            this(stream, epoch, node, source, firstPosition, nodeId, boot, Rank.UNKNOWN);
+            this(stream, epoch, node, source, firstPosition, nodeId, boot, Rank.UNKNOWN, false);
         }
 
         /** A recovery onto whatever that node holds, as older logs have it. */

@@ -44,6 +44,9 @@ final class AdminRequestCodec {
     /** Likewise, set in the boot of one that says where its copy ends. */
     private static final long HAS_END = 1L << 31;
 
+    /** Is set in the same number. */
+    private static final long LOSES_IDS = 1L << 32;
+
     private static final int FORCE = 1;
     private static final int ACCEPT_DATA_LOSS = 2;
 
@@ -165,7 +168,7 @@ final class AdminRequestCodec {
             out.fixed64(recover.source());
             out.varint(recover.firstPosition());
             out.varint(recover.nodeId());
-            out.varint(recover.boot() | HAS_END);
+            out.varint(recover.boot() | HAS_END | (recover.losesIds() ? LOSES_IDS : 0));
             recover.end().write(out);
         });
         codec.add(
@@ -223,11 +226,19 @@ final class AdminRequestCodec {
         }
         int nodeId = in.varint();
         long boot = in.varlong();
-        if (boot < 0 || boot >= 2 * HAS_END) {
+        if (boot < 0 || boot >= 2 * LOSES_IDS) {
             throw new MalformedException("no boot has the number " + boot);
         }
         Rank end = (boot & HAS_END) == 0 ? Rank.UNKNOWN : Rank.read(in);
         return new Recover(
-                stream, epoch & ~HAS_BOOT, node, source, firstPosition, nodeId, (int) (boot & ~HAS_END), end);
+                stream,
+                epoch & ~HAS_BOOT,
+                node,
+                source,
+                firstPosition,
+                nodeId,
+                (int) (boot & (HAS_END - 1)),
+                end,
+                (boot & LOSES_IDS) != 0);
     }
 }

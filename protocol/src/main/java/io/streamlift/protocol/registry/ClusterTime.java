@@ -10,11 +10,17 @@ import io.streamlift.protocol.wire.WireWriter;
  * @param agreed whether more than half of all clocks stand behind each bound, and the bounds are close. If not, the
  *     interval spans every clock that has been heard from
  * @param corroborated whether the interval rests on more than what may be one machine's clock. An agreed one does
+ * @param workedMillis the registry's own clock, which counts how long it has been at work, and ignores steps
  */
 public record ClusterTime(
-        long registryMillis, long earliestMillis, long latestMillis, boolean agreed, boolean corroborated) {
+        long registryMillis,
+        long earliestMillis,
+        long latestMillis,
+        boolean agreed,
+        boolean corroborated,
+        long workedMillis) {
     static ClusterTime read(WireReader in) {
-        return new ClusterTime(in.fixed64(), in.fixed64(), in.fixed64(), in.bool(), in.bool());
+        return new ClusterTime(in.fixed64(), in.fixed64(), in.fixed64(), in.bool(), in.bool(), in.varlong());
     }
 
     void write(WireWriter out) {
@@ -23,5 +29,6 @@ public record ClusterTime(
         out.fixed64(latestMillis);
         out.bool(agreed);
         out.bool(corroborated);
+        out.varint(workedMillis);
     }
 }

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.registry.ClusterTime;
 import io.streamlift.protocol.registry.NodeRequest.CompareClocks;
+import io.streamlift.registry.table.Globals;
 import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.Tables;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,6 +32,7 @@ final class Clocks {
     private record Vote(long aheadMillis, long atMillis) {}
 
     private final NodeTable nodes;
+    private final Globals globals;
     private final Map<Integer, Vote> votes = new HashMap<>();
     private final Map<Integer, Long> retriesSince = new HashMap<>();
     private long leaderMillis;
@@ -37,8 +40,9 @@ final class Clocks {
     /** Whether the leader's clock has been seen to tell the agreed time, and has run on without a jump or a gap since. */
     private boolean leaderIsRight;
 
-    Clocks(NodeTable nodes) {
-        this.nodes = nodes;
+    Clocks(Tables tables) {
+        nodes = tables.nodes;
+        globals = tables.globals;
     }
 
     /** Takes the stamp of the next command. */
@@ -86,7 +90,7 @@ final class Clocks {
             long earliest = times[times.length - majority];
             long latest = times[majority - 1];
             if (latest - earliest <= Limits.MAX_CLOCK_SKEW_MILLIS) {
-                return new ClusterTime(leaderMillis, earliest, latest, true, true);
+                return new ClusterTime(leaderMillis, earliest, latest, true, true, globals.nowMillis);
             }
         }
         long first = times[0];
@@ -94,7 +98,7 @@ final class Clocks {
         // Two clocks that are far apart are not those of one machine.
         boolean corroborated =
                 leaderIsRight || times.length >= LEAST_MAJORITY || last - first > Limits.MAX_CLOCK_SKEW_MILLIS;
-        return new ClusterTime(leaderMillis, first, last, false, corroborated);
+        return new ClusterTime(leaderMillis, first, last, false, corroborated, globals.nowMillis);
     }
 
     /** Whether the node's clock is far from that time or, if that is not agreed, from the leader's clock. */

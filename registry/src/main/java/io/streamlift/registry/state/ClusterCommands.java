@@ -2,6 +2,7 @@ package io.streamlift.registry.state;
 
 import static io.streamlift.registry.state.Rejection.require;
 
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -111,7 +112,9 @@ final class ClusterCommands {
                 NodeList.of(node.id()),
                 NodeList.EMPTY,
                 retention.deleted() ? retention : retention.from(request.firstPosition()),
-                record.recovery().then(epoch, request.source(), request.end()));
+                record.recovery()
+                        .then(epoch, request.source(), request.end())
+                        .blindUntil(blindUntilMillis(request, record)));
         if (!record.equals(recovered)) {
             require(nodes.isLost(record.quorum()), "stream '" + request.stream() + "' is not lost");
             require(
@@ -132,6 +135,24 @@ final class ClusterCommands {
             changes.install(request.stream(), row, recovered);
         }
         return new Records(List.of(recovered));
+    }
+
+    /** A lost stream stores nothing, so every append that can be retried is older than the last retirement in its quorum. */
+    private long blindUntilMillis(Recover request, StreamRecord record) {
+        long until = record.recovery().blindUntilMillis();
+        if (record.epoch() != request.epoch()) {
+            return until; // A repeat.
+        }
+        if (request.losesIds()) {
+            long lostMillis = record.quorum().stream()
+                    .mapToObj(nodes::get)
+                    .filter(NodeEntry::isRetired)
+                    .mapToLong(member -> member.downMillis)
+                    .max()
+                    .orElse(tables.globals.nowMillis);
+            until = Math.max(until, lostMillis + Limits.ID_MEMORY_MILLIS);
+        }
+        return until > tables.globals.nowMillis ? until : 0;
     }
 
     Done invite(String name) {

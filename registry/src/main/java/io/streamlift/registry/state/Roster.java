@@ -121,6 +121,7 @@ final class Roster {
     }
 
     private void markRetired(int id) {
+        nodes.edit(id).downMillis = tables.globals.nowMillis;
         nodes.setState(id, NodeInfo.State.RETIRED);
         tables.drops.removeAll(id);
         waves.retired(id);

@@ -8,6 +8,7 @@ import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -105,7 +106,11 @@ public final class SimStream {
         Autopsy copy = machine.disk().autopsy();
         long first = record.retention().firstKept(copy.end(name));
         long source = ForcedRecovery.fingerprint(copy.last(name).rank());
-        order(new AdminRequest.Recover(name, record.epoch(), node, source, first), false, Long.MAX_VALUE);
+        order(
+                new AdminRequest.Recover(
+                        name, record.epoch(), node, source, first, 0, 0, Rank.UNKNOWN, copy.end(name) < first),
+                false,
+                Long.MAX_VALUE);
     }
 
     /** The choice of {@code stream recover}, among the copies of present and former nodes, and those from old disks. */

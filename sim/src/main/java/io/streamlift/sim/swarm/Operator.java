@@ -2,6 +2,7 @@ package io.streamlift.sim.swarm;
 
 import io.streamlift.node.log.RecoveryPlan;
 import io.streamlift.node.log.Salvage;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -14,6 +15,7 @@ import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Dice;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -69,6 +71,10 @@ final class Operator {
                 .filter(stream -> stream.isLost() && dice.chance(0.5))
                 .toList();
         chosen.forEach(this::recover);
+        if (chosen.stream().anyMatch(stream -> stream.record().recovery().blindUntilMillis() != 0)) {
+            // Until then those streams refuse appends that have no condition.
+            cluster.runFor(Duration.ofMillis(Limits.ID_MEMORY_MILLIS));
+        }
         return !chosen.isEmpty();
     }
 

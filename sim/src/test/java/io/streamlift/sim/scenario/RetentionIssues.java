@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.client.core.RetentionChange;
-import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.sim.check.Append;
 import io.streamlift.sim.cluster.Hardware;
@@ -94,20 +93,6 @@ class RetentionIssues {
         cluster.runFor(ofMinutes(10));
 
         assertThat(cluster.await(stream.send(append))).as("the retry").isEqualTo(SimClient.Outcome.STORED);
-    }
-
-    @Test
-    void aRetryDoesNotBringADeletedEventBackAfterARecovery() {
-        Append append = stream.prepare(Request.ANY_POSITION, "deleted");
-        cluster.await(stream.send(append));
-        stream.retainAndAwait(new RetentionChange(Request.END, null, false));
-        a.wipeDisk();
-        cluster.healAndVerify();
-        stream.recoverOn("b");
-
-        cluster.await(stream.send(append));
-
-        assertThat(stream.readAll()).as("events of the recovered stream").isEmpty();
     }
 
     private static RetentionChange limits(long maxAgeMillis, long maxCount) {

@@ -181,6 +181,40 @@ class RetentionTest {
     }
 
     @Test
+    void aRetryDoesNotBringADeletedEventBackAfterARecovery() {
+        Append append = stream.prepare(Request.ANY_POSITION, "deleted");
+        cluster.await(stream.send(append));
+        stream.retainAndAwait(DELETE);
+        a.wipeDisk();
+        cluster.healAndVerify();
+        stream.recoverOn("b");
+
+        assertThat(cluster.await(stream.send(append))).isNotEqualTo(SimClient.Outcome.STORED);
+        assertThat(stream.readAll()).as("events of the recovered stream").isEmpty();
+
+        cluster.node("b").kill();
+        cluster.node("b").start();
+        stream.moveAndAwaitSettled("c");
+        assertThat(cluster.await(stream.send(append))).isNotEqualTo(SimClient.Outcome.STORED);
+        cluster.runFor(ofMinutes(4));
+        stream.appendAndAwaitAck("new");
+        assertThat(stream.readAll()).containsExactly("new");
+    }
+
+    @Test
+    void aRecoveryLongAfterTheLossHoldsNoAppend() {
+        stream.appendAndAwaitAck("deleted");
+        stream.retainAndAwait(DELETE);
+        a.wipeDisk();
+        cluster.healAndVerify();
+        cluster.runFor(ofMinutes(4));
+
+        stream.recoverOn("b");
+
+        assertThat(cluster.await(stream.append("new"))).isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    @Test
     void aRetryOfADeletedAppendDoesNotBringItBack() {
         Append append = stream.prepare(Request.ANY_POSITION, "secret");
         cluster.await(stream.send(append));

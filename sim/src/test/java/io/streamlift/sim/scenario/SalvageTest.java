@@ -67,6 +67,32 @@ class SalvageTest {
     }
 
     @Test
+    void aStreamThatKeptNoEventKeepsTheIdsOfThoseThatWereDeleted() {
+        Append deleted = stream.prepare(Request.ANY_POSITION, "deleted");
+        cluster.await(stream.send(deleted));
+        stream.retainAndAwait(new RetentionChange(Request.END, null, false));
+
+        stream.salvageOnto("b", loseAllThatFollows(() -> {}));
+
+        assertThat(cluster.await(stream.send(deleted))).isEqualTo(SimClient.Outcome.STORED);
+        stream.appendAndAwaitAck("new");
+        assertThat(stream.readAll()).containsExactly("new");
+    }
+
+    @Test
+    void aRetryDoesNotBringBackADeletedEventThatTheOldDiskNeverHad() {
+        stream.appendAndAwaitAck("old");
+        Append deleted = stream.prepare(Request.ANY_POSITION, "deleted");
+        stream.salvageOnto("b", loseAllThatFollows(() -> {
+            cluster.await(stream.send(deleted));
+            stream.retainAndAwait(new RetentionChange(Request.END, null, false));
+        }));
+
+        assertThat(cluster.await(stream.send(deleted))).isNotEqualTo(SimClient.Outcome.STORED);
+        assertThat(stream.readAll()).isEmpty();
+    }
+
+    @Test
     void whatWasDeletedSinceDoesNotComeBack() {
         stream.appendAndAwaitAck("secret", "kept");
 
