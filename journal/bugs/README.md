@@ -94,6 +94,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A node was called safe to wipe while new streams were given one copy on it](safe-while-new-streams-get-one-copy.md)
 - [A second recovery passed over a copy that was only shorter](second-recovery-passes-over-a-prefix.md)
 - [A recovery could splice two histories where a commit came later than its ballot](recovery-trusts-a-late-commit.md)
+- [A recovery gave up a damaged tail that a copy of an earlier ballot had intact](recovery-passes-over-an-earlier-ballot.md)
 - [A clone or a namesake displaced a node that was running](newcomer-displaces-a-running-node.md)
 - [A paused node woke and replayed an old admin request](stale-admin-request.md)
 - [A wave was done while its streams had one copy or two](wave-done-too-soon.md)

@@ -423,9 +423,14 @@ public final class RecoveryPlan<T> {
 
     /** How far two logs are known to have the same events. */
     private static <T> Point agreement(Copy<T> copy, Copy<T> log) {
-        return copy.last.ballot().equals(log.last.ballot())
-                ? copy.last.min(log.last)
-                : Lineage.agreement(copy.committed, log.last, log.committed);
+        if (copy.last.ballot().equals(log.last.ballot())) {
+            return copy.last.min(log.last);
+        }
+        Point byCopy = Lineage.agreement(copy.committed, log.last, log.committed);
+        Point byLog = Lineage.agreement(log.committed, copy.last, copy.committed);
+        Point agreed = byLog.position() > byCopy.position() ? byLog : byCopy;
+        // A log that has only marks to add has the same events.
+        return agreed.position() == log.last.position() ? log.last : agreed;
     }
 
     /** Of two that reach as far, one that ends as the log does completes it, and a copy that ends there can go on as it is. */

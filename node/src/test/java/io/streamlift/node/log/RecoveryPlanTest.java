@@ -16,6 +16,8 @@ import io.streamlift.protocol.wire.WireWriter;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryPlanTest {
     private static final StreamRecord RECORD = new StreamRecord(3, NodeList.of(1, 2, 3), NodeList.EMPTY);
@@ -64,6 +66,33 @@ class RecoveryPlanTest {
 
         assertThat(plan.isDamaged()).isFalse();
         assertThat(shares(plan.keepingPositions())).containsExactly("best 0-100");
+    }
+
+    /** The best log has only a later ballot's mark to add, and nobody has told the other copy that its last event is committed. */
+    @ParameterizedTest
+    @ValueSource(ints = {99, 100})
+    void aDamagedTailIsFilledFromACopyOfAnEarlierBallot(int committed) {
+        Point earlier = new Point(DEPOSED, 100);
+        Copy<String> sound = copy("sound", 3, 0, earlier, new Point(DEPOSED, committed), new Stretch(0, earlier));
+        Copy<String> damaged = copy("damaged", 3, 0, END, earlier, stretch(0, DEPOSED, 60));
+
+        RecoveryPlan<String> plan = RecoveryPlan.of(RECORD, List.of(damaged, sound));
+
+        assertThat(shares(plan.keepingPositions())).containsExactly("sound 0-100");
+        assertThat(plan.isDamaged()).isFalse();
+    }
+
+    /** The later ballot may have put another event in the place of the one that is not known to be committed. */
+    @Test
+    void butNotWithAnEventThatTheLaterBallotMayHaveReplaced() {
+        Point earlier = new Point(DEPOSED, 100);
+        Copy<String> sound = copy("sound", 3, 0, earlier, new Point(DEPOSED, 99), new Stretch(0, earlier));
+        Copy<String> damaged = copy("damaged", 3, 0, END, END, stretch(0, DEPOSED, 60));
+
+        RecoveryPlan<String> plan = RecoveryPlan.of(RECORD, List.of(damaged, sound));
+
+        assertThat(plan.isDamaged()).isTrue();
+        assertThat(plan.keepingPositions().keepsEvents()).isFalse();
     }
 
     @Test
