@@ -64,6 +64,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Sealed states that decoded, and could not be sealed again](states-that-decode-and-do-not-seal.md)
 - [An append that shared only its first id with an old one was acknowledged and not stored](retry-known-by-its-first-id.md)
 - [After a recovery, a retry stored deleted events anew](retry-after-a-recovery.md)
+- [A recovery showed again, unasked, what a count had hidden](count-after-a-recovery.md)
 - [An id from the middle of a bulk append was stored again](id-from-the-middle-of-a-bulk-append.md)
 - [A tail went silent on an owner that never heard of its own promotion](tail-left-on-a-promoted-owner.md)
 - [A cluster that fell behind never came back](the-idle-leader.md)

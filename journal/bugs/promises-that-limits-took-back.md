@@ -10,7 +10,6 @@ The documents were compared with what they promised at `90fe847`. These are open
 | A conditional retry ends "unknown" after its event was freed. | It [used to be told of a conflict](winner-is-told-conflict.md). To recognise it, a node would have to keep the id of every deleted append for ever, and so never free their space. | `RetentionIssues` |
 | Expired events keep their space while the clocks have no agreement. | The [fix for one wrong clock](one-wrong-clock.md) caused it. Three votes may come from two machines, and two clocks that differ cannot tell which is right. | `RetentionIssues` |
 | What an age has hidden shows again after a boot with a slow clock and no agreement. | See [below](#a-boot-with-a-slow-clock). | `RetentionIssues` |
-| What a count has hidden shows again after a recovery. | See [below](#a-count-after-a-recovery). | `RetentionIssues` |
 | A peer that returns while the registry is down does not count. | The others stopped counting it so that they need not wait for it after a crash, and only the registry remembers that. | `FrozenStreamIssues` |
 | A node that is cut off honours a revoked token. | It cannot tell that from an outage of the registry, which it must serve through. | None |
 
@@ -26,9 +25,3 @@ But the node cannot tell its own slow clock from another's fast one, so one fast
 `AgreedTimeTest.aWrongClockInTheRegistryLosesNoEvent` and `norDoesItOnceTheRightClocksHaveFallenSilent`, which require that a wrong clock costs no event. Hiding by the latest clock would be worse.
 
 Not tried: keeping on disk the last time that was agreed, as a lower bound for the next boot. It would narrow the bug, but not close it, since a peer may have hidden more while this node was down.
-
-## A count after a recovery
-
-**No recovery can fix this.** It already records as gone all that the count hides at the highest end that any copy knows (`RecoveryPlan.firstKept`). Take a count of 1, and a surviving copy that ends with event 0.
-In one history event 1 was committed on the disks that are lost, and event 0 must stay hidden. In the other there never was an event 1, and event 0 was acknowledged and must be kept.
-The record and every surviving disk are the same in both. To tell them apart, the end would have to reach the registry or every replica before each answer, and the stream would stop with either.

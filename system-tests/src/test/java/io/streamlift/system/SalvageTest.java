@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.Events;
 import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.io.IOException;
@@ -120,6 +121,30 @@ class SalvageTest {
                     .isInstanceOf(AppendResult.Appended.class);
             assertThat(cluster.blocking.append("deleted", TestCluster.oneEvent()))
                     .isInstanceOf(AppendResult.Deleted.class);
+        }
+    }
+
+    @Test
+    void aStreamWithACountIsRecoveredOnlyInTheWayThatTheOperatorChooses() throws Exception {
+        try (TestCluster cluster = new TestCluster("salvage-count", 1)) {
+            LocalProcess node = cluster.local.process("node-1");
+            cluster.appendToEach(List.of("shown", "shown", "hidden", "hidden"));
+            for (String stream : List.of("shown", "hidden")) {
+                cluster.client.retention(stream).limit(Retention.UNLIMITED, 1).join();
+            }
+            setAside(cluster, node, 2);
+            String options = " --accept-data-loss --from-dir " + node.dataDir().resolve("set-aside-1");
+
+            cluster.cli("stream recover shown" + options).failedSaying("see --on-count");
+            cluster.cli("stream recover shown --on-count show" + options).succeeded();
+            cluster.cli("stream recover hidden --on-count hide" + options).succeeded();
+
+            assertThat(cluster.blocking.read("shown", 0, 10))
+                    .map(StoredEvent::position)
+                    .containsExactly(1L);
+            assertThat(cluster.blocking.read("hidden", 0, 10)).isEmpty();
+            assertThat(cluster.blocking.append("hidden", 2, TestCluster.oneEvent()))
+                    .isInstanceOf(AppendResult.Appended.class);
         }
     }
 

@@ -89,6 +89,14 @@ final class RecoverCommand implements Callable<Integer> {
     @Nullable
     OnDamage onDamage;
 
+    @Option(
+            names = "--on-count",
+            paramLabel = "CHOICE",
+            description = "If the stream keeps only its last so many events, those that are lost may have hidden those"
+                    + " that survive: SHOW shows these again; HIDE deletes them. Default: the stream stays lost.")
+    @Nullable
+    OnCount onCount;
+
     @Mixin
     Target target;
 
@@ -109,6 +117,11 @@ final class RecoverCommand implements Callable<Integer> {
         KEEP_EVENTS,
         KEEP_POSITIONS,
         KEEP_LATEST
+    }
+
+    enum OnCount {
+        SHOW,
+        HIDE
     }
 
     /** Where a copy is. */
@@ -199,7 +212,16 @@ final class RecoverCommand implements Callable<Integer> {
             return failed(stream, damageOf(plan) + "; only --on-damage keep_events or keep_latest can go on", replicas);
         }
         boolean keepsEvents = onDamage == OnDamage.KEEP_EVENTS && plan.keepsEvents();
-        return carryOut(session, status, stream, keepsEvents ? plan : plan.keepingPositions(), survivors, replicas);
+        RecoveryPlan<Holder> chosen = keepsEvents ? plan : plan.keepingPositions();
+        if (chosen.mayShowHidden() && onCount == null) {
+            return failed(
+                    stream,
+                    "it keeps its last " + stream.record().retention().maxCount() + " events, so any that were lost had"
+                            + " hidden some or all of " + keptBy(chosen) + "; see --on-count",
+                    replicas);
+        }
+        boolean hides = chosen.mayShowHidden() && onCount == OnCount.HIDE;
+        return carryOut(session, status, stream, hides ? chosen.hidingAll() : chosen, survivors, replicas);
     }
 
     /** The nodes that the stream has left, and that still have their copies. They come last, since theirs are older. */
@@ -306,6 +328,9 @@ final class RecoverCommand implements Callable<Integer> {
         }
         if (plan.firstPosition() > 0) {
             notes.add("those before position " + plan.firstPosition() + " are gone");
+        }
+        if (plan.mayShowHidden()) {
+            notes.add("its count may have hidden these before");
         }
         if (plan.losesIds()) {
             notes.add("the ids of deleted events are lost, so until four minutes after its nodes were retired it takes"

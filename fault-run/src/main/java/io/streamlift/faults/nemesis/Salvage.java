@@ -106,7 +106,7 @@ final class Salvage {
         Set<Integer> living = stage.operator.nodes().stream().map(NodeInfo::id).collect(Collectors.toSet());
         List<String> command = new ArrayList<>(List.of("stream", "recover", "--all", "--accept-data-loss"));
         // Of a damaged disk, the operator takes what can be read. That excuses no loss where a sound copy is on offer.
-        command.addAll(List.of("--on-damage", "keep_events"));
+        command.addAll(List.of("--on-damage", "keep_events", "--on-count", "show"));
         copies.forEach(copy -> command.addAll(List.of("--from-dir", copy.toString())));
         stage.say("recover " + lost.size() + " lost streams, with " + copies.size() + " directories to look in");
         long start = stage.recorder.now();

@@ -1,6 +1,7 @@
 package io.streamlift.node.log;
 
 import io.streamlift.protocol.cluster.ForcedRecovery;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.EventBlock;
@@ -128,6 +129,7 @@ public final class RecoveryPlan<T> {
 
     private final boolean endHidden;
     private final long firstPosition;
+    private final boolean hidesAll;
 
     /** Consecutive. The first may begin with events that are gone, for their ids, or have only such events. */
     private final List<Share<T>> shares;
@@ -155,9 +157,15 @@ public final class RecoveryPlan<T> {
         endHidden = !record.retention().deleted() && offered.stream().anyMatch(this::mayHideTheEnd);
         shares = last.position() > firstKept ? earliestRun() : goneEvents();
         firstPosition = shares.isEmpty() ? firstKept : Math.max(firstKept, start());
+        hidesAll = false;
     }
 
     private RecoveryPlan(RecoveryPlan<T> plan, List<Share<T>> shares, long firstPosition) {
+        this(plan, shares, firstPosition, false);
+    }
+
+    private RecoveryPlan(RecoveryPlan<T> plan, List<Share<T>> shares, long firstPosition, boolean hidesAll) {
+        this.hidesAll = hidesAll;
         record = plan.record;
         copies = plan.copies;
         abandoned = plan.abandoned;
@@ -186,6 +194,21 @@ public final class RecoveryPlan<T> {
         return runs.isEmpty() || !endOf(runs.getLast()).equals(top.last)
                 ? new RecoveryPlan<>(this, List.of(), knownEnd())
                 : new RecoveryPlan<>(this, runs.getLast(), Math.max(firstKept, startOf(runs.getLast())));
+    }
+
+    /**
+     * Whether a limit on the count may have hidden events that this plan keeps. No copy can show that the stream did not
+     * go on beyond its end, so the operator must be asked.
+     */
+    public boolean mayShowHidden() {
+        return keepsEvents()
+                && !record.retention().deleted()
+                && record.retention().maxCount() != Retention.UNLIMITED;
+    }
+
+    /** The plan that shows nothing which a count may have hidden: no event that it has, and no retry of one that is lost. */
+    public RecoveryPlan<T> hidingAll() {
+        return new RecoveryPlan<>(this, shares, end(), true);
     }
 
     /** The copy that the stream's last events come from, or null if there is none. */
@@ -232,7 +255,7 @@ public final class RecoveryPlan<T> {
         Copy<T> survivor = survivor();
         long idsFrom =
                 endPoint().position() < firstPosition ? firstPosition : survivor != null ? survivor.floor : start();
-        return !record.retention().deleted() && Math.min(idsFrom, firstKept) > freedBelow;
+        return !record.retention().deleted() && (hidesAll || Math.min(idsFrom, firstKept) > freedBelow);
     }
 
     /**
@@ -245,7 +268,7 @@ public final class RecoveryPlan<T> {
 
     /** Whether it gives up the stream's first events, because they are damaged or lie before a hole. */
     public boolean skipsDamage() {
-        return firstPosition > firstKept;
+        return !hidesAll && firstPosition > firstKept;
     }
 
     /** Whether damage may hide events beyond {@link #knownEnd}, whose positions any plan would use again. */

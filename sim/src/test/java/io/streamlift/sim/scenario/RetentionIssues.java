@@ -9,13 +9,11 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.sim.check.Append;
-import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.known.ExpectedToFail;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -43,28 +41,6 @@ class RetentionIssues {
         cluster.runUntil(a::isServing);
 
         assertThat(stream.readAll()).as("events that had expired").isEmpty();
-    }
-
-    @Test
-    void anEventThatACountHasHiddenStaysHiddenAfterARecovery() {
-        cluster.addNode("c", Hardware.ordinary("zone", 1));
-        cluster.startAll();
-        stream.moveAndAwaitSettled("a", "b", "c");
-        stream.retainAndAwait(limits(UNLIMITED, 1));
-        stream.appendAndAwaitAck("hidden");
-        cluster.runFor(ofSeconds(3));
-        cluster.isolate("b");
-        stream.appendAndAwaitAck("last");
-        assumeTrue(!stream.readAll().contains("hidden"));
-
-        for (SimNode lost : List.of(a, cluster.node("c"))) {
-            lost.wipeDisk();
-            lost.retire();
-        }
-        cluster.healAndVerify();
-        stream.recoverOn("b");
-
-        assertThat(stream.readAll()).as("events of the recovered stream").doesNotContain("hidden");
     }
 
     @Test

@@ -6,12 +6,14 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.core.RetentionChange;
+import io.streamlift.node.log.RecoveryPlan;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.sim.check.Append;
 import io.streamlift.sim.cluster.Backup;
+import io.streamlift.sim.cluster.CopyHolder;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
@@ -199,6 +201,29 @@ class RetentionTest {
         cluster.runFor(ofMinutes(4));
         stream.appendAndAwaitAck("new");
         assertThat(stream.readAll()).containsExactly("new");
+    }
+
+    @Test
+    void anEventThatACountHasHiddenStaysHiddenAfterARecovery() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        stream.retainAndAwait(limits(Retention.UNLIMITED, 1));
+        stream.appendAndAwaitAck("hidden");
+        cluster.runFor(ofSeconds(3));
+        cluster.isolate("b");
+        stream.appendAndAwaitAck("last");
+        assertThat(stream.readAll()).containsExactly("last");
+        for (SimNode lost : List.of(a, cluster.node("c"))) {
+            lost.wipeDisk();
+            lost.retire();
+        }
+        cluster.healAndVerify();
+
+        RecoveryPlan<CopyHolder> plan = stream.planRecovery(List.of());
+        assertThat(plan.mayShowHidden()).as("the operator is asked").isTrue();
+        stream.recover(plan.hidingAll(), a);
+
+        assertThat(stream.readAll()).as("events of the recovered stream").isEmpty();
+        assertThat(cluster.await(stream.send(stream.prepare(1, "new")))).isEqualTo(SimClient.Outcome.STORED);
     }
 
     @Test
