@@ -38,8 +38,12 @@ final class Timekeeping {
     private void compare(long retriesSinceMillis) {
         long asked = SteadyClock.monotonicMillis(home.host);
         long registryMillis = last.time().registryMillis() + asked - (last.askedMillis() + last.answeredMillis()) / 2;
-        var request =
-                new NodeRequest.CompareClocks(home.self(), home.host.wallMillis(), registryMillis, retriesSinceMillis);
+        var request = new NodeRequest.CompareClocks(
+                home.self(),
+                home.host.wallMillis(),
+                registryMillis,
+                retriesSinceMillis,
+                home.steadyClock.hasAgreed() ? home.steadyClock.earliestMillis() : 0);
         home.host.ask(request, reply -> {
             if (reply instanceof RegistryReply.Time(var time) && asked >= last.askedMillis()) {
                 var reading = new SteadyClock.Reading(time, asked, SteadyClock.monotonicMillis(home.host));

@@ -107,6 +107,29 @@ final class Keeper {
         return refused;
     }
 
+    /**
+     * Refuses a call that {@link #isUpToDateFor} has passed, and says so, if the first event that this node would show may
+     * have been hidden already by a faster clock. Hiding it too would trust that clock.
+     */
+    boolean refusesBetweenClocks(Call call) {
+        Retention retention = replica.record().retention();
+        long judgedMillis = hasAge(retention) ? shard.steadyClock.mayHaveJudgedByMillis() : 0;
+        boolean harmless = switch (call.request()) {
+            case Request.Append _ -> true;
+            case Request.Subscribe subscribe -> subscribe.from() == Request.END;
+            case Request.Retain retain -> retain.wanted().deleted();
+            case Request.Read _ -> false;
+        };
+        boolean refused = judgedMillis != 0
+                && !harmless
+                && (unexpired.blocked()
+                        || (unexpired.timeMillis() != 0 && retention.hasExpired(unexpired.timeMillis(), judgedMillis)));
+        if (refused) {
+            call.fail(ErrorCode.REFUSED, "the clocks disagree on whether events have expired; set the wrong one right");
+        }
+        return refused;
+    }
+
     private long goneByAnyTime() {
         StreamLog log = replica.log();
         return Math.max(replica.record().retention().firstKept(log.committed().position()), log.floor());

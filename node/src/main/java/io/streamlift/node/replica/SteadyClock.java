@@ -4,13 +4,15 @@ import io.streamlift.node.host.Host;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.ClusterTime;
+import java.time.Duration;
 
 /**
  * A shard's time of day: an interval that the cluster's clocks have agreed on, carried forward by the monotonic clock.
  * Events are stamped by its late end and judged by its early end, so doubt about the time can only keep them longer.
  *
  * <p>The interval spans all that was agreed within {@link Limits#ID_MEMORY_MILLIS}, so even a step of every clock counts
- * only once it has lasted that long. Until there has been an agreement, it spans every clock that has been heard from.
+ * only once it has lasted that long. Until there has been an agreement, it spans every clock that has been heard from,
+ * but begins no earlier than the last agreed time that the registry knows of.
  *
  * <p>Times are kept as offsets: how far they are ahead of the monotonic clock.
  */
@@ -24,6 +26,11 @@ public final class SteadyClock {
     /** A peer's time may seem this far behind by the delay of its frame alone. The memory of ids has slack for it. */
     private static final long PEER_SLACK_MILLIS = Limits.MAX_CLOCK_SKEW_MILLIS / 3;
 
+    /** The longest that nodes are taken to serve on while the registry is down, and so to hide events unknown to it. */
+    private static final long MAX_OUTAGE_MILLIS = Duration.ofDays(30).toMillis();
+
+    private static final long NONE = Long.MIN_VALUE;
+
     /** The registry's answer, with the times on the monotonic clock between which it was true. */
     public record Reading(ClusterTime time, long askedMillis, long answeredMillis) {
         /** An answer that took longer is too vague to be agreed with. */
@@ -36,11 +43,26 @@ public final class SteadyClock {
     private final SlidingMinimum earliest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum negatedLatest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum slowest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
+    private final SlidingMinimum backed = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final long bootedMillis;
     private final long inheritedSinceMillis;
 
     private long earliestOffset = Long.MAX_VALUE;
     private long latestOffset = Long.MIN_VALUE;
+
+    /** The lowest of all clocks that were heard before the first agreement. */
+    private long lowestOffset = Long.MAX_VALUE;
+
+    /** From {@link ClusterTime#carriedMillis}, until the first agreement. */
+    private long carriedOffset = NONE;
+
+    private boolean carriedExactly;
+
+    /** What most of the clocks have stood behind throughout {@link Limits#ID_MEMORY_MILLIS}, agreed or not. */
+    private long backedOffset = NONE;
+
+    private long backedForMillis;
+    private long backedAtMillis;
 
     /** The lowest by which this shard, or a peer that it hears from, has lately stamped. */
     private long slowestOffset;
@@ -90,16 +112,32 @@ public final class SteadyClock {
             comparedOffset = own;
         } else if (!agreed) {
             // It only widens, since the clocks that have fallen silent may be the right ones.
-            earliestOffset = Math.min(earliestOffset, Math.min(own, low));
-            latestOffset = Math.max(latestOffset, Math.max(own, high));
+            lowestOffset = Math.min(lowestOffset, Math.min(own, low));
+            takeCarriedTime(reading);
+            earliestOffset = Math.max(lowestOffset, carriedOffset);
+            latestOffset = Math.max(Math.max(latestOffset, carriedOffset), Math.max(own, high));
             comparedOffset = own;
+        }
+        if (time.backedMillis() != 0 && reading.isPrompt()) {
+            backedForMillis += backedOffset == NONE ? 0 : Math.min(now - backedAtMillis, MAX_COUNTED_MILLIS);
+            backedAtMillis = now;
+            backedOffset = backed.add(time.backedMillis() - reading.answeredMillis(), backedForMillis);
         }
         setbacks += earliestOffset < before - CLOSE_MILLIS ? 1 : 0;
         tick();
     }
 
+    private void takeCarriedTime(Reading reading) {
+        ClusterTime time = reading.time();
+        if (time.carriedMillis() != 0) {
+            long offset = time.carriedMillis() - reading.answeredMillis();
+            carriedOffset = time.carriedExactly() ? offset : Math.max(carriedOffset, offset);
+            carriedExactly |= time.carriedExactly();
+        }
+    }
+
     public void tick() {
-        slowestOffset = slowest.add(earliestOffset, monotonicMillis(host));
+        slowestOffset = slowest.add(agreed ? earliestOffset : lowestOffset, monotonicMillis(host));
         var _ = stampMillis(); // Notices if earlier stamps have come to lie in the future.
     }
 
@@ -117,6 +155,16 @@ public final class SteadyClock {
     /** It is at least this late. Ages are judged by it. */
     public long earliestMillis() {
         return read(earliestOffset);
+    }
+
+    /**
+     * Another node, or this one before it booted, may have judged ages by a time as late as this. It is 0 unless the
+     * clocks are far apart and nothing says which is right.
+     */
+    public long mayHaveJudgedByMillis() {
+        long offset = carriedOffset == NONE ? latestOffset : Math.min(latestOffset, carriedOffset + MAX_OUTAGE_MILLIS);
+        boolean inDoubt = !agreed && !carriedExactly && offset - earliestOffset > Limits.MAX_CLOCK_SKEW_MILLIS;
+        return inDoubt ? read(offset) : 0;
     }
 
     /** It is no later than this. */
@@ -168,9 +216,17 @@ public final class SteadyClock {
         return corroborated;
     }
 
-    /** Whether the clocks have agreed for long enough that events may be freed by their age, which cannot be undone. */
+    /** Whether most of the clocks have been heard for long enough that events may be freed by their age, which cannot be undone. */
     public boolean isSettled() {
-        return agreedForMillis >= Limits.ID_MEMORY_MILLIS;
+        return backedForMillis >= Limits.ID_MEMORY_MILLIS;
+    }
+
+    /** The time by which they are freed, or 0. Without a lasting agreement it is one that most of the clocks have passed. */
+    public long settledMillis() {
+        if (agreedForMillis >= Limits.ID_MEMORY_MILLIS) {
+            return earliestMillis();
+        }
+        return isSettled() ? Math.min(earliestMillis(), monotonicMillis(host) + backedOffset) : 0;
     }
 
     /** How often {@link #earliestMillis} has gone back. What was found to have expired before then may not have. */

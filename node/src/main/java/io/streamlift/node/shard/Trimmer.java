@@ -69,7 +69,7 @@ public final class Trimmer {
      * asked after the time was taken, still has its epoch. A count needs no such care: an old epoch commits nothing.
      */
     public void trim(List<StreamName> streams, Runnable done) {
-        long now = shard.steadyClock.earliestMillis();
+        long now = shard.steadyClock.settledMillis();
         Map<StreamName, StreamRecord> confirmed = new HashMap<>();
         Runnable one = Countdown.of(streams.size(), () -> trimInTurn(streams, now, confirmed, done));
         for (StreamName stream : streams) {
@@ -107,7 +107,7 @@ public final class Trimmer {
 
     private void trim(Replica replica, long begunMillis, boolean confirmed, Runnable done) {
         // The clock may have stepped back since the batch began.
-        long now = Math.min(begunMillis, shard.steadyClock.earliestMillis());
+        long now = Math.min(begunMillis, shard.steadyClock.settledMillis());
         long recentSince = shard.steadyClock.retriesSinceMillis();
         StreamLog log = replica.log();
         Retention retention = replica.record().retention();

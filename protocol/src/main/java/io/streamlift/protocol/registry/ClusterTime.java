@@ -11,6 +11,10 @@ import io.streamlift.protocol.wire.WireWriter;
  *     interval spans every clock that has been heard from
  * @param corroborated whether the interval rests on more than what may be one machine's clock. An agreed one does
  * @param workedMillis the registry's own clock, which counts how long it has been at work, and ignores steps
+ * @param backedMillis a time that more than half of all clocks have reached, agreed or not; or 0 if too few were heard
+ * @param carriedMillis the last agreed time that a node reported, carried forward by the registry's own clock; or 0.
+ *     That clock stands still during an outage, so the true time is no earlier
+ * @param carriedExactly whether there has been no outage or step since, so that it is no later either
  */
 public record ClusterTime(
         long registryMillis,
@@ -18,9 +22,21 @@ public record ClusterTime(
         long latestMillis,
         boolean agreed,
         boolean corroborated,
-        long workedMillis) {
+        long workedMillis,
+        long backedMillis,
+        long carriedMillis,
+        boolean carriedExactly) {
     static ClusterTime read(WireReader in) {
-        return new ClusterTime(in.fixed64(), in.fixed64(), in.fixed64(), in.bool(), in.bool(), in.varlong());
+        return new ClusterTime(
+                in.fixed64(),
+                in.fixed64(),
+                in.fixed64(),
+                in.bool(),
+                in.bool(),
+                in.varlong(),
+                in.fixed64(),
+                in.fixed64(),
+                in.bool());
     }
 
     void write(WireWriter out) {
@@ -30,5 +46,8 @@ public record ClusterTime(
         out.bool(agreed);
         out.bool(corroborated);
         out.varint(workedMillis);
+        out.fixed64(backedMillis);
+        out.fixed64(carriedMillis);
+        out.bool(carriedExactly);
     }
 }

@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
  * so has the registry's leader. A member often shares a machine with a node, so two votes that agree are not enough.
  *
  * <p>Votes are not stored, and decide nothing that is. A member that restarts has them all again within seconds.
+ * The time that nodes have been going by is stored, for one that boots when the clocks no longer agree.
  */
 final class Clocks {
     /** A vote that took longer to arrive, or was measured against another leader's clock, says nothing. */
@@ -36,9 +37,18 @@ final class Clocks {
     private final Map<Integer, Vote> votes = new HashMap<>();
     private final Map<Integer, Long> retriesSince = new HashMap<>();
     private long leaderMillis;
+    private long author;
 
     /** Whether the leader's clock has been seen to tell the agreed time, and has run on without a jump or a gap since. */
     private boolean leaderIsRight;
+
+    /** Whether the registry has been at work, under one leader and with no step of its clock, since a node reported the agreed time. */
+    private boolean carriedExactly;
+
+    private long reportedAuthor;
+
+    /** How far the leader's clock was then ahead of the registry's own. */
+    private long reportedAheadMillis;
 
     Clocks(Tables tables) {
         nodes = tables.nodes;
@@ -46,7 +56,11 @@ final class Clocks {
     }
 
     /** Takes the stamp of the next command. */
-    void tick(long wallMillis) {
+    void tick(Command command) {
+        long wallMillis = command.wallMillis();
+        author = command.author();
+        carriedExactly &= author == reportedAuthor
+                && Math.abs(wallMillis - globals.nowMillis - reportedAheadMillis) <= MAX_DELAY_MILLIS;
         if (Math.abs(wallMillis - leaderMillis) > MAX_DELAY_MILLIS) {
             votes.clear();
             leaderIsRight = false;
@@ -58,6 +72,12 @@ final class Clocks {
         if (nodes.exists(report.node()) && Math.abs(report.registryMillis() - leaderMillis) <= MAX_DELAY_MILLIS) {
             votes.put(report.node(), new Vote(report.wallMillis() - report.registryMillis(), leaderMillis));
             retriesSince.put(report.node(), report.retriesSinceMillis());
+            if (report.agreedMillis() != 0) {
+                globals.agreedAheadMillis = report.agreedMillis() - globals.nowMillis;
+                carriedExactly = true;
+                reportedAuthor = author;
+                reportedAheadMillis = leaderMillis - globals.nowMillis;
+            }
         }
         ClusterTime time = time();
         if (time.agreed()) {
@@ -86,11 +106,11 @@ final class Clocks {
                 .toArray();
         int clocks = voters.length + 1;
         int majority = Math.max(clocks / 2 + 1, Math.min(clocks, LEAST_MAJORITY));
+        long backed = times.length >= majority ? times[times.length - majority] : 0;
         if (times.length >= majority) {
-            long earliest = times[times.length - majority];
             long latest = times[majority - 1];
-            if (latest - earliest <= Limits.MAX_CLOCK_SKEW_MILLIS) {
-                return new ClusterTime(leaderMillis, earliest, latest, true, true, globals.nowMillis);
+            if (latest - backed <= Limits.MAX_CLOCK_SKEW_MILLIS) {
+                return answer(backed, latest, true, true, backed);
             }
         }
         long first = times[0];
@@ -98,7 +118,21 @@ final class Clocks {
         // Two clocks that are far apart are not those of one machine.
         boolean corroborated =
                 leaderIsRight || times.length >= LEAST_MAJORITY || last - first > Limits.MAX_CLOCK_SKEW_MILLIS;
-        return new ClusterTime(leaderMillis, first, last, false, corroborated, globals.nowMillis);
+        return answer(first, last, false, corroborated, backed);
+    }
+
+    private ClusterTime answer(long earliest, long latest, boolean agreed, boolean corroborated, long backed) {
+        long carried = globals.agreedAheadMillis == 0 ? 0 : globals.nowMillis + globals.agreedAheadMillis;
+        return new ClusterTime(
+                leaderMillis,
+                earliest,
+                latest,
+                agreed,
+                corroborated,
+                globals.nowMillis,
+                backed,
+                carried,
+                carriedExactly);
     }
 
     /** Whether the node's clock is far from that time or, if that is not agreed, from the leader's clock. */

@@ -23,6 +23,9 @@ public final class Globals {
     /** How long the registry has been at work. It stands still during an outage, which so makes no node look dead. */
     public long nowMillis;
 
+    /** How far the last agreed time of day that a node reported was ahead of {@link #nowMillis}, or 0 if none has. */
+    public long agreedAheadMillis;
+
     public long viewVersion;
     public int defaultFactor = 1;
     public long graceMillis = 60_000;
@@ -67,6 +70,8 @@ public final class Globals {
         slotsOwed = in.bool();
         failure = in.string();
         invitedMembers.addAll(in.list(WireReader::string));
+        // A row from an earlier version ends here.
+        agreedAheadMillis = in.hasMore() ? in.fixed64() : 0;
     }
 
     void save() {
@@ -85,6 +90,7 @@ public final class Globals {
             out.bool(slotsOwed);
             out.string(failure);
             out.list(List.copyOf(invitedMembers), (name, to) -> to.string(name));
+            out.fixed64(agreedAheadMillis);
         });
     }
 }

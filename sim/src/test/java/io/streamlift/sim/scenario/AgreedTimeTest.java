@@ -19,6 +19,7 @@ import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Wire;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -195,6 +196,97 @@ class AgreedTimeTest {
         cluster.runFor(ofSeconds(10));
 
         assertThat(stream.readAll()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anExpiredEventStaysHiddenAfterABootWithASlowClock(boolean alone) {
+        use(alone ? new String[] {"a"} : new String[] {"a", "b"});
+        stream.appendAndAwaitAck("expired");
+        cluster.runFor(ofMinutes(2));
+        keepFor(ofMinutes(1));
+        assertThat(stream.readAll()).isEmpty();
+
+        restart(ofSeconds(-100));
+        stream.appendAndAwaitAck("young");
+
+        assertThat(stream.readAll()).containsExactly("young");
+    }
+
+    /** The registry cannot know by what time the nodes have gone meanwhile, and no clock says which of the others is right. */
+    @Test
+    void norDoesItShowIfItExpiredWhileTheRegistryWasDown() {
+        use("a", "b");
+        keepFor(ofMinutes(5));
+        stream.appendAndAwaitAck("expired");
+        cluster.runFor(ofSeconds(10));
+        cluster.registry().stop();
+        cluster.runFor(ofMinutes(6));
+        assertThat(stream.readAll()).isEmpty();
+
+        cluster.nodes().forEach(SimNode::killProcess);
+        a.skewClock(ofMinutes(-3));
+        cluster.registry().start();
+        cluster.nodes().forEach(SimNode::start);
+        cluster.runUntil(a::isServing);
+        assertThat(stream.tryReadAll()).as("a read").isEmpty();
+
+        a.skewClock(Duration.ZERO);
+        cluster.runFor(ofSeconds(3));
+        assertThat(stream.readAll()).isEmpty();
+    }
+
+    @Test
+    void whatANodeStoresAloneBesideTheRegistryDoesNotExpireEarlyUnderALaterLimit() {
+        cluster.nodes().forEach(SimNode::killProcess);
+        cluster.registry().skewClock(ofDays(-365));
+        a.skewClock(ofDays(-365));
+        cluster.runFor(ofMinutes(1));
+        a.start();
+        stream.appendAndAwaitAck("young");
+
+        cluster.heal();
+        cluster.runFor(ofMinutes(1));
+        keepFor(ofDays(90));
+
+        assertThat(stream.readAll()).containsExactly("young");
+    }
+
+    @Test
+    void theSpaceOfExpiredEventsIsFreedWhileOneClockOfThreeIsFast() {
+        use("a", "b");
+        keepFor(ofMinutes(1));
+        IntStream.range(0, 100).forEach(_ -> stream.appendAndAwaitAck(LARGE));
+        cluster.node("b").skewClock(ofHours(1));
+        cluster.runFor(ofMinutes(20));
+        assertThat(stream.readAll()).isEmpty();
+        long whileWrong = a.disk().usedBytes();
+
+        cluster.heal();
+        cluster.runFor(ofMinutes(10));
+
+        assertThat(whileWrong - a.disk().usedBytes())
+                .as("bytes that were freed only once the clock was right")
+                .isLessThan(1_000_000);
+    }
+
+    /** All three are wrong at first, but too briefly to count. */
+    @Test
+    void nothingIsFreedByClocksThatOneOfThreeContradicts() {
+        use("a", "b");
+        keepFor(ofDays(90));
+        stream.appendAndAwaitAck(LARGE);
+        cluster.nodes().forEach(SimNode::killProcess);
+        stepEveryClock(ofDays(365));
+        cluster.nodes().forEach(SimNode::start);
+        cluster.runFor(ofSeconds(20));
+        cluster.node("b").skewClock(Duration.ZERO);
+        cluster.runFor(ofMinutes(20));
+
+        cluster.heal();
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(stream.readAll()).containsExactly(LARGE);
     }
 
     @Test

@@ -2,7 +2,6 @@ package io.streamlift.sim.scenario;
 
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
-import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -18,7 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
-/** What a limit has hidden stays hidden and is freed, and a deletion does not keep a retry from its answer. */
+/** What a limit has hidden is freed, and a deletion does not keep a retry from its answer. */
 @ExtendWith(ExpectedToFail.class)
 class RetentionIssues {
     private static final long UNLIMITED = Retention.UNLIMITED;
@@ -28,26 +27,10 @@ class RetentionIssues {
     private final SimStream stream = cluster.createStreamOn("a");
 
     @Test
-    void anExpiredEventStaysHiddenAfterABootWithASlowClock() {
-        stream.appendAndAwaitAck("expired");
-        cluster.runFor(ofMinutes(2));
-        stream.retainAndAwait(limits(60_000, UNLIMITED));
-        assumeTrue(stream.readAll().isEmpty());
-
-        a.kill();
-        a.skewClock(ofSeconds(-100));
-        cluster.runFor(ofSeconds(10));
-        a.start();
-        cluster.runUntil(a::isServing);
-
-        assertThat(stream.readAll()).as("events that had expired").isEmpty();
-    }
-
-    @Test
-    void theSpaceOfExpiredEventsIsFreedWhileOneClockOfThreeIsWrong() {
+    void theSpaceOfExpiredEventsIsFreedWhileOneClockOfThreeIsSlow() {
         stream.retainAndAwait(limits(60_000, UNLIMITED));
         IntStream.range(0, 100).forEach(_ -> stream.appendAndAwaitAck("x".repeat(20_000)));
-        cluster.node("b").skewClock(ofHours(1));
+        cluster.node("b").skewClock(ofHours(-1));
         cluster.runFor(ofMinutes(20));
         assumeTrue(stream.readAll().isEmpty());
         long whileWrong = a.disk().usedBytes();
