@@ -7,9 +7,8 @@ The documents were compared with what they promised at `90fe847`. These are open
 | A stream is called lost though only one node of three is retired. | The [fix for a silent loss](retiring-a-disk-that-is-needed.md) caused it. A member that crashed cannot show that its disk is current, so going on may lose events. Saying "waiting" would be as untrue, since nothing is left to wait for, and would bar `stream recover`. | `OperatorIssues` |
 | A stream at factor 1 waits for a dead sync node. | The [fix for a lost move](owner-aborts-without-asking.md) caused it. It now needs a [reboot](restart-beside-a-dead-peer.md). | `FrozenStreamIssues` |
 | Appends wait for the registry behind a conditional deletion. | Only the registry knows whether the deletion was made. An append that is taken meanwhile could be [deleted after it was acknowledged](deletion-takes-later-appends.md). The fact would have to move from the record into the stream's log. | `FrozenStreamIssues` |
-| A conditional retry ends "unknown" after its event was freed. | It [used to be told of a conflict](winner-is-told-conflict.md). To recognise it, a node would have to keep the id of every deleted append for ever, and so never free their space. | `RetentionIssues` |
-| Expired events keep their space while the clocks have no agreement. | The [fix for one wrong clock](one-wrong-clock.md) caused it. Three votes may come from two machines, and two clocks that differ cannot tell which is right. | `RetentionIssues` |
-| What an age has hidden shows again after a boot with a slow clock and no agreement. | See [below](#a-boot-with-a-slow-clock). | `RetentionIssues` |
+| A conditional retry ends "unknown" after its event was freed. | It [used to be told of a conflict](winner-is-told-conflict.md). See [below](#a-retry-of-a-freed-event). | `RetentionIssues` |
+| Expired events keep their space while a clock is slow and there is no agreement. | See [below](#space-under-a-slow-clock). | `RetentionIssues` |
 | A peer that returns while the registry is down does not count. | The others stopped counting it so that they need not wait for it after a crash, and only the registry remembers that. | `FrozenStreamIssues` |
 | A node that is cut off honours a revoked token. | It cannot tell that from an outage of the registry, which it must serve through. | None |
 
@@ -18,10 +17,14 @@ No fix was attempted for the rows that give their own reason.
 Two changes of wording were not weaker. A full disk still stops its node with the data intact, and the table of guarantees says so again; a node now only tries not to get there.
 A tail that is ended to make room for another caller's is ended with an error, which P7 allows, and that is what keeps one caller from locking others out.
 
-## A boot with a slow clock
+## A retry of a freed event
 
-**Tried, and taken out.** A node that has had no agreement refused any page whose first event had expired by the latest clock that it had heard. The expired event then no longer showed.
-But the node cannot tell its own slow clock from another's fast one, so one fast clock made streams of young events unreadable for as long as it stayed wrong. That froze the streams of
-`AgreedTimeTest.aWrongClockInTheRegistryLosesNoEvent` and `norDoesItOnceTheRightClocksHaveFallenSilent`, which require that a wrong clock costs no event. Hiding by the latest clock would be worse.
+**No fix is possible beside the freeing of space.** Take a stream with a count of 1 to which n conditional appends have been made, each with a random id. To give each retry its first answer, and a conflict to any other append at that position,
+the cluster must hold about 128 bits for each of the n. A shorter digest would now and then acknowledge an append that was never stored. So the space of a stream with a limit would grow for ever, and whatever bound is chosen, some retry is older than it.
+Until the event is freed, which is 240 s at least, the retry gets its first answer. After that "unknown" is the only true one.
 
-Not tried: keeping on disk the last time that was agreed, as a lower bound for the next boot. It would narrow the bug, but not close it, since a peer may have hidden more while this node was down.
+## Space under a slow clock
+
+One fast clock [no longer keeps space](slow-clock-after-a-boot.md) from being freed. One slow clock of three still does, by as much as it is behind, until all three have agreed for 240 s.
+**If they never have, no fix is possible.** A node and the registry that share one fast clock, beside a node that is right, send the same messages as two right clocks beside a slow one. Freeing by the two would delete unexpired events in the first case.
+For a node that boots after such an agreement, the registry could carry the time by which others free, as it carries the time by which they hide. That was not tried, since it would delete events by a time that no clock still tells.
