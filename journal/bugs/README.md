@@ -105,7 +105,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A wave never ended while streams were being created](wave-never-ends-while-streams-are-created.md)
 - [Two of three copies stayed in one zone for good, in a healthy cluster](two-copies-in-one-zone.md)
 - [One wrong clock deleted unexpired events, or had a retry stored twice](one-wrong-clock.md)
-- [A node that booted alone trusted one machine's clock (partly open)](lone-node-trusts-one-clock.md)
+- [A node that booted alone trusted one machine's clock](lone-node-trusts-one-clock.md)
 - [An expired event showed again after a boot with a slow clock](slow-clock-after-a-boot.md)
 - [A retry that began within two minutes outlasted the memory of ids](retry-outlasts-the-ids.md)
 - [A paused leader made a tail skip events that were kept](paused-leader-skips-a-tail.md)

@@ -7,7 +7,7 @@ The outside review found both, as promises that a documented limit took back.
 
 **Fix.** Each node reports the agreed time that it goes by, and the registry stores it and carries it forward by its own clock, which ignores steps. A node that has no agreement judges and stamps by no earlier time.
 
-That time is exact unless the registry has had an outage, a step or a new leader since the last report. Then nodes may have hidden events unknown to it. If the clocks are also over 30 s apart, the node cannot tell which is right,
+That time is exact unless the registry has had an outage, a step forward or a new leader since the last report. Then nodes may have hidden events unknown to it. If the clocks are also over 30 s apart, the node cannot tell which is right,
 and refuses a stream whose first event has expired by the latest of them (`Keeper.refusesBetweenClocks`). For this a clock counts as at most 30 days ahead of the carried time, so that one that is a year fast does not close streams of young events.
 The fix therefore assumes that nodes do not serve through more than 30 days without their registry.
 

@@ -48,17 +48,21 @@ final class Keeper {
         clockSetbacks = shard.steadyClock.setbacks();
     }
 
-    /** Refuses the call, and says so, if it depends on an age limit while this machine's clock is all there is to go by. */
+    /**
+     * Refuses the call, and says so, if it depends on an age limit while this machine's clock is all there is to go by.
+     * Any append does, since a limit may be set later, unless the registry has carried the time to stamp it by.
+     */
     static boolean refusesForWantOfClocks(ShardContext shard, Replica replica, Call call) {
         if (shard.steadyClock.isCorroborated()) {
             return false;
         }
         boolean refused = hasAge(replica.record().retention())
+                || (call.request() instanceof Request.Append && !shard.steadyClock.isCarriedExactly())
                 || (call.request() instanceof Request.Retain retain && hasAge(retain.wanted()));
         if (refused) {
             call.fail(
                     ErrorCode.REFUSED,
-                    "an age limit needs the time, and only one machine's clock has been heard; start another node");
+                    "this needs the time, and only one machine's clock has been heard; start another node");
         }
         return refused;
     }

@@ -206,6 +206,11 @@ public final class SteadyClock {
         return monotonicMillis(host) - sawFutureMillis <= Limits.ID_MEMORY_MILLIS;
     }
 
+    /** Whether the registry has told it a time that was once agreed, and has been kept without a gap since. */
+    public boolean isCarriedExactly() {
+        return carriedExactly;
+    }
+
     /** Until the clocks have agreed once, the only one that has been heard from may be this machine's. */
     public boolean hasAgreed() {
         return agreed;

@@ -14,7 +14,7 @@ import io.streamlift.protocol.wire.WireWriter;
  * @param backedMillis a time that more than half of all clocks have reached, agreed or not; or 0 if too few were heard
  * @param carriedMillis the last agreed time that a node reported, carried forward by the registry's own clock; or 0.
  *     That clock stands still during an outage, so the true time is no earlier
- * @param carriedExactly whether there has been no outage or step since, so that it is no later either
+ * @param carriedExactly whether there has been no outage or step forward since, so that it is no later either
  */
 public record ClusterTime(
         long registryMillis,

@@ -42,7 +42,7 @@ final class Clocks {
     /** Whether the leader's clock has been seen to tell the agreed time, and has run on without a jump or a gap since. */
     private boolean leaderIsRight;
 
-    /** Whether the registry has been at work, under one leader and with no step of its clock, since a node reported the agreed time. */
+    /** Whether the registry has been at work, under one leader and with no gap in its time, since a node reported the agreed time. */
     private boolean carriedExactly;
 
     private long reportedAuthor;
@@ -59,8 +59,10 @@ final class Clocks {
     void tick(Command command) {
         long wallMillis = command.wallMillis();
         author = command.author();
-        carriedExactly &= author == reportedAuthor
-                && Math.abs(wallMillis - globals.nowMillis - reportedAheadMillis) <= MAX_DELAY_MILLIS;
+        // A step back loses no time, but a step forward looks like an outage.
+        reportedAheadMillis = Math.min(reportedAheadMillis, wallMillis - globals.nowMillis);
+        carriedExactly &=
+                author == reportedAuthor && wallMillis - globals.nowMillis - reportedAheadMillis <= MAX_DELAY_MILLIS;
         if (Math.abs(wallMillis - leaderMillis) > MAX_DELAY_MILLIS) {
             votes.clear();
             leaderIsRight = false;

@@ -252,6 +252,28 @@ class AgreedTimeTest {
         assertThat(stream.readAll()).containsExactly("young");
     }
 
+    /** The clock is slow by as long as the registry was down, so nothing shows that it is wrong. */
+    @Test
+    void norAfterAnOutageOfTheRegistry() {
+        cluster.nodes().forEach(SimNode::killProcess);
+        cluster.registry().stop();
+        cluster.runFor(ofMinutes(30));
+        cluster.registry().skewClock(ofMinutes(-30));
+        a.skewClock(ofMinutes(-30));
+        cluster.registry().start();
+        a.start();
+        cluster.runUntil(a::isServing);
+        assertThat(cluster.await(stream.append("alone"))).isEqualTo(SimClient.Outcome.REFUSED);
+
+        cluster.node("b").start();
+        stream.appendAndAwaitAck("beside another");
+        cluster.heal();
+        cluster.runFor(ofMinutes(1));
+        keepFor(ofMinutes(20));
+
+        assertThat(stream.readAll()).containsExactly("beside another");
+    }
+
     @Test
     void theSpaceOfExpiredEventsIsFreedWhileOneClockOfThreeIsFast() {
         use("a", "b");

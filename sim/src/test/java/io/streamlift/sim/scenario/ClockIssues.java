@@ -34,27 +34,4 @@ class ClockIssues {
                 .as("events that are kept for 90 days")
                 .contains("young");
     }
-
-    @Test
-    void whatANodeStoresAloneAfterAnOutageDoesNotExpireEarlyUnderALaterLimit() {
-        var cluster = SimulatedCluster.of(1, "a", "b", "c");
-        SimStream stream = cluster.createStreamOn("a");
-        cluster.nodes().forEach(node -> node.killProcess());
-        cluster.registry().stop();
-        cluster.runFor(ofMinutes(30));
-        cluster.registry().skewClock(ofMinutes(-30));
-        cluster.node("a").skewClock(ofMinutes(-30));
-        cluster.registry().start();
-        cluster.node("a").start();
-        stream.appendAndAwaitAck("young");
-
-        cluster.heal();
-        cluster.runFor(ofMinutes(1));
-        stream.retainAndAwait(new RetentionChange(
-                0, new RetentionChange.Limits(ofMinutes(20).toMillis(), Retention.UNLIMITED), false));
-
-        assertThat(stream.tryReadAll().orElse(List.of()))
-                .as("events that are kept for 20 minutes")
-                .contains("young");
-    }
 }

@@ -22,6 +22,20 @@ class FrozenStreamIssues {
     private final SimStream stream = cluster.createStreamOn("a");
 
     @Test
+    void aNodeThatStartsAloneAfterTheWholeClusterWasDownTakesAppends() {
+        var cold = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream alone = cold.createStreamOn("a");
+        cold.nodes().forEach(node -> node.killProcess());
+        cold.registry().stop();
+        cold.runFor(ofSeconds(60));
+        cold.registry().start();
+        cold.node("a").start();
+        cold.runUntil(cold.node("a")::isServing);
+
+        assertThat(cold.await(alone.append("alone"))).as("an append").isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    @Test
     void aMachineThatRebootsBesideADeadPeerServesAgain() {
         replicate();
 
