@@ -42,9 +42,12 @@ public final class IdBudget {
         return Math.min(verbatimBytes, (freeBytes() - limitBytes / 2) / 16);
     }
 
-    /** The most that one more filter of bulk appends may take. Filters only save reading, so they too keep to the first half. */
+    /**
+     * The most that one more filter of bulk appends may take. Filters only save reading, so they stop well short of
+     * the half at which their own stream would be refused.
+     */
     public long filterBytes() {
-        return (freeBytes() - limitBytes / 2) / 4;
+        return (freeBytes() - limitBytes / 8 * 5) / 4;
     }
 
     /** Whether streams that are not in use should give up their ids, and read them again when they need them. */

@@ -17,7 +17,9 @@ import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -159,7 +161,7 @@ class EventIdsTest {
         assertThat(stream.inspectOn("a").committedEnd()).as("events").isEqualTo(end);
     }
 
-    /** The filters of 700,000 ids would take more than the half of the budget that they may have. */
+    /** The filters of 700,000 ids would take more than the part of the budget that they may have. */
     @Test
     void norIsItOnceThereIsNoMemoryForFilters() {
         List<Append> batches = importBatches(35, 20_000);
@@ -171,6 +173,16 @@ class EventIdsTest {
         assertThat(ask(a, anywhere(List.of(fresh)))).isInstanceOf(Response.Appended.class);
         assertThat(stream.inspectOn("a").committedEnd()).as("events").isEqualTo(700_001);
         assertThat(a.stats().get("id_bytes")).isLessThan(MEMORY_BYTES * 5 / 16);
+    }
+
+    @Test
+    void filtersLeaveRoomForAnImportOfRisingIdsToGoOn() {
+        for (long first = 0; first < 700_000; first += 500) {
+            List<Event> events = LongStream.range(first, first + 500)
+                    .mapToObj(id -> new Event(new UUID(0, id), "", new byte[0], new byte[0], false))
+                    .toList();
+            assertThat(cluster.await(stream.send(anywhere(events)))).isEqualTo(SimClient.Outcome.STORED);
+        }
     }
 
     @Test
