@@ -241,7 +241,7 @@ public final class StreamHistory {
      * Forgets what was lost, and checks every position again. No answer from before the loss may still be on its way.
      *
      * @param kept events that must now follow the loss, although they may never have been committed before
-     * @param idsFrom the copy that is left lacks the events below this, which were deleted, and so their ids
+     * @param idsFrom the copy that is left lacks the events below this, which were given up for damage, and so their ids
      */
     public void checkAgain(List<UUID> kept, long idsFrom) {
         long lostFrom = checkedBelow;

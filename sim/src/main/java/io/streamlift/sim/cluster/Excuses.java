@@ -134,8 +134,9 @@ final class Excuses {
      * A forced recovery may lose what the chosen copy lacks, and must keep all that it holds, committed or not.
      *
      * @param certainEnd a salvaged copy is all marked as committed, though it was so only up to here
+     * @param skipsDamage whether it gives up events that nobody had deleted, whose retries may be stored anew
      */
-    void recovering(SimStream stream, SimNode machine, long certainEnd) {
+    void recovering(SimStream stream, SimNode machine, long certainEnd, boolean skipsDamage) {
         Autopsy copy = machine.disk().autopsy();
         Durability.requireWholeAppends(stream, machine.id(), copy);
         long firstKept = stream.history().keeping().firstRecorded();
@@ -146,7 +147,7 @@ final class Excuses {
         long idsFrom = copy.end(stream.name()) < firstKept ? firstKept : Math.min(firstKept, copy.floor(stream.name()));
         stream.history().forgiveLossFrom(committed);
         closeTailsPastLoss(stream);
-        stream.history().checkAgain(copy.ids(stream.name(), committed, Long.MAX_VALUE), idsFrom);
+        stream.history().checkAgain(copy.ids(stream.name(), committed, Long.MAX_VALUE), skipsDamage ? idsFrom : 0);
     }
 
     /** Every replica has been shown whole, so a disk that was rolled back and admitted counts in full again. */

@@ -193,7 +193,7 @@ public final class SimStream {
     private void order(AdminRequest.Recover request, boolean skipsDamage, long certainEnd) {
         SimNode target = cluster.node(request.node());
         history.keeping().recovering(request.firstPosition(), skipsDamage);
-        cluster.excuses().recovering(this, target, certainEnd);
+        cluster.excuses().recovering(this, target, certainEnd, skipsDamage);
         cluster.count("forced_recoveries");
         RegistryReply reply = cluster.registry().administer(request);
         if (!isSettledOn(target.name())) {

@@ -207,7 +207,11 @@ class AgreedTimeTest {
         keepFor(ofMinutes(1));
         assertThat(stream.readAll()).isEmpty();
 
-        restart(ofSeconds(-100));
+        a.kill();
+        a.skewClock(ofSeconds(-100));
+        // Until then its last vote still counts.
+        cluster.runFor(ofSeconds(10));
+        a.start();
         stream.appendAndAwaitAck("young");
 
         assertThat(stream.readAll()).containsExactly("young");
