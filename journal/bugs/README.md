@@ -64,6 +64,9 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A starved registry elected no leader](starved-registry-elects-nobody.md)
 - [Sealed states that decoded, and could not be sealed again](states-that-decode-and-do-not-seal.md)
 - [An append that shared only its first id with an old one was acknowledged and not stored](retry-known-by-its-first-id.md)
+- [After a recovery, a retry stored deleted events anew](retry-after-a-recovery.md)
+- [A recovery showed again, unasked, what a count had hidden](count-after-a-recovery.md)
+- [An id from the middle of a bulk append was stored again](id-from-the-middle-of-a-bulk-append.md)
 - [A tail went silent on an owner that never heard of its own promotion](tail-left-on-a-promoted-owner.md)
 - [A cluster that fell behind never came back](the-idle-leader.md)
 - [Truncating before position -1 deleted the whole stream](truncating-before-minus-one.md)
@@ -96,6 +99,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [The cluster was "healthy" and a node "safe" beside a peer whose disk was full or hung](safe-beside-a-full-disk.md)
 - [A second recovery passed over a copy that was only shorter](second-recovery-passes-over-a-prefix.md)
 - [A recovery could splice two histories where a commit came later than its ballot](recovery-trusts-a-late-commit.md)
+- [A recovery gave up a damaged tail that a copy of an earlier ballot had intact](recovery-passes-over-an-earlier-ballot.md)
 - [A clone or a namesake displaced a node that was running](newcomer-displaces-a-running-node.md)
 - [A paused node woke and replayed an old admin request](stale-admin-request.md)
 - [A wave was done while its streams had one copy or two](wave-done-too-soon.md)
@@ -107,7 +111,8 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Two of three copies stayed in one zone for good, in a healthy cluster](two-copies-in-one-zone.md)
 - [One wave onto chosen nodes hid every other stream that lay on them in too few zones](onto-excuses-other-streams.md)
 - [One wrong clock deleted unexpired events, or had a retry stored twice](one-wrong-clock.md)
-- [A node that booted alone trusted one machine's clock (partly open)](lone-node-trusts-one-clock.md)
+- [A node that booted alone trusted one machine's clock](lone-node-trusts-one-clock.md)
+- [An expired event showed again after a boot with a slow clock](slow-clock-after-a-boot.md)
 - [A retry that began within two minutes outlasted the memory of ids](retry-outlasts-the-ids.md)
 - [A paused leader made a tail skip events that were kept](paused-leader-skips-a-tail.md)
 - [A limit that had been lifted, with an answer, landed afterwards](lifted-limit-lands-later.md)

@@ -50,17 +50,21 @@ final class Keeper {
         clockSetbacks = shard.steadyClock.setbacks();
     }
 
-    /** Refuses the call, and says so, if it depends on an age limit while this machine's clock is all there is to go by. */
+    /**
+     * Refuses the call, and says so, if it depends on an age limit while this machine's clock is all there is to go by.
+     * Any append does, since a limit may be set later, unless the registry has carried the time to stamp it by.
+     */
     static boolean refusesForWantOfClocks(ShardContext shard, Replica replica, Call call) {
         if (shard.steadyClock.isCorroborated()) {
             return false;
         }
         boolean refused = hasAge(replica.record().retention())
+                || (call.request() instanceof Request.Append && !shard.steadyClock.isCarriedExactly())
                 || (call.request() instanceof Request.Retain retain && hasAge(retain.wanted()));
         if (refused) {
             call.fail(
                     ErrorCode.REFUSED,
-                    "an age limit needs the time, and only one machine's clock has been heard; start another node");
+                    "this needs the time, and only one machine's clock has been heard; start another node");
         }
         return refused;
     }
@@ -105,6 +109,29 @@ final class Keeper {
         boolean refused = hidesInDoubt();
         if (refused) {
             call.fail(ErrorCode.REFUSED, "the stream's retention is being changed, and its age limit may be lifted");
+        }
+        return refused;
+    }
+
+    /**
+     * Refuses a call that {@link #isUpToDateFor} has passed, and says so, if the first event that this node would show may
+     * have been hidden already by a faster clock. Hiding it too would trust that clock.
+     */
+    boolean refusesBetweenClocks(Call call) {
+        Retention retention = replica.record().retention();
+        long judgedMillis = hasAge(retention) ? shard.steadyClock.mayHaveJudgedByMillis() : 0;
+        boolean harmless = switch (call.request()) {
+            case Request.Append _ -> true;
+            case Request.Subscribe subscribe -> subscribe.from() == Request.END;
+            case Request.Retain retain -> retain.wanted().deleted();
+            case Request.Read _ -> false;
+        };
+        boolean refused = judgedMillis != 0
+                && !harmless
+                && (unexpired.blocked()
+                        || (unexpired.timeMillis() != 0 && retention.hasExpired(unexpired.timeMillis(), judgedMillis)));
+        if (refused) {
+            call.fail(ErrorCode.REFUSED, "the clocks disagree on whether events have expired; set the wrong one right");
         }
         return refused;
     }

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.registry.ClusterTime;
 import io.streamlift.protocol.registry.NodeRequest.CompareClocks;
+import io.streamlift.registry.table.Globals;
 import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.Tables;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,6 +18,7 @@ import java.util.stream.LongStream;
  * so has the registry's leader. A member often shares a machine with a node, so two votes that agree are not enough.
  *
  * <p>Votes are not stored, and decide nothing that is. A member that restarts has them all again within seconds.
+ * The time that nodes have been going by is stored, for one that boots when the clocks no longer agree.
  */
 final class Clocks {
     /** A vote that took longer to arrive, or was measured against another leader's clock, says nothing. */
@@ -30,19 +33,36 @@ final class Clocks {
     private record Vote(long aheadMillis, long atMillis) {}
 
     private final NodeTable nodes;
+    private final Globals globals;
     private final Map<Integer, Vote> votes = new HashMap<>();
     private final Map<Integer, Long> retriesSince = new HashMap<>();
     private long leaderMillis;
+    private long author;
 
     /** Whether the leader's clock has been seen to tell the agreed time, and has run on without a jump or a gap since. */
     private boolean leaderIsRight;
 
-    Clocks(NodeTable nodes) {
-        this.nodes = nodes;
+    /** Whether the registry has been at work, under one leader and with no gap in its time, since a node reported the agreed time. */
+    private boolean carriedExactly;
+
+    private long reportedAuthor;
+
+    /** How far the leader's clock was then ahead of the registry's own. */
+    private long reportedAheadMillis;
+
+    Clocks(Tables tables) {
+        nodes = tables.nodes;
+        globals = tables.globals;
     }
 
     /** Takes the stamp of the next command. */
-    void tick(long wallMillis) {
+    void tick(Command command) {
+        long wallMillis = command.wallMillis();
+        author = command.author();
+        // A step back loses no time, but a step forward looks like an outage.
+        reportedAheadMillis = Math.min(reportedAheadMillis, wallMillis - globals.nowMillis);
+        carriedExactly &=
+                author == reportedAuthor && wallMillis - globals.nowMillis - reportedAheadMillis <= MAX_DELAY_MILLIS;
         if (Math.abs(wallMillis - leaderMillis) > MAX_DELAY_MILLIS) {
             votes.clear();
             leaderIsRight = false;
@@ -54,6 +74,12 @@ final class Clocks {
         if (nodes.exists(report.node()) && Math.abs(report.registryMillis() - leaderMillis) <= MAX_DELAY_MILLIS) {
             votes.put(report.node(), new Vote(report.wallMillis() - report.registryMillis(), leaderMillis));
             retriesSince.put(report.node(), report.retriesSinceMillis());
+            if (report.agreedMillis() != 0) {
+                globals.agreedAheadMillis = report.agreedMillis() - globals.nowMillis;
+                carriedExactly = true;
+                reportedAuthor = author;
+                reportedAheadMillis = leaderMillis - globals.nowMillis;
+            }
         }
         ClusterTime time = time();
         if (time.agreed()) {
@@ -82,11 +108,11 @@ final class Clocks {
                 .toArray();
         int clocks = voters.length + 1;
         int majority = Math.max(clocks / 2 + 1, Math.min(clocks, LEAST_MAJORITY));
+        long backed = times.length >= majority ? times[times.length - majority] : 0;
         if (times.length >= majority) {
-            long earliest = times[times.length - majority];
             long latest = times[majority - 1];
-            if (latest - earliest <= Limits.MAX_CLOCK_SKEW_MILLIS) {
-                return new ClusterTime(leaderMillis, earliest, latest, true, true);
+            if (latest - backed <= Limits.MAX_CLOCK_SKEW_MILLIS) {
+                return answer(backed, latest, true, true, backed);
             }
         }
         long first = times[0];
@@ -94,7 +120,21 @@ final class Clocks {
         // Two clocks that are far apart are not those of one machine.
         boolean corroborated =
                 leaderIsRight || times.length >= LEAST_MAJORITY || last - first > Limits.MAX_CLOCK_SKEW_MILLIS;
-        return new ClusterTime(leaderMillis, first, last, false, corroborated);
+        return answer(first, last, false, corroborated, backed);
+    }
+
+    private ClusterTime answer(long earliest, long latest, boolean agreed, boolean corroborated, long backed) {
+        long carried = globals.agreedAheadMillis == 0 ? 0 : globals.nowMillis + globals.agreedAheadMillis;
+        return new ClusterTime(
+                leaderMillis,
+                earliest,
+                latest,
+                agreed,
+                corroborated,
+                globals.nowMillis,
+                backed,
+                carried,
+                carriedExactly);
     }
 
     /** Whether the node's clock is far from that time or, if that is not agreed, from the leader's clock. */
