@@ -68,6 +68,16 @@ class DoctoredStatusesTest {
     }
 
     @Test
+    void whatARecoveryGivesUpMustStillHaveMadeSense() {
+        passes(recovered(story().acknowledged(3, 1, ANY, 3).read(3, 3), List.of(1), false, 1)
+                .endsWith(0));
+        breaks(
+                "P2",
+                recovered(story().acknowledged(3, 1, ANY, 3).read(3), List.of(1), false, 1)
+                        .endsWith(0));
+    }
+
+    @Test
     void aRecoveryExcusesNeitherTheLossNorALaterOne() {
         breaks("LOSS", recovered(List.of(1, 2, 3), true, 3).endsWith(0, 1, 2));
         breaks("LOSS", recovered(List.of(2), true, 3).endsWith(0, 1, 2));
@@ -110,7 +120,11 @@ class DoctoredStatusesTest {
 
     /** The disk of node 1 is harmed, the stream answers "lost", and the operator recovers it. */
     private Story recovered(List<Integer> quorum, boolean whole, long length) {
-        Story story = story().add(new Entry.Harm(0, 1)).read(0, false, LOST, run(0, 1));
+        return recovered(story(), quorum, whole, length);
+    }
+
+    private static Story recovered(Story before, List<Integer> quorum, boolean whole, long length) {
+        Story story = before.add(new Entry.Harm(0, 1)).read(0, false, LOST, run(0, 1));
         return story.add(new Entry.Recovery(STREAM, story.tick(), story.tick(), quorum, whole, length, ""));
     }
 
