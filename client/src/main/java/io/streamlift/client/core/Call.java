@@ -29,6 +29,12 @@ abstract class Call {
     /** Whether it has waited out an outage or a refusal, and so draws on the retry budget. */
     boolean hasWaited;
 
+    /** If it has waited, how many times a node had returned by then. That tells the calls of one outage from later ones. */
+    long backlog;
+
+    /** When it last began to wait in a {@link Ration}. */
+    long rationedMillis;
+
     /** Whether its caller would rather wait than be told of overload. */
     boolean patient = true;
 

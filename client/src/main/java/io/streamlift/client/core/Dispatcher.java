@@ -58,6 +58,7 @@ final class Dispatcher {
     private final Queue<Call> shed = new ArrayDeque<>();
 
     private long pauses;
+    private long returns;
     private long nextTickMillis = Long.MIN_VALUE;
     private long nextViewMillis = Long.MIN_VALUE;
     private long holdOffUntilMillis = Long.MIN_VALUE;
@@ -108,12 +109,14 @@ final class Dispatcher {
         }
         boolean held = holdingOff || awaitsItsLeader(call);
         if (!held && call instanceof StreamCall streamCall && needsTurnToSearch(streamCall)) {
-            searches.enqueue(streamCall);
+            searches.enqueue(streamCall, nowMillis);
             return;
         }
         int node = held ? NodeList.NOBODY : choose(call);
         if (node == NodeList.NOBODY) {
-            call.hasWaited |= links.view() != null && !holdingOff;
+            if (links.view() != null && !holdingOff) {
+                markWaited(call);
+            }
             parked.add(call);
         } else {
             links.to(node).submit(call, nowMillis);
@@ -169,7 +172,7 @@ final class Dispatcher {
     /** The call has not been sent to this node, which is slow. If no other can serve it, it comes back as a retry. */
     void divert(StreamCall call, int node) {
         counters.count(Counters.Of.DIVERTED_CALLS);
-        call.hasWaited = true;
+        markWaited(call);
 
         Router.passOver(call, node);
         retry(call, links.nameOf(node) + " is slow");
@@ -220,6 +223,7 @@ final class Dispatcher {
     /** A node is usable again, so calls need not sit out their pauses. Their rations still hold. */
     void nodeReturned() {
         removeAll(paused).forEach(this::resume);
+        returns++;
     }
 
     private static List<Pause> removeAll(Queue<Pause> queue) {
@@ -310,10 +314,18 @@ final class Dispatcher {
 
     private void resume(Pause pause) {
         if (pause.rationed() && pause.call() instanceof StreamCall call) {
-            call.hasWaited = true;
-            rations.enqueue(call, router.groupOf(call));
+            markWaited(call);
+            rations.enqueue(call, router.groupOf(call), transport.nowMillis());
         } else {
             dispatch(pause.call());
+        }
+    }
+
+    /** A tail outlives many outages, and belongs to the latest. */
+    private void markWaited(Call call) {
+        if (!call.hasWaited || call instanceof Tail) {
+            call.hasWaited = true;
+            call.backlog = returns;
         }
     }
 

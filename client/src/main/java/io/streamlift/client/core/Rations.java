@@ -36,10 +36,10 @@ final class Rations {
     }
 
     /** Dispatches the call when its turn comes, or its deadline. */
-    void enqueue(StreamCall call, Group group) {
+    void enqueue(StreamCall call, Group group, long nowMillis) {
         call.rationedUnder = group;
-        byGroup.computeIfAbsent(group, absent -> new Ration(MOST_TURNS, TURNS_FOR_A_TICK, dispatch))
-                .enqueue(call);
+        byGroup.computeIfAbsent(group, absent -> new Ration(MOST_TURNS, TURNS_FOR_A_TICK, new Backlogs<>(), dispatch))
+                .enqueue(call, nowMillis);
     }
 
     /** The call has got what its group was waiting for. */

@@ -1,5 +1,6 @@
 package io.streamlift.client.core;
 
+import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
 /**
@@ -26,15 +27,15 @@ final class Searches {
     private final Ration hopeless;
 
     Searches(Consumer<StreamCall> send) {
-        hopeful = new Ration(MOST_AT_ONCE, HOPEFUL_TURNS_FOR_A_TICK, send);
-        hopeless = new Ration(MOST_AT_ONCE, HOPELESS_TURNS_FOR_A_TICK, send);
+        hopeful = new Ration(MOST_AT_ONCE, HOPEFUL_TURNS_FOR_A_TICK, new ArrayDeque<>(), send);
+        hopeless = new Ration(MOST_AT_ONCE, HOPELESS_TURNS_FOR_A_TICK, new ArrayDeque<>(), send);
     }
 
     /** Sends the call when its turn comes, or its deadline. */
-    void enqueue(StreamCall call) {
+    void enqueue(StreamCall call, long nowMillis) {
         Ration ration = call.hasRecentRoute() && call.route.next().isEmpty() ? hopeless : hopeful;
         call.searchingUnder = ration;
-        ration.enqueue(call);
+        ration.enqueue(call, nowMillis);
     }
 
     /** The call's attempt is over. If that was a search, another may begin. */

@@ -49,7 +49,7 @@ final class SendQueue {
     /** How many calls a tick may look through. */
     private static final int CALLS_PER_SWEEP = 8_192;
 
-    final Queue<Call> waiting = new ArrayDeque<>();
+    final Queue<Call> waiting;
     private final Kind kind;
     private final int[] takenByTick;
     private int taken;
@@ -58,6 +58,7 @@ final class SendQueue {
 
     SendQueue(Kind kind) {
         this.kind = kind;
+        this.waiting = kind == Kind.RETRY ? new Backlogs<>() : new ArrayDeque<>();
         this.takenByTick = new int[kind.ticksOfRoom];
     }
 

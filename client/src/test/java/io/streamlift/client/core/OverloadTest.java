@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -158,6 +159,50 @@ class OverloadTest {
         offer(4, 2_000);
         offer(0, 2_000);
         assertThat(appended()).isEqualTo(3 * 2_000 + 4 * 2_000);
+    }
+
+    /** The oldest calls are about to run out of time, and a node that has just started is too slow for them. */
+    @Test
+    void theBacklogOfAnOutageAsLongAsTheDeadlineIsServed() {
+        loseTheOnlyCopyFor(8_000);
+        flushMillis = 200;
+        offer(2, 3_000);
+        answers.clear();
+
+        offer(2, 3_000);
+        offer(0, 6_000);
+
+        assertThat(answers).hasSizeGreaterThan(6_000);
+        assertThat(appended()).isEqualTo(answers.size());
+    }
+
+    @Test
+    void aNewCallThatIsRefusedOnceDoesNotWaitForTheBacklogOfAnOutage() {
+        cluster.node(1).grants(64, false);
+        loseTheOnlyCopyFor(2_000);
+        flushMillis = 20;
+        offer(0, 1_000);
+        assertThat(appended()).isBetween(1L, 1_000L);
+
+        var serving = cluster.node(1).script;
+        AtomicInteger attempts = new AtomicInteger();
+        cluster.node(1).script = request ->
+                ((Request.Append) request).stream().equals(ScriptedCluster.STREAM) && attempts.getAndIncrement() == 0
+                        ? List.of(new Response.Failure(request.id(), ErrorCode.REFUSED, "overloaded"))
+                        : serving.apply(request);
+        List<Response> fresh = cluster.startAppend(ScriptedCluster.STREAM, Request.ANY_POSITION);
+        offer(0, 200);
+
+        assertThat(attempts).hasValue(2);
+        assertThat(fresh).singleElement().isInstanceOf(Response.Appended.class);
+    }
+
+    private void loseTheOnlyCopyFor(int millis) {
+        cluster.node(2).redirects(1, 1, 1);
+        cluster.node(3).redirects(1, 1, 1);
+        cluster.node(1).kill();
+        offer(2, millis);
+        cluster.node(1).dead = false;
     }
 
     @Test
