@@ -215,7 +215,9 @@ final class Inquiries {
     private void answerStopped(Call call, StreamRecord record) {
         StreamName stream = call.request().stream();
         String help = "; see `streamlift stream recover --help`";
-        if (shard.membership.view().isLost(record)) {
+        if (record.retention().deleted()) {
+            call.failAsDeleted();
+        } else if (shard.membership.view().isLost(record)) {
             call.fail(ErrorCode.LOST, "most of the nodes that held " + stream + " are retired" + help);
         } else {
             call.fail(

@@ -211,7 +211,7 @@ final class Excuses {
     }
 
     boolean mayBeCalledLost(SimStream stream) {
-        return stream.needsRecovery() || mayBeUnreadable(stream);
+        return stream.isLost() || mayBeUnreadable(stream);
     }
 
     /** Subscribers that are past the loss, or may yet be told an end that is, cannot go on. The others must. */

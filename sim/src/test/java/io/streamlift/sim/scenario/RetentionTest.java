@@ -183,6 +183,17 @@ class RetentionTest {
     }
 
     @Test
+    void aStreamThatIsDeletedForGoodSaysSoOnceItsNodeIsRetired() {
+        stream.appendAndAwaitAck("first");
+        stream.retainAndAwait(new RetentionChange(Request.END, null, true));
+        a.wipeDisk();
+        cluster.healAndVerify();
+
+        assertThat(stream.isLost()).isTrue();
+        assertThat(cluster.await(stream.append("second"))).isEqualTo(SimClient.Outcome.DELETED);
+    }
+
+    @Test
     void aRetryDoesNotBringADeletedEventBackAfterARecovery() {
         Append append = stream.prepare(Request.ANY_POSITION, "deleted");
         cluster.await(stream.send(append));
