@@ -206,3 +206,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A gRPC append that its client cancelled was stored in part](cancelled-append-is-stored-in-part.md)
 - [A stream said "deleted", and went on acknowledging appends that later vanished](deleted-stream-takes-appends.md)
 - [A stream that was deleted for good answered "lost" once its nodes were retired](deleted-stream-says-lost.md)
+- [A late retry of a gRPC "no stream" append brings its deleted event back](late-no-stream-retry-recreates.md)

@@ -22,8 +22,8 @@ import org.junit.jupiter.api.Test;
 
 /** The gRPC append that expects no stream, against a simulated node. */
 class NoStreamRetryTest {
-    private final SimulatedCluster cluster = SimulatedCluster.of(1, "a");
-    private final SimStream stream = cluster.createStreamOn("a");
+    final SimulatedCluster cluster = SimulatedCluster.of(1, "a");
+    final SimStream stream = cluster.createStreamOn("a");
 
     @Test
     void aLateRetryIsNotToldOfAConflictOnceItsEventIsTruncated() {
@@ -48,7 +48,7 @@ class NoStreamRetryTest {
     }
 
     /** Whether a retry is accepted, or ends unknown. */
-    private boolean mayBeStored(Append append) {
+    boolean mayBeStored(Append append) {
         return new NoStreamAppend("s", expected -> send(append, expected), this::kept)
                 .run()
                 .handle((outcome, unknown) -> unknown != null || outcome.accepted())
