@@ -9,6 +9,8 @@
 **Fix.** The node reads the record's epoch first, then checks that its metadata is the latest, and makes the change in that epoch only (`Keeper.truncateAndLimitIf`). If the epoch has passed, it begins again.
 Later metadata always takes an epoch of its own after it is stored, so it either shuts the earlier change out or lands after it.
 
-**Tests.** `MetadataTest.aSetThatIsOvertakenLeavesTheLaterLimitsInForce`, and `RetainTest.aChangeForOneEpochIsMadeInNoOther`.
+**The first fix missed a case**, which a tester of that fix found. A set that had itself been replaced by a third took no epoch, and was told OK if its limits happened to be in force. The first's tighter limit then landed. It now takes an epoch too.
+
+**Tests.** `MetadataTest.aSetThatIsOvertakenLeavesTheLaterLimitsInForce` and `itTakesANewEpochEvenSo`, and `RetainTest.aChangeForOneEpochIsMadeInNoOther`.
 
 **Cost.** The client has one more public method. Setting metadata takes as many round trips as before.

@@ -150,8 +150,8 @@ record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
         return keeper.truncateAndLimitIf(isLatest, truncateBefore, maxAgeMillis, maxCount)
                 .thenCompose(applied -> applied
                         ? completedFuture(true)
-                        : (truncateBefore == 0 ? keeper.get() : keeper.truncateBefore(truncateBefore))
-                                .thenCompose(kept -> isSettledIn(streams, stream, kept)))
+                        // Even with nothing to truncate: only a new epoch shuts out the limits of earlier metadata.
+                        : keeper.truncateBefore(truncateBefore).thenCompose(kept -> isSettledIn(streams, stream, kept)))
                 .handle((settled, failure) -> {
                     if (failure != null) {
                         // Any other error would say that the call had no effect.

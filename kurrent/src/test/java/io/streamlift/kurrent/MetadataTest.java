@@ -16,10 +16,13 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** A set of a count of 100 is repeated, after another's of 200 has been stored. */
 class MetadataTest {
+    private final AtomicInteger epoch = new AtomicInteger(1);
+
     @Test
     void itFailsIfNeitherSetIsInForce() {
         assertThatThrownBy(() -> repeatWithCountInForce(1)).hasMessageContaining("set it again");
@@ -29,6 +32,14 @@ class MetadataTest {
     void itSucceedsIfEitherIs() throws IOException {
         assertThat(repeatWithCountInForce(100).accepted()).isTrue();
         assertThat(repeatWithCountInForce(200).accepted()).isTrue();
+    }
+
+    /** The change of a still earlier set may be on its way. */
+    @Test
+    void itTakesANewEpochEvenSo() throws IOException {
+        var _ = repeatWithCountInForce(100);
+
+        assertThat(epoch).hasValue(2);
     }
 
     /** The other is stored, and put in force, between this one's check that it is the latest and its change of limits. */
@@ -74,14 +85,19 @@ class MetadataTest {
         }
     }
 
-    private static Streams.Outcome repeatWithCountInForce(long count) throws IOException {
+    private Streams.Outcome repeatWithCountInForce(long count) throws IOException {
         try (ScriptedNode node = new ScriptedNode(request -> switch (request) {
             case Request.Append append when append.setsMetadata() -> new Response.Appended(request.id(), 0, 1);
             case Request.Read _ -> new Response.Page(request.id(), 1, EventBlock.of(counting(200)));
             case Request.Retain retain
             when Metadata.isKeptIn(retain.stream().toString()) ->
                 ScriptedNode.retained(request, Retention.EVERYTHING, 2);
-            default -> ScriptedNode.retained(request, new Retention(0, Retention.UNLIMITED, count, false), 5);
+            default -> {
+                epoch.addAndGet(((Request.Retain) request).onlyAsks() ? 0 : 1);
+                var retention = new Retention(0, Retention.UNLIMITED, count, false);
+                var record = new StreamRecord(epoch.get(), NodeList.of(1), NodeList.EMPTY, retention);
+                yield new Response.Retained(request.id(), record, retention.firstKept(5), 5);
+            }
         })) {
             return Metadata.set(node.streams(), "s$$", new Expectation(StreamliftClient.ANY_POSITION), counting(100))
                     .join();

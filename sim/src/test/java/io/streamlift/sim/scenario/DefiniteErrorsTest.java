@@ -13,6 +13,7 @@ import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** Every error but "unknown" means that the call had no effect, and "unknown" is said only when nobody can know. */
@@ -72,13 +73,17 @@ class DefiniteErrorsTest {
     /** No answer is lost here, so only the node knows of the doubt. */
     @Test
     void anAppendThatIsInTheLogWhenTheStreamIsDeletedIsAnsweredUnknownByTheNode() {
+        // The lookup comes just before the stream is closed.
+        AtomicBoolean closing = new AtomicBoolean();
+        cluster.registry().onLookedUp(() -> closing.set(true));
         caller.retain(stream, Request.ANY_POSITION, DELETE_FOR_GOOD, _ -> {});
-        cluster.runUntil(stream::isDeleted);
+        cluster.runUntil(closing::get);
         cluster.nodes().forEach(node -> node.disk().slowTo(ofMillis(50)));
 
         var answer = cluster.node("a").door().append(stream, stream.prepare(END, "3"), false);
 
         assertThat(((Response.Failure) cluster.await(answer)).code()).isEqualTo(ErrorCode.UNKNOWN);
+        assertThat(stream.isDeleted()).isTrue();
         cluster.healAndVerify();
     }
 

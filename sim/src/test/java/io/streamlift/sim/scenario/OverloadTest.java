@@ -171,6 +171,9 @@ class OverloadTest {
 
     @Test
     void subscriptionsThatAreCancelledWhileTheyWaitForTheDisk() {
+        // A witness, since they would otherwise be cancelled while the registry confirms them, before they reach the
+        // disk.
+        cluster.addNode("b", Hardware.ordinary("zone", 1)).start();
         stream.appendAndAwaitAck("x".repeat(200_000));
         cluster.runFor(ofSeconds(15));
         node.disk().slowTo(ofMillis(400));
