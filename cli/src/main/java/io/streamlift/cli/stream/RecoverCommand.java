@@ -84,7 +84,8 @@ final class RecoverCommand implements Callable<Integer> {
     @Option(
             names = "--empty-on",
             paramLabel = "NODE",
-            description = "If no copy survives: start the stream again, empty, on this node.")
+            description =
+                    "If no copy survives: start the stream again, empty, on this node. If a move had copied part of it, go on with that.")
     @Nullable
     String emptyOn;
 
@@ -222,6 +223,13 @@ final class RecoverCommand implements Callable<Integer> {
                 .filter(id -> ReplicaReport.infoOf(status, id).state() != NodeInfo.State.RETIRED)
                 .union(formerHolders(session, status, stream));
         RecoveryPlan<Holder> plan = plan(session, status, stream, survivors);
+        if (emptyOn == null && plan.restsOnUnfinishedCopies(holder -> isSyncNode(holder, status, stream.record()))) {
+            return failed(
+                    stream,
+                    "no copy survives but the unfinished one of a move, with " + keptBy(plan)
+                            + "; see --from-dir, or accept that with --empty-on",
+                    replicas);
+        }
         if (plan.isDamaged() && onDamage == null) {
             return failed(stream, damageOf(plan) + "; see --on-damage", replicas);
         }
@@ -284,6 +292,13 @@ final class RecoverCommand implements Callable<Integer> {
             }
         }
         return plan;
+    }
+
+    private static boolean isSyncNode(Holder holder, ClusterStatus status, StreamRecord record) {
+        return record.next().stream()
+                .filter(id -> !record.quorum().contains(id))
+                .anyMatch(id -> holder.equals(
+                        new OnNode(ReplicaReport.infoOf(status, id).name())));
     }
 
     private static String damageOf(RecoveryPlan<Holder> plan) {

@@ -113,7 +113,9 @@ public final class Intake {
     }
 
     public void timeOutUnattended(long nowMillis) {
-        unattended.removeIf(call -> call.isAnswered() || call.timeOutIfOverdue(nowMillis, StreamRecord.NONE));
+        unattended.removeIf(call -> call.isAnswered()
+                || (call.ageMillis(nowMillis) >= call.patienceMillis
+                        && call.timeOutIfOverdue(nowMillis, StreamRecord.NONE)));
     }
 
     public long heldBytes() {

@@ -15,6 +15,9 @@ import java.util.function.Consumer;
 
 /** Answers reads from what a replica knows to be committed. */
 final class Pages {
+    /** Longer than any other call waits, so that a very slow disk can still be read. */
+    private static final long READ_PATIENCE_MILLIS = 8_000;
+
     private Pages() {}
 
     static void serve(ShardContext shard, Replica replica, Call call, Request.Read read, Keeper keeper) {
@@ -64,8 +67,8 @@ final class Pages {
             call.fail(ErrorCode.REFUSED, "too many reads are waiting for this node's disk");
             return;
         }
-        if (timed) {
-            call.keepDeadline();
+        if (from < replica.log().memoryStart()) {
+            call.keepDeadline(timed ? Call.DEADLINE_MILLIS : READ_PATIENCE_MILLIS);
         }
         StreamLog log = replica.log();
         shard.history.events(

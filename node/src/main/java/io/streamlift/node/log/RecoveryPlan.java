@@ -9,6 +9,7 @@ import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -209,6 +210,17 @@ public final class RecoveryPlan<T> {
     /** The plan that shows nothing which a count may have hidden: no event that it has, and no retry of one that is lost. */
     public RecoveryPlan<T> hidingAll() {
         return new RecoveryPlan<>(this, shares, end(), true);
+    }
+
+    /** Whether all there is are the copies of sync nodes that had not been seen to catch up. They may lack any part of the stream, or all. */
+    public boolean restsOnUnfinishedCopies(Predicate<T> isSyncNode) {
+        return !record.retention().deleted()
+                && !copies.isEmpty()
+                && copies.stream().allMatch(copy -> isSyncNode.test(copy.holder) && !isOfThisJointBallot(copy.last));
+    }
+
+    private boolean isOfThisJointBallot(Point point) {
+        return point.ballot().joint() && point.ballot().epoch() == record.epoch();
     }
 
     /** The copy that the stream's last events come from, or null if there is none. */

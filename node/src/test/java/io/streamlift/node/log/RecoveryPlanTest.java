@@ -41,6 +41,22 @@ class RecoveryPlanTest {
     }
 
     @Test
+    void theCopyOfASyncNodeIsUnfinishedUntilItHasTheJointMark() {
+        StreamRecord moving = new StreamRecord(3, NodeList.of(1), NodeList.of(1, 2, 3));
+        Ballot joint = new Ballot(3, true, 1, 1, 1);
+        Copy<String> part = copy("sync", 3, 0, new Point(DEPOSED, 1), new Point(DEPOSED, 1), stretch(0, DEPOSED, 1));
+        Copy<String> whole = copy("sync", 3, 0, new Point(joint, 6), new Point(DEPOSED, 6), stretch(0, joint, 6));
+
+        assertThat(RecoveryPlan.of(moving, List.of(part)).restsOnUnfinishedCopies("sync"::equals))
+                .isTrue();
+        assertThat(RecoveryPlan.of(moving, List.of(whole)).restsOnUnfinishedCopies("sync"::equals))
+                .isFalse();
+        assertThat(RecoveryPlan.of(moving, List.of(part, part.heldBy("directory")))
+                        .restsOnUnfinishedCopies("sync"::equals))
+                .isFalse();
+    }
+
+    @Test
     void anAbandonedCopyThatCannotBeReadIsNotTakenForTheEmptyOneThatARecoveryChose() {
         ForcedRecovery empty = new ForcedRecovery(4, ForcedRecovery.fingerprint(Point.START.rank()));
         StreamRecord record = new StreamRecord(4, NodeList.of(4), NodeList.EMPTY, Retention.EVERYTHING, empty);

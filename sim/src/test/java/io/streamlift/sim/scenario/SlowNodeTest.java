@@ -223,6 +223,21 @@ class SlowNodeTest {
         cluster.healAndVerify();
     }
 
+    @Test
+    void norDoesAReadWaitForOneForEver() {
+        stream.appendAndAwaitAck("x".repeat(20_000));
+        cluster.runFor(ofSeconds(30));
+        stream.appendAndAwaitAck("recent");
+        a.disk().stall();
+
+        List<Response> answers = new ArrayList<>();
+        a.door().connect(answers::add).accept(List.of(new Request.Read(1, stream.name(), 0, true, 0, 1, false)));
+        cluster.runFor(ofSeconds(9));
+
+        assertThat(answers).singleElement().isInstanceOf(Response.Redirect.class);
+        cluster.healAndVerify();
+    }
+
     private static long count(SimNode node, String name) {
         return node.stats().getOrDefault(name, 0L);
     }
