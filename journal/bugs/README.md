@@ -107,6 +107,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [One wrong clock deleted unexpired events, or had a retry stored twice](one-wrong-clock.md)
 - [A node that booted alone trusted one machine's clock](lone-node-trusts-one-clock.md)
 - [An expired event showed again after a boot with a slow clock](slow-clock-after-a-boot.md)
+- [A clock that was a second fast hid a young event](clock-a-second-out.md)
 - [A retry that began within two minutes outlasted the memory of ids](retry-outlasts-the-ids.md)
 - [A paused leader made a tail skip events that were kept](paused-leader-skips-a-tail.md)
 - [A limit that had been lifted, with an answer, landed afterwards](lifted-limit-lands-later.md)

@@ -89,6 +89,8 @@ final class RecoverCommand implements Callable<Integer> {
     @Nullable
     OnDamage onDamage;
 
+    // It has no default, since either choice can be wrong and nothing that survives says which. Give SHOW if the copy
+    // is known to be whole, and HIDE if no hidden event may be seen again. See journal/bugs/count-after-a-recovery.md.
     @Option(
             names = "--on-count",
             paramLabel = "CHOICE",

@@ -13,12 +13,17 @@ final class Timekeeping {
     private final Shards shards;
     private final ShardContext home;
     private SteadyClock.Reading last;
+
+    /** How far the clock of the registry's leader is ahead of the monotonic clock. */
+    private long registryOffset;
+
     private long beats;
 
     Timekeeping(Shards shards, SteadyClock.Reading first) {
         this.shards = shards;
         this.home = shards.home();
         this.last = first;
+        registryOffset = first.time().registryMillis() - (first.askedMillis() + first.answeredMillis()) / 2;
     }
 
     /** Runs at each heartbeat. */
@@ -37,7 +42,7 @@ final class Timekeeping {
 
     private void compare(long retriesSinceMillis) {
         long asked = SteadyClock.monotonicMillis(home.host);
-        long registryMillis = last.time().registryMillis() + asked - (last.askedMillis() + last.answeredMillis()) / 2;
+        long registryMillis = asked + registryOffset;
         var request = new NodeRequest.CompareClocks(
                 home.self(),
                 home.host.wallMillis(),
@@ -49,6 +54,11 @@ final class Timekeeping {
                 var reading = new SteadyClock.Reading(time, asked, SteadyClock.monotonicMillis(home.host));
                 if (reading.isPrompt()) {
                     last = reading;
+                    // Moved no further than this answer requires, so that a slow one does not blur this node's vote.
+                    registryOffset = Math.clamp(
+                            registryOffset,
+                            time.registryMillis() - reading.answeredMillis(),
+                            time.registryMillis() - asked);
                     shards.tell(shard -> shard.context().steadyClock.take(reading));
                 }
             }

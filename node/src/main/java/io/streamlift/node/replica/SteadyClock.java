@@ -17,7 +17,7 @@ import java.time.Duration;
  * <p>Times are kept as offsets: how far they are ahead of the monotonic clock.
  */
 public final class SteadyClock {
-    /** The system's clock is used as it is while it is this close, since it is finer than a time from the network. */
+    /** The system's clock is consulted while it is this close, since it is finer than a time from the network. */
     private static final long CLOSE_MILLIS = 1_000;
 
     /** The most that one answer counts for, so that a pause or an outage does not pass for time in agreement. */
@@ -98,9 +98,8 @@ public final class SteadyClock {
         long own = host.wallMillis() - now;
         long before = earliestOffset;
         ClusterTime time = reading.time();
-        long low =
-                isClose(own, time.earliestMillis(), reading) ? own : time.earliestMillis() - reading.answeredMillis();
-        long high = isClose(own, time.latestMillis(), reading) ? own : time.latestMillis() - reading.askedMillis();
+        long low = offsetOf(time.earliestMillis(), reading, own, reading.answeredMillis());
+        long high = offsetOf(time.latestMillis(), reading, own, reading.askedMillis());
         corroborated |= time.corroborated();
         registryWorkedMillis = Math.max(registryWorkedMillis, time.workedMillis());
         if (time.agreed() && reading.isPrompt()) {
@@ -180,7 +179,7 @@ public final class SteadyClock {
         long now = monotonicMillis(host);
         long own = host.wallMillis() - now;
         boolean followed = own > Math.max(comparedOffset + CLOSE_MILLIS, latestOffset)
-                || Math.abs(own - latestOffset) <= CLOSE_MILLIS;
+                || (own >= latestOffset && own - latestOffset <= CLOSE_MILLIS);
         long offset = followed ? own : latestOffset;
         if (Math.max(offset, stampedOffset) > latestOffset + PEER_SLACK_MILLIS) {
             sawFutureMillis = now;
@@ -240,9 +239,17 @@ public final class SteadyClock {
     }
 
     private long read(long offset) {
-        long wall = host.wallMillis();
-        long carried = monotonicMillis(host) + offset;
-        return Math.abs(wall - carried) <= CLOSE_MILLIS ? wall : carried;
+        return monotonicMillis(host) + offset;
+    }
+
+    /**
+     * The answer was true at some moment while it was awaited. A clock that is close says which, but cannot move the time
+     * beyond that. Otherwise it is taken to have been true at the moment that errs on the safe side.
+     */
+    private static long offsetOf(long timeMillis, Reading reading, long own, long safeMillis) {
+        return isClose(own, timeMillis, reading)
+                ? Math.clamp(own, timeMillis - reading.answeredMillis(), timeMillis - reading.askedMillis())
+                : timeMillis - safeMillis;
     }
 
     private static boolean isClose(long offset, long timeMillis, Reading reading) {

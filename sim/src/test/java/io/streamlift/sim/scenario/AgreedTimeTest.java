@@ -2,6 +2,7 @@ package io.streamlift.sim.scenario;
 
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +14,7 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.sim.check.Append;
+import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
@@ -313,6 +315,41 @@ class AgreedTimeTest {
         cluster.runFor(ofSeconds(10));
 
         assertThat(stream.readAll()).containsExactly(LARGE);
+    }
+
+    /** The first is the clock's error when it stamps the event, and the second when it judges its age. */
+    @ParameterizedTest
+    @CsvSource({"0, 900", "-900, 0", "-450, 450"})
+    void aClockThatIsLessThanASecondOutDeletesNoYoungEvent(int stampingMillis, int judgingMillis) {
+        keepFor(ofSeconds(3));
+        a.skewClock(ofMillis(stampingMillis));
+        cluster.runFor(ofMinutes(5));
+        stream.appendAndAwaitAck("young");
+        a.skewClock(ofMillis(judgingMillis));
+        cluster.runFor(ofMillis(2_500));
+        assertThat(stream.readAll()).containsExactly("young");
+
+        keepFor(ofDays(1));
+
+        assertThat(stream.readAll()).containsExactly("young");
+    }
+
+    @Test
+    void norDoesItShowAgainWhatTheLastLeaderHid() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        cluster.addNode("d", Hardware.ordinary("zone", 1));
+        cluster.startAll();
+        keepFor(ofSeconds(3));
+        cluster.node("b").skewClock(ofMillis(-900));
+        cluster.node("c").skewClock(ofMillis(-900));
+        cluster.runFor(ofSeconds(10));
+        stream.appendAndAwaitAck("expired");
+        cluster.runFor(ofMillis(3_100));
+        assertThat(stream.readAll()).isEmpty();
+
+        a.stop();
+
+        assertThat(stream.readAll()).isEmpty();
     }
 
     @Test
