@@ -36,6 +36,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [One client could run a node out of memory by reading](one-reader-exhausts-the-heap.md)
 - [Pausing a capped wave made it copy faster](pause-lifts-the-cap.md)
 - [One wave's cap held up all other waves, drains and repairs](one-cap-holds-every-move.md)
+- [The moves of a cancelled wave crawled at the cap of a paused one](stopped-waves-share-a-cap.md)
 - [The admin of a prefix could keep the operator from starting a wave](prefix-admin-takes-every-wave.md)
 - [A node was reported proven, and some of its streams then could not lose a peer](proven-before-every-replica-is.md)
 - [A forward read of a busy stream went on until it had its limit](read-chases-the-tail.md)
@@ -92,18 +93,23 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [`read` and `tail` stopped at one valid event, and printed others altered](read-alters-json.md)
 - [`read` printed a gap, and exited 0](read-prints-a-gap.md)
 - [A node was retired without force though its disk had the only copy of an event](retiring-a-disk-that-is-needed.md)
+- [A stream was called lost though only one of its three nodes was retired](called-lost-with-a-majority-left.md)
 - [A node was called safe to wipe while new streams were given one copy on it](safe-while-new-streams-get-one-copy.md)
+- [`node safe-to-restart` called a node safe to wipe though its disk was needed](safe-though-its-disk-is-needed.md)
+- [The cluster was "healthy" and a node "safe" beside a peer whose disk was full or hung](safe-beside-a-full-disk.md)
 - [A second recovery passed over a copy that was only shorter](second-recovery-passes-over-a-prefix.md)
 - [A recovery could splice two histories where a commit came later than its ballot](recovery-trusts-a-late-commit.md)
 - [A recovery gave up a damaged tail that a copy of an earlier ballot had intact](recovery-passes-over-an-earlier-ballot.md)
 - [A clone or a namesake displaced a node that was running](newcomer-displaces-a-running-node.md)
 - [A paused node woke and replayed an old admin request](stale-admin-request.md)
 - [A wave was done while its streams had one copy or two](wave-done-too-soon.md)
+- [A wave with `--on NODE` was done though streams that it had selected had one copy](wave-on-a-node-forgets-its-streams.md)
 - [A cancelled wave dropped copies after a later one was done](plan-of-a-cancelled-wave.md)
 - [Streams that served were listed as waiting](serving-stream-listed-as-waiting.md)
 - [An accepted drain left a wave, or itself, unable to end](drain-that-blocks-a-wave.md)
 - [A wave never ended while streams were being created](wave-never-ends-while-streams-are-created.md)
 - [Two of three copies stayed in one zone for good, in a healthy cluster](two-copies-in-one-zone.md)
+- [One wave onto chosen nodes hid every other stream that lay on them in too few zones](onto-excuses-other-streams.md)
 - [One wrong clock deleted unexpired events, or had a retry stored twice](one-wrong-clock.md)
 - [A node that booted alone trusted one machine's clock](lone-node-trusts-one-clock.md)
 - [An expired event showed again after a boot with a slow clock](slow-clock-after-a-boot.md)
@@ -133,6 +139,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Appends whose caller had gone locked everyone out of HTTP and gRPC](abandoned-appends-lock-others-out.md)
 - [One idle token kept everyone from opening a tail](one-token-holds-every-subscription.md)
 - [A revoked token kept working while it flooded the registry](revoked-token-floods-dry-runs.md)
+- [A node that was cut off from the registry honoured a revoked token](cut-off-node-honours-a-revoked-token.md)
 - [The system deleted sound copies, since it took "left out" for "held elsewhere"](left-out-was-taken-for-copied.md)
 - [An owner on an old disk aborted its move, and with it events that three disks had acknowledged](owner-aborts-without-asking.md)
 - [Damaged history stayed damaged beside a sound copy](mends-that-never-came.md)
@@ -142,6 +149,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [The registry hung on a leader that could not flush, or that the nodes could not reach](registry-hangs-on-its-leader.md)
 - [A registry leader with a slow disk did not give way](slow-registry-leader-stays.md)
 - [The survivors of a registry could not be brought back](vouched-survivors-elect-nobody.md)
+- [There is no way on from a registry that is behind its nodes](no-way-on-from-a-registry-that-is-behind.md)
 - [Any lost stream kept a node from replacing its disk](any-lost-stream-blocks-a-new-disk.md)
 - [`node retire --force` missed a peer that had just died, and counted only afterwards](force-misses-a-peer-that-just-died.md)
 - [Old copies that were vouched for overwrote a newer member that had been out of reach](vouched-copies-overwrite-a-running-member.md)
@@ -156,6 +164,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Large appends exhausted the heap, or overflowed a buffer](large-appends-exhaust-the-heap.md)
 - [A merge needed room for a second copy of its longest stream](merge-needs-room-for-a-whole-stream.md)
 - [A disk that something else filled stopped the node](filled-disk-stops-a-node.md)
+- [A node did not start on a disk that something else had filled](no-start-on-a-filled-disk.md)
 - [A stream that was being written never left a slow disk](written-stream-stays-on-a-slow-disk.md)
 - [A leader that could not commit ran out of memory](uncommitted-grows-with-each-election.md)
 - [A lagging member ran out of memory in its own election](candidate-fetches-without-bound.md)
@@ -183,8 +192,18 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [At factor 1, a slightly old disk passed for a good one](old-disk-passes-for-good.md)
 - [A sound witness was given up without force, and an old disk then passed for a good one](retirement-throws-away-a-testimony.md)
 - [A process that a copy of its disk had displaced could still answer, or keep a tail silent](displaced-process-slips-past-its-fence.md)
+- [A stream at factor 1 forks if its node and its witness are both started from snapshots](node-and-witness-both-cloned.md)
 - [A process that restarted beside a dead peer froze its streams](restart-beside-a-dead-peer.md)
 - [A stream in mid-promotion froze without the registry, and one whose leader was cut off from it was never repaired](moves-need-the-registry.md)
-- [A stream that is truncated often never finishes a move](deletions-starve-a-move.md)
+- [A stream that was truncated often never finished a move](deletions-starve-a-move.md)
 - [A recovery took a sound copy for a damaged one](recovery-takes-a-sound-copy-for-damaged.md)
-- [A change of retention has no deadline while its leader's disk stalls](change-waits-for-a-stalled-disk.md)
+- [A change of retention had no deadline while its leader's disk stalled](change-waits-for-a-stalled-disk.md)
+- [A copy that had left mended a later owner with a forgotten event](later-owner-takes-a-forgotten-mend.md)
+- [The only node of a cluster answered reads after a copy of its disk had taken its place](displaced-lone-node-reads.md)
+- [One change of limits took effect twice, and undid a later one](limits-set-twice.md)
+- [Replaced metadata put its limits in force after its successor was confirmed](replaced-metadata-stays-in-force.md)
+- [A deletion was told "done" though its condition had failed](deletion-takes-credit-for-another.md)
+- [A gRPC read showed a stream that was being created anew as there and empty](recreated-stream-reads-as-empty.md)
+- [A gRPC append that its client cancelled was stored in part](cancelled-append-is-stored-in-part.md)
+- [A stream said "deleted", and went on acknowledging appends that later vanished](deleted-stream-takes-appends.md)
+- [A stream that was deleted for good answered "lost" once its nodes were retired](deleted-stream-says-lost.md)

@@ -4,13 +4,12 @@ The documents were compared with what they promised at `90fe847`. These are open
 
 | What happens | Why it is open | Test |
 |---|---|---|
-| A stream is called lost though only one node of three is retired. | The [fix for a silent loss](retiring-a-disk-that-is-needed.md) caused it. A member that crashed cannot show that its disk is current, so going on may lose events. Saying "waiting" would be as untrue, since nothing is left to wait for, and would bar `stream recover`. | `OperatorIssues` |
 | A stream at factor 1 waits for a dead sync node. | The [fix for a lost move](owner-aborts-without-asking.md) caused it. It now needs a [reboot](restart-beside-a-dead-peer.md). | `FrozenStreamIssues` |
 | Appends wait for the registry behind a conditional deletion. | Only the registry knows whether the deletion was made. An append that is taken meanwhile could be [deleted after it was acknowledged](deletion-takes-later-appends.md). The fact would have to move from the record into the stream's log. | `FrozenStreamIssues` |
 | A conditional retry ends "unknown" after its event was freed. | It [used to be told of a conflict](winner-is-told-conflict.md). See [below](#a-retry-of-a-freed-event). | `RetentionIssues` |
 | Expired events keep their space while a clock is slow and there is no agreement. | See [below](#space-under-a-slow-clock). | `RetentionIssues` |
 | A peer that returns while the registry is down does not count. | The others stopped counting it so that they need not wait for it after a crash, and only the registry remembers that. | `FrozenStreamIssues` |
-| A node that is cut off honours a revoked token. | It cannot tell that from an outage of the registry, which it must serve through. | None |
+| A node that is cut off honours a revoked token. | It [now asks its peers](cut-off-node-honours-a-revoked-token.md). If they are cut off too, it cannot tell that from an outage of the registry, which it must serve through. | `cut-off-node-honours-a-revoked-token` |
 
 No fix was attempted for the rows that give their own reason.
 

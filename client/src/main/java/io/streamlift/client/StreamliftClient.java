@@ -283,6 +283,9 @@ public final class StreamliftClient implements AutoCloseable {
     /**
      * This client, with the same connections, but holding the calling thread back at
      * {@link ClientOptions#maxBytesInFlight} instead of refusing at once, and waiting its turn at an overloaded node. Suits a bulk load.
+     *
+     * <p>It is off by default, because a thread that serves users is better refused than held. Without it a preload was
+     * refused as overload; the gain was not measured. See journal/overload.md.
      */
     public StreamliftClient waitingForRoom() {
         return new StreamliftClient(lanes, options, true, consent, user);
@@ -333,7 +336,8 @@ public final class StreamliftClient implements AutoCloseable {
         return lanes.get(0).call(0, timeoutMillis, waitsForRoom, consent, operation, meaning);
     }
 
-    CompletableFuture<Kept> retain(String stream, long expected, RetentionChange change) {
+    <T> CompletableFuture<T> retain(
+            String stream, long expected, RetentionChange change, Function<Response, T> result) {
         return withName(
                 stream,
                 name -> laneOf(name)
@@ -343,7 +347,7 @@ public final class StreamliftClient implements AutoCloseable {
                                 waitsForRoom,
                                 consent,
                                 (core, timeout, to) -> core.retain(name, expected, change, timeout, to),
-                                Answers::toKept));
+                                result));
     }
 
     private CompletableFuture<List<StoredEvent>> read(String stream, long from, int limit, boolean backward) {

@@ -90,7 +90,7 @@ public final class NodeCommand {
             header = "List the nodes, and count the streams.",
             description =
                     "A node that is up may not be ready to stand in for a peer: it is unproven (after a restart),"
-                            + " unreachable for some peer, catching up, backlogged, or on a wrong clock."
+                            + " unreachable for some peer, full, catching up, backlogged, or on a wrong clock."
                             + " The cluster is healthy if every process is up and"
                             + " ready, and no stream is degraded, waiting or lost. Retired nodes are shown while any stream lists them.")
     void list(@Mixin Target target, @Mixin Output output) {
@@ -152,16 +152,22 @@ public final class NodeCommand {
                     + " cannot be undone. No file is deleted. If the node can still run, drain it first.")
     void retire(
             @Parameters(paramLabel = "NODE") String node,
+            // Retires a node that is still needed, so that repair can replace it. Off, because streams whose only copy
+            // it has are then lost until they are recovered. Turn it on once its disk is gone for good. The gain was
+            // not measured. See journal/bugs/retiring-a-disk-that-is-needed.md.
             @Option(
                             names = "--force",
                             description = "Even if it is up and holds streams, or its disk may have the only copy of an"
-                                    + " event. Such streams then count as lost until they are recovered. It first"
+                                    + " event. Such streams then do not serve until recovered. It first"
                                     + " says how many there are, and on a terminal asks whether to go on.")
                     boolean force,
+            // Keeps streams serving that --force alone would stop. Off, because acknowledged events may then be gone
+            // with no error. Turn it on when serving matters more than the last events. The gain was not measured. See
+            // journal/bugs/retiring-a-disk-that-is-needed.md.
             @Option(
                             names = "--accept-data-loss",
                             description = "With --force, if its disk is gone: streams that wait for it to vouch for a"
-                                    + " crashed peer go on with what their other nodes hold, and are not lost.")
+                                    + " crashed peer go on with what their other nodes hold, and need no recovery.")
                     boolean acceptDataLoss,
             @Mixin Target target,
             @Mixin Output output) {
@@ -199,6 +205,9 @@ public final class NodeCommand {
                     + " have streams at factor 1 or 2, nor be about to get any.")
     int safeToRestart(
             @Parameters(paramLabel = "NODE") String node,
+            // Lets the check pass while the node has streams at factor 1 or 2. Off, because those stop with the node.
+            // Turn it on for a restart before the upgrade is done, if that pause is acceptable. The gain was not
+            // measured. See journal/statuses.md.
             @Option(
                             names = "--allow-unreplicated",
                             description = "Accept that its streams at factor 1 or 2 wait for as long as it is down.")

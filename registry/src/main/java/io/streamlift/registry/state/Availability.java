@@ -36,6 +36,9 @@ final class Availability {
         if (unreachable.get(node)) {
             return Readiness.UNREACHABLE;
         }
+        if (health.full()) {
+            return Readiness.FULL;
+        }
         if (lagging.get(node)) {
             return Readiness.CATCHING_UP;
         }
@@ -85,6 +88,11 @@ final class Availability {
     }
 
     private boolean canServe(Shape shape, IntPredicate runs, boolean withUnprovenReplicas) {
+        if (nodes.needsRecovery(shape.quorum())
+                || !shape.quorum()
+                        .majority(id -> runs.test(id) && !nodes.get(id).health.full())) {
+            return false;
+        }
         int first = shape.quorum().get(0);
         // A lone owner that has crashed in mid-move asks its sync nodes before it serves.
         if (shape.quorum().size() == 1

@@ -177,7 +177,7 @@ final class Excuses {
     private boolean wouldLoseSecondDisk(SimStream stream, int node) {
         NodeList quorum = stream.record().quorum();
         return quorum.contains(node)
-                && !stream.isLost()
+                && !stream.needsRecovery()
                 && quorum.majority(id -> id != node)
                 && !quorum.majority(
                         id -> id != node && !cluster.registry().view().isRetired(id));
@@ -219,7 +219,7 @@ final class Excuses {
         cluster.clients().stream()
                 .flatMap(client -> client.tails().stream())
                 .filter(tail -> tail.stream().equals(stream))
-                .filter(tail -> stream.isLost()
+                .filter(tail -> stream.needsRecovery()
                         || tail.nextPosition() == Request.END
                         || !stream.history().isChecked(tail.nextPosition() - 1))
                 .toList()

@@ -18,6 +18,7 @@ import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Wire;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -34,12 +35,13 @@ class ChangeInDoubtTest {
     enum Kind {
         TRUNCATE,
         LIFT_COUNT,
+        DELETE_FOR_GOOD,
         CONDITIONAL_TRUNCATE,
         CONDITIONAL_DELETE,
         CONDITIONAL_DELETE_FOR_GOOD;
 
         long expected() {
-            return this == TRUNCATE || this == LIFT_COUNT ? Request.ANY_POSITION : END;
+            return this == TRUNCATE || this == LIFT_COUNT || this == DELETE_FOR_GOOD ? Request.ANY_POSITION : END;
         }
 
         RetentionChange change() {
@@ -47,7 +49,7 @@ class ChangeInDoubtTest {
                 case TRUNCATE, CONDITIONAL_TRUNCATE -> new RetentionChange(1, null, false);
                 case LIFT_COUNT -> count(Retention.UNLIMITED);
                 case CONDITIONAL_DELETE -> new RetentionChange(Request.END, null, false);
-                case CONDITIONAL_DELETE_FOR_GOOD -> new RetentionChange(Request.END, null, true);
+                case DELETE_FOR_GOOD, CONDITIONAL_DELETE_FOR_GOOD -> new RetentionChange(Request.END, null, true);
             };
         }
     }
@@ -68,7 +70,7 @@ class ChangeInDoubtTest {
     }
 
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "CONDITIONAL.*")
+    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "CONDITIONAL.*|DELETE_FOR_GOOD")
     void aConditionalChangeThatIsMadeAsItsLeaderDiesTakesNoLaterAppend(Kind kind) {
         askUntilTheRegistryHears(kind);
         a.crash();
@@ -77,7 +79,7 @@ class ChangeInDoubtTest {
     }
 
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "CONDITIONAL.*")
+    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "CONDITIONAL.*|DELETE_FOR_GOOD")
     void aConditionalChangeThatIsMadeLongAfterItsLeaderDiedTakesNoLaterAppend(Kind kind) {
         cluster.registry().slowBy(ofSeconds(10));
         askUntilTheRegistryHears(kind);
@@ -200,6 +202,71 @@ class ChangeInDoubtTest {
                         failure -> assertThat(failure.code()).isEqualTo(ErrorCode.REFUSED));
         cluster.healAndVerify();
         assertThat(stream.record().retention()).isEqualTo(new Retention(0, Retention.UNLIMITED, 2, false));
+    }
+
+    @Test
+    void limitsWhoseAnswerIsLostAreNotSetAgainOverLaterOnes() {
+        SimClient patient = cluster.addPatientClient();
+        patient.retain(stream, Request.ANY_POSITION, count(Retention.UNLIMITED), _ -> {});
+        cluster.runUntil(() -> stream.record().retention().maxCount() == Retention.UNLIMITED);
+        cluster.nodes().forEach(node -> cluster.cut(patient.endpoint(), node.endpoint()));
+        stream.retainAndAwait(count(5));
+        cluster.runFor(ofSeconds(5));
+
+        cluster.network().heal();
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(stream.record().retention().maxCount()).isEqualTo(5);
+    }
+
+    /** The simulator's checks of each answer fail this. */
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "CONDITIONAL_DELETE.*")
+    void aConditionalDeletionTakesNoCreditForAnothers(Kind kind) {
+        SimClient patient = cluster.addPatientClient();
+        cluster.registry().stop();
+        cluster.runFor(ofSeconds(2));
+        patient.retain(stream, END, kind.change(), _ -> {});
+        cluster.runFor(ofSeconds(1));
+        cluster.nodes().forEach(node -> cluster.cut(patient.endpoint(), node.endpoint()));
+        cluster.registry().start();
+        stream.appendAndAwaitAck("2");
+        stream.retainAndAwait(kind.change());
+
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aDeletionForGoodTellsWhereTheStreamEnded() {
+        var deletion = stream.retain(Request.ANY_POSITION, Kind.CONDITIONAL_DELETE_FOR_GOOD.change());
+        long end = END;
+        while (cluster.await(stream.append("more")) == SimClient.Outcome.STORED) {
+            end++;
+        }
+
+        assertThat(end).isGreaterThan(END);
+        assertThat(((Response.Retained) cluster.await(deletion)).nextPosition()).isGreaterThanOrEqualTo(end);
+    }
+
+    /** The simulator's watch over the node's answers fails this if the call is left open. */
+    @Test
+    void aChangeThatItsLeadersDiskHoldsUpIsAnsweredAndNotSentLater() {
+        a.disk().stall();
+        var answer = stream.retain(Request.ANY_POSITION, Kind.TRUNCATE.change());
+        cluster.runFor(ofSeconds(30));
+        assertThat(answer).isDone();
+
+        List<RecordChange> asked = new ArrayList<>();
+        cluster.registry().onAsked(asked::add);
+        int epoch = stream.record().epoch();
+        a.disk().recover();
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(asked)
+                .noneMatch(change -> change instanceof RecordChange.Retain retain
+                        && retain.epoch() < epoch
+                        && retain.retention().firstPosition() > 0);
+        cluster.healAndVerify();
     }
 
     private void askUntilTheRegistryHears(Kind kind) {
