@@ -8,7 +8,7 @@ The documents took that back for a stalled disk, and the simulator stopped its c
 **Fix.** `Router` and `Inquiries` time those calls out too, with a redirect that says that nothing was stored. The simulator now times a node whatever its disk does.
 
 The first fix missed a conditional append whose expected position is read from the disk before it is told of a conflict (seed 5501079). That times out too, and further ones are refused while the read is stuck.
-A read of history still waits for the disk, so that it succeeds on a very slow one.
+A read of history waited for the disk without any limit, until seed 2640 showed one that had no answer after 10 s. It is now redirected after 8 s, which still lets it succeed on a very slow disk (`aReadOfHistoryWaitsLongerButNotForEver`).
 
 **Tests.** `SlowNodeTest.anAppendDoesNotWaitForItsReplicaToBeLoadedFromAStalledDisk`, and the test after it.
 

@@ -19,6 +19,9 @@ import java.util.List;
  * it times out has cost its full share of work for nothing, and under overload all of them would.
  */
 public final class Intake {
+    /** A read of history may wait this long, so that it succeeds on a very slow disk and still ends on a stalled one. */
+    private static final long DISK_READ_MILLIS = 8_000;
+
     private static final int CALL_OVERHEAD_BYTES = 256;
 
     /** What a read is charged for the page it has yet to fetch. */
@@ -113,7 +116,9 @@ public final class Intake {
     }
 
     public void timeOutUnattended(long nowMillis) {
-        unattended.removeIf(call -> call.isAnswered() || call.timeOutIfOverdue(nowMillis, StreamRecord.NONE));
+        unattended.removeIf(call -> call.isAnswered()
+                || ((!(call.request() instanceof Request.Read) || call.ageMillis(nowMillis) >= DISK_READ_MILLIS)
+                        && call.timeOutIfOverdue(nowMillis, StreamRecord.NONE)));
     }
 
     public long heldBytes() {

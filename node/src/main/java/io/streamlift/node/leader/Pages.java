@@ -64,7 +64,9 @@ final class Pages {
             call.fail(ErrorCode.REFUSED, "too many reads are waiting for this node's disk");
             return;
         }
-        if (timed) {
+        if (timed
+                || (call.request() instanceof Request.Read
+                        && from < replica.log().memoryStart())) {
             call.keepDeadline();
         }
         StreamLog log = replica.log();

@@ -223,6 +223,20 @@ class SlowNodeTest {
         cluster.healAndVerify();
     }
 
+    @Test
+    void aReadOfHistoryWaitsLongerButNotForEver() {
+        stream.appendAndAwaitAck("x".repeat(20_000));
+        cluster.runFor(ofSeconds(30));
+        stream.appendAndAwaitAck("recent");
+        a.disk().stall();
+
+        var _ = stream.tryReadAll();
+        // The watch on every connection fails the test if a request has no answer after 10 s.
+        cluster.runFor(ofSeconds(15));
+
+        cluster.healAndVerify();
+    }
+
     private static long count(SimNode node, String name) {
         return node.stats().getOrDefault(name, 0L);
     }
