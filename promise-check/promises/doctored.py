@@ -1,0 +1,60 @@
+"""Shows that each check can fail: a small true record passes, and each lie that is put into it breaks the promise that it should."""
+import copy
+from checks import PLACE_IS_GONE, Verdict
+
+
+def true_record():
+    def op(kind, t0, **fields):
+        return {"t": kind, "s": "wave0/x", "via": "n1", "t0": t0, "t1": t0 + 0.1, "r": "ok"} | fields
+
+    def events(*positions):
+        return [[p, {0: 64, 1: 128, 2: 129, 3: 192, 4: 448}[p], 1000 + p] for p in positions]
+
+    def read(t0, start, positions, back=False):
+        return op("read", t0, limit=9, back=back, ev=events(*positions)) | {"from": start}
+
+    def append(t0, a, n=1, exp=None, **fields):
+        return op("append", t0, a=a, n=n, exp=exp, **fields)
+    return {
+        "first": append(1, 1, first=0, next=1), "pair": append(2, 2, 2, first=1, next=3), "winner": append(3, 3, exp=3, first=3, next=4),
+        "loser": append(3, 4, exp=3, r="conflict", next=4), "refused": append(4, 5, r="refused"), "retry": append(5, 2, 2, first=1, next=3),
+        "mixed": append(5, 6, mixed=True, r="invalid"), "read": read(6, 0, (0, 1, 2, 3)), "backward": read(6, None, (3, 2, 1, 0), True),
+        "tail": op("tail", 0.5, t1=30, opened=0.6, r="closed", heard=29, got=[[1.1, events(0)], [2.1, events(1, 2)], [3.1, events(3)], [10.1, events(4)]]) | {"from": 0},
+        "from end": op("tail", 7, t1=8, opened=7.1, r="closed", start=4, got=[]) | {"from": None},
+        "record": op("describe", 7, epoch=2, nodes=["n1"], factor=1, next=[]), "record again": op("describe", 8, epoch=2, nodes=["n1"], factor=1, next=[]),
+        "truncate": op("change", 8, op="truncate", amount=1, exp=4, first=1, next=4), "after": read(9, 0, (1, 2, 3)),
+        "last": append(10, 7, first=4, next=5, via="java"), "old retry": append(200, 3, exp=3, first=3, next=4),
+        "for good": op("change", 201, op="for_good", amount=None, exp=5, first=5, next=5), "gone": read(202, 0, ()) | {"r": "deleted"},
+        "window": {"t": "window", "name": "", "promise": 28, "t0": 0, "t1": 20, "changes": [4], "down": [], "streams": ["wave0/x"]},
+        "finding": {"t": "finding", "promise": 41, "held": True, "text": "", "t0": 1}}
+
+
+def ev(*triples):
+    return [[position, key, 1000 + position] for position, key in triples]
+
+
+LIES = [(1, "read", {"ev": ev((0, 64), (1, 128), (2, 129), (3, 448))}), (3, "first", {"t0": 2.5, "t1": 2.6}), (4, "backward", {"ev": ev((1, 128), (0, 64))}),
+        (4, "pair", {"next": 2}), (5, "loser", {"r": "ok", "first": 3}), (5, "winner", {"exp": 2}), (6, "loser", {"next": 3}), (6, "loser", {"next": 1}),
+        (6, "loser", {"next": 5}), (7, "last", {"r": "refused"}), (8, "retry", {"first": 5, "next": 7}), (9, "old retry", {"r": "conflict", "next": 5}),
+        (10, "mixed", {"r": "ok", "first": 0, "next": 1}), (11, "last", {"first": 3, "next": 4}), (12, "retry", {"t1": 7.5}), (13, "read", {"r": "no_such_stream"}),
+        (14, "read", {"ev": ev((0, 64), (2, 129), (3, 192))}), (15, "read", {"ev": ev((0, -1))}), (16, "read", {"ev": ev((0, 64), (1, 128), (2, 129))}),
+        (16, "backward", {"ev": []}), (17, "backward", {"ev": ev((3, 192))}), (18, "read", {"ev": [[0, 64, 5]], "limit": 1}),
+        (19, "tail", {"got": [[1.1, ev((0, 64))], [3.1, ev((3, 192))]]}), (19, "tail", {"got": [[1.1, ev((0, 64))], [1.2, ev((0, 64))]]}), (20, "from end", {"start": 3}),
+        (21, "tail", {"got": [[1.1, ev((0, 64))]]}), (21, "from end", {"t1": 14}), (22, "tail", {"heard": 10.1}), (25, "record again", {"r": "no_such_stream"}),
+        (26, "read", {"r": "lost"}), (28, "last", {"t1": 14}), (28, "after", {"r": "refused"}), (34, "read", {"t1": 8.5}), (35, "read", {"r": "other"}),
+        (41, "finding", {"held": False}), (43, "record again", {"epoch": 1}), (43, "record again", {"nodes": ["n2"]}),
+        (50, "after", {"ev": ev((0, 64), (1, 128), (2, 129), (3, 192))}), (51, "after", {"ev": ev((3, 192))}), (51, "truncate", {"r": "refused"}),
+        (52, "truncate", {"exp": 3}), (52, "for good", {"exp": 4, "r": "unknown"}), (53, "gone", {"r": "ok"}), (53, "read", {"r": "deleted"}), (54, "truncate", {"next": 3}),
+        (9, "old retry", {"r": "unknown", "why": PLACE_IS_GONE}), (57, "loser", {"api": "grpc", "next": 3}), (57, "tail", {"api": "grpc", "r": "broken"})]
+
+
+def self_test():
+    failures = [f"the true record breaks {promise}: {found[0][1]}" for promise, found in Verdict(true_record().values()).broken.items()]
+    for promise, name, lie in LIES:
+        record = copy.deepcopy(true_record())
+        record[name] |= lie
+        found = Verdict(record.values()).broken.get(promise)
+        print(f"{promise:3}  {'caught: ' + found[0][1] if found else 'MISSED'}")
+        failures += [] if found else [f"{promise}: {name} {lie} was missed"]
+    print(*failures, f"{len(LIES)} doctored records, {len(failures)} failures", sep="\n")
+    return 1 if failures else 0
