@@ -221,3 +221,23 @@ async def deletion_for_good_is_overtaken(o):
     paused.signal("CONT")
     status, reply = await first
     o.finding(52, (appended, status) != (200, 200), f"{stream} acknowledged an event at position 2, and then confirmed a deletion on condition that it ends at 2: {reply}")
+
+
+@episode
+async def leader_dies_in_a_deletion_for_good(o):
+    """One with no condition, which the registry makes just afterwards. Once anything has said "deleted", everything must."""
+    c, stream = o.c, await o.own_stream(3, recorded=False)
+    await o.post(stream, "next")
+    leader = await o.leader_of(stream) or (await o.quorum(stream))[0]
+    for member in c.members:
+        member.set(flush_millis=400)
+    deletion = ensure_future(leader.http("DELETE", path(stream, "?for_good=true"), timeout=12))
+    await sleep(0.25)
+    await leader.stop()
+    for member in c.members:
+        member.set(flush_millis=0)
+    await sleep(2)
+    if (await c.ask("GET", path(stream)))[0] == 410:
+        status, _ = await o.post(stream, "later", 5)
+        o.finding(53, status != 200, f"{stream} was described as deleted, and then acknowledged an append")
+    await deletion
