@@ -1,0 +1,54 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import io.streamlift.sim.known.ExpectedToFail;
+import io.streamlift.sim.world.Wire;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** Nothing waits for a minority, also if that minority is neither up nor down. */
+@ExtendWith(ExpectedToFail.class)
+class LossyNodeIssues {
+    private static final double LOSS = 0.3;
+    private static final long RETRANSMISSION_MILLIS = 200;
+    private static final long PACKET_MILLIS = 20;
+
+    private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c");
+    private final SplittableRandom random = new SplittableRandom(1);
+    private boolean losing = true;
+
+    @Test
+    void aStreamDoesNotWaitForALeaderThatLosesPackets() {
+        SimStream stream = cluster.createStreamOn("a");
+        stream.moveAndAwaitSettled("a", "b", "c");
+        cluster.runFor(ofSeconds(3));
+        var traffic = new Traffic(cluster, stream, ofMillis(20));
+
+        cluster.network().endpoints()
+                .forEach(other -> losePackets(other.to(cluster.node("a").endpoint())));
+        cluster.runFor(ofSeconds(240));
+        losing = false;
+
+        traffic.finishWithNothingLost();
+        assertThat(traffic.slowest()).isLessThan(ofSeconds(2));
+    }
+
+    /** TCP turns a loss into a stall, which doubles each time that the packet is lost again. */
+    private void losePackets(Wire wire) {
+        wire.mend();
+        long stallMillis = 0;
+        while (losing && random.nextDouble() < LOSS) {
+            stallMillis = 2 * stallMillis + RETRANSMISSION_MILLIS;
+            wire.cut(Wire.Cut.HOLDS);
+        }
+        if (losing) {
+            cluster.world().after(ofMillis(stallMillis + PACKET_MILLIS), () -> losePackets(wire));
+        }
+    }
+}
