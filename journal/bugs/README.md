@@ -182,3 +182,5 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A stream that is truncated often never finishes a move](deletions-starve-a-move.md)
 - [A recovery took a sound copy for a damaged one](recovery-takes-a-sound-copy-for-damaged.md)
 - [A change of retention has no deadline while its leader's disk stalls](change-waits-for-a-stalled-disk.md)
+- [The client's backlog starved itself after a long outage, and held up later calls](backlog-starves-itself.md)
+- [A stream waits for a leader that loses packets (open)](leader-that-loses-packets.md)
