@@ -1,6 +1,7 @@
 package io.streamlift.sim.scenario;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,9 +31,10 @@ class LossyNodeIssues {
         cluster.runFor(ofSeconds(3));
         var traffic = new Traffic(cluster, stream, ofMillis(20));
 
-        cluster.network().endpoints()
+        cluster.network()
+                .endpoints()
                 .forEach(other -> losePackets(other.to(cluster.node("a").endpoint())));
-        cluster.runFor(ofSeconds(240));
+        cluster.runFor(ofMinutes(4));
         losing = false;
 
         traffic.finishWithNothingLost();
