@@ -210,3 +210,6 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A late retry of a gRPC "no stream" append brings its deleted event back](late-no-stream-retry-recreates.md)
 - [A read of history waited for a stalled disk without a deadline](read-waits-for-a-stalled-disk.md)
 - [A recovery brought a stream back empty, unasked, from the copy that a move had just begun](recovery-takes-an-unfinished-copy.md)
+- [A change of retention has no deadline while its leader's disk stalls](change-waits-for-a-stalled-disk.md)
+- [The client's backlog starved itself after a long outage, and held up later calls](backlog-starves-itself.md)
+- [A stream waits for a leader that loses packets (open)](leader-that-loses-packets.md)
