@@ -1,7 +1,7 @@
 # The cluster was "healthy" and a node "safe" beside a peer whose disk was full or hung
 
 **How it showed.** Three idle nodes held 20 streams at factor 3, and n2 had 20 MiB left. The cluster was called healthy, and n1 safe to restart. Once n1 had stopped, every append was refused, and no stream was counted as waiting.
-An idle n2 whose every flush hung had the same effect.
+An idle n2 whose every flush hung had the same effect. So had a full n2 beside a dead n1: the streams served not even reads, and none was counted as waiting.
 
 **Who found it.** A tester who attacked the operator's tools.
 
