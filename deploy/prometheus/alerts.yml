@@ -16,7 +16,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $value }} streams cannot serve"
-          action: "Start the nodes that 'streamlift stream list --waiting' names."
+          action: "Start the nodes that 'streamlift stream list --waiting' names. For one that is retired, keep its disk for 'streamlift stream recover'."
 
       - alert: StreamliftStreamsDegraded
         expr: max(streamlift_cluster_streams_degraded) > 0 unless max(delta(streamlift_cluster_streams_degraded[10m])) < 0

@@ -53,6 +53,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Retries kept a cluster down, and spread one node's trouble to all](retries-keep-a-cluster-down.md)
 - [A salvage could bring back a history that an earlier recovery gave up](salvage-of-an-abandoned-history.md)
 - [A recovery preferred an unacknowledged tail, and used positions again](recovery-chose-badly.md)
+- [A stream was recovered empty, unasked, if a wave had just begun on it](recovered-from-an-empty-sync-node.md)
 - [Two starts on unmounted volumes lost replicated streams](unmounted-volume-retires-its-node.md)
 - [A restarted node waited for registry members that had been replaced](restart-forgets-the-registry.md)
 - [Five faults that a review of the statuses and of recovery found](review-of-statuses-and-recovery.md)

@@ -15,3 +15,5 @@ A stream in between refuses requests with a retryable error that names `stream r
 **Cost.** A client retries such a stream until its deadline, where it used to be answered at once. A wave that selects it runs until it has been recovered. A recovery is no longer only for streams that are called lost.
 
 **Rejected.** Letting the two go on can lose an acknowledged event. Refusing `--force` would be simpler, but a disk that is too damaged to start could then be neither heard nor recovered from.
+
+**A bug that the fix caused**, found by a tester who attacked it. The documents said to delete a `set-aside-N` once `stream list --lost` was empty, which no longer names these streams. They now say `--lost --waiting`.

@@ -15,3 +15,6 @@ so the owner must have reported since the check began, and if the node has left 
 **Tests.** `SafeToWipeTest`.
 
 **Cost.** While a node has left copies, its check probes every node that holds streams. If some stream is lost or waiting, the check reads the list of those copies once, which takes seconds for a million.
+
+**Holes in the first fix**, found by a tester who attacked it. The check missed streams that await a recovery from a `set-aside-N` of the same machine, and now counts those that list an earlier id of its name, whether or not that directory exists.
+It also missed a witness that a crashed owner needs because another witness is down, and now probes the whole panel. `SafeToWipeTest` has both.

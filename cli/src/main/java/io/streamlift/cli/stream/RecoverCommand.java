@@ -312,10 +312,10 @@ final class RecoverCommand implements Callable<Integer> {
         Copy<Holder> best = plan.best();
         Copy<Holder> survivor = plan.survivor();
         AdminRequest.Recover request;
-        if (survivor != null && survivor.holder() instanceof OnNode(String node)) {
-            request = plan.request(stream.stream(), node);
-        } else if (best == null && emptyOn == null) {
+        if (plan.hasNoCopy() && emptyOn == null) {
             return failed(stream, "no copy survives; see --from-dir and --empty-on", replicas);
+        } else if (survivor != null && survivor.holder() instanceof OnNode(String node)) {
+            request = plan.request(stream.stream(), node);
         } else {
             NodeInfo heir = best == null ? upNode(status, emptyOn) : heirOf(status, stream, survivors);
             if (heir == null) {
@@ -342,6 +342,9 @@ final class RecoverCommand implements Callable<Integer> {
                     .map(copy -> "from " + nameOf(copy.holder()))
                     .distinct()
                     .forEach(notes::add);
+        }
+        if (plan.isUnfinished()) {
+            notes.add("from a copy that a move had not finished, which may lack many events");
         }
         if (plan.firstPosition() > 0) {
             notes.add("those before position " + plan.firstPosition() + " are gone");

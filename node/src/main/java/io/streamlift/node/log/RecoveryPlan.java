@@ -222,6 +222,20 @@ public final class RecoveryPlan<T> {
         return best != null && best.isLive() && shares.size() <= 1 && best.last.equals(endPoint()) ? best : null;
     }
 
+    /** Whether the best copy is that of a sync node. It was never promoted, so it may have any part of the stream, or none. */
+    public boolean isUnfinished() {
+        Copy<T> best = best();
+        return best != null
+                && best.source instanceof LiveCopy live
+                && record.next().contains(live.node())
+                && !record.quorum().contains(live.node());
+    }
+
+    /** Whether nothing is known of the stream's events, so that going on means starting it again, empty. */
+    public boolean hasNoCopy() {
+        return best() == null || (isUnfinished() && last().position() == 0);
+    }
+
     public List<Share<T>> shares() {
         return shares;
     }

@@ -26,7 +26,7 @@ final class Chronicle {
                         names));
         namesOfNew(NodeInfo.State.RETIRED, before, view)
                 .ifPresent(names -> LOG.warn(
-                        "Retired: {}. Repair replaces the copies; 'streamlift stream list --lost' names any that it cannot",
+                        "Retired: {}. Repair replaces the copies; 'streamlift stream list --lost --waiting' names any that it cannot",
                         names));
         namesOfNew(NodeInfo.State.UP, before, view).ifPresent(names -> LOG.info("Up: {}", names));
     }

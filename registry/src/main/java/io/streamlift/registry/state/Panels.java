@@ -62,8 +62,13 @@ final class Panels {
 
     /** Whether the owner's next boot, should it have crashed, could be admitted on an old disk if the member's were given up. */
     static boolean hingesOn(NodeTable nodes, NodeEntry owner, int member) {
-        IntPredicate unheard = id ->
-                (id == member || nodes.get(id).isRetired()) && !(owner.isPanelClosed() && owner.testified.contains(id));
+        return hingesOn(nodes, owner, member, _ -> false);
+    }
+
+    /** Whether that boot would wait for the member, or go on without proof, while these others are away too. */
+    static boolean hingesOn(NodeTable nodes, NodeEntry owner, int member, IntPredicate away) {
+        IntPredicate unheard = id -> (id == member || nodes.get(id).isRetired() || away.test(id))
+                && !(owner.isPanelClosed() && owner.testified.contains(id));
         return !owner.farewell
                 && !owner.isRetired()
                 && unheard.test(member)

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ final class RestartCheck {
 
     private boolean pending;
     private long lastCopies;
+    private long setAside;
     private long unreplicated;
     private long atRisk;
 
@@ -61,8 +63,13 @@ final class RestartCheck {
         tables.census.forEach((shape, _) -> {
             if (shape.lists(node)) {
                 shape.nodes().stream().forEach(member -> peers.putIfAbsent(member, new TreeSet<>()));
-            } else if (tables.nodes.get(node).toDrop > 0 || isWitnessedBy(tables.nodes, shape, node)) {
+            } else if (tables.nodes.get(node).toDrop > 0) {
                 shape.quorum().stream().forEach(member -> peers.putIfAbsent(member, new TreeSet<>()));
+            }
+            if (isWitnessedBy(tables.nodes, shape, node, _ -> true)) {
+                NodeEntry owner = tables.nodes.get(shape.quorum().get(0));
+                shape.quorum().union(owner.panel.members()).union(owner.formerPanel.members()).stream()
+                        .forEach(member -> peers.putIfAbsent(member, new TreeSet<>()));
             }
         });
         tables.census.forEach((shape, _) -> {
@@ -91,7 +98,7 @@ final class RestartCheck {
         String inflow = check.inflow(tables, waves);
         return new RestartSafety(
                 check.pending,
-                check.unreplicated + check.lastCopies,
+                check.unreplicated + check.lastCopies + check.setAside,
                 check.atRisk,
                 !inflow.isEmpty(),
                 check.explain() + inflow);
@@ -130,6 +137,7 @@ final class RestartCheck {
     private void add(Shape shape, long streams) {
         if (!shape.lists(node)) {
             noteIfEndangered(shape);
+            setAside += mayBeSetAside(shape) ? streams : 0;
             unreplicated += mayNeedItsWord(shape) ? streams : 0;
             return;
         }
@@ -145,7 +153,7 @@ final class RestartCheck {
 
     /** Whether the stream's only node is another, which may have crashed, and then needs this one as a witness or as a sync node. */
     private boolean mayNeedItsWord(Shape shape) {
-        boolean witnesses = isWitnessedBy(nodes, shape, node);
+        boolean witnesses = isWitnessedBy(nodes, shape, node, id -> !hasReported(id));
         boolean syncs = shape.quorum().size() == 1 && shape.lists(node);
         if (!witnesses && !syncs) {
             return false;
@@ -155,7 +163,18 @@ final class RestartCheck {
             pending = true;
             return true;
         }
+        pending |= witnesses && !owner.isUp() && !isWitnessedBy(nodes, shape, node, id -> !nodes.isUp(id));
         return (witnesses && !owner.isUp()) || (syncs && Dependents.needsWordOf(node, owner));
+    }
+
+    /** Whether the stream needs a recovery, and was on this machine under an earlier id, whose files its disk may still hold. */
+    private boolean mayBeSetAside(Shape shape) {
+        return nodes.needsRecovery(shape.quorum())
+                && shape.nodes()
+                                .count(id -> nodes.get(id)
+                                        .name()
+                                        .equals(nodes.get(node).name()))
+                        > 0;
     }
 
     private void noteIfEndangered(Shape shape) {
@@ -180,10 +199,14 @@ final class RestartCheck {
         }
     }
 
-    /** Whether the stream's only node, if it has stopped, needs this one's disk to prove its own. */
-    private static boolean isWitnessedBy(NodeTable nodes, Shape shape, int node) {
+    /** Whether the stream's only node, if it has stopped, needs this one to prove its disk while those other witnesses are away. */
+    private static boolean isWitnessedBy(NodeTable nodes, Shape shape, int node, IntPredicate away) {
         return shape.quorum().size() == 1
-                && Panels.hingesOn(nodes, nodes.get(shape.quorum().get(0)), node);
+                && Panels.hingesOn(nodes, nodes.get(shape.quorum().get(0)), node, away);
+    }
+
+    private boolean hasReported(int id) {
+        return nodes.isUp(id) && nodes.get(id).health.probe() >= probe;
     }
 
     private boolean isIndispensable(NodeList quorum) {
@@ -271,6 +294,11 @@ final class RestartCheck {
                 ? ""
                 : " " + name + " may have the last copy of up to " + lastCopies
                         + " streams that have left it, and that are lost or whose nodes do not answer; keep its disk.";
+        if (setAside > 0) {
+            left += " " + setAside
+                    + " streams await `streamlift stream recover`, which may need a set-aside-N on the disk of " + name
+                    + ".";
+        }
         return unreplicated == 0
                 ? replicated + left
                 : replicated + left + " " + unreplicated

@@ -96,6 +96,35 @@ class SafeToWipeTest {
         assertThat(cluster.registry().status().nodes()).anyMatch(node -> !node.isHealthy());
     }
 
+    @Test
+    void aNodeThatHasSetAsideTheOnlyCopyOfALostStream() {
+        cluster.node("a").crash();
+        cluster.node("a").retire();
+        cluster.node("a").start();
+        cluster.runFor(ofSeconds(20));
+        assertThat(stream.isLost()).isTrue();
+
+        assertThat(isSafe("a")).isFalse();
+        assertThat(isSafe("b")).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 8})
+    void aWitnessOfACrashedOwnerWhileAnotherWitnessIsDown(int seconds) {
+        var four = SimulatedCluster.of(1, "a", "b", "c", "d");
+        four.createStreamOn("a").appendAndAwaitAck("first");
+        var _ = four.registry().administer(new AdminRequest.SetDefaultFactor(3));
+        four.runFor(ofSeconds(10));
+        four.node("a").crash();
+        four.runFor(ofSeconds(8));
+        assertThat(four.statuses().checkRestart(four.node("c")).isSafe(false)).isTrue();
+
+        four.node("b").crash();
+        four.runFor(ofSeconds(seconds));
+
+        assertThat(four.statuses().checkRestart(four.node("c")).isSafe(false)).isFalse();
+    }
+
     private void replicate() {
         stream.moveAndAwaitSettled("a", "b", "c");
         cluster.runFor(ofSeconds(90));
