@@ -53,7 +53,6 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Retries kept a cluster down, and spread one node's trouble to all](retries-keep-a-cluster-down.md)
 - [A salvage could bring back a history that an earlier recovery gave up](salvage-of-an-abandoned-history.md)
 - [A recovery preferred an unacknowledged tail, and used positions again](recovery-chose-badly.md)
-- [A stream was recovered empty, unasked, if a wave had just begun on it](recovered-from-an-empty-sync-node.md)
 - [Two starts on unmounted volumes lost replicated streams](unmounted-volume-retires-its-node.md)
 - [A restarted node waited for registry members that had been replaced](restart-forgets-the-registry.md)
 - [Five faults that a review of the statuses and of recovery found](review-of-statuses-and-recovery.md)
@@ -214,3 +213,5 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A change of retention has no deadline while its leader's disk stalls](change-waits-for-a-stalled-disk.md)
 - [The client's backlog starved itself after a long outage, and held up later calls](backlog-starves-itself.md)
 - [A stream waits for a leader that loses packets (open)](leader-that-loses-packets.md)
+- [A recovery chose a node with a full disk, on every run](recovery-picks-a-full-node.md)
+- [An admin request went back and forth between nodes that were cut off from the registry](admin-request-circles-cut-off-nodes.md)

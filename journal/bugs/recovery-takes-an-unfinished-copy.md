@@ -9,6 +9,6 @@ A later run with the node's intact directory did nothing, since they were no lon
 
 **Fix.** If the only copies are those of sync nodes that lack the move's joint mark, the stream stays lost, and the command says how much they hold. With `--empty-on` it goes on with them (`RecoveryPlan.restsOnUnfinishedCopies`).
 
-**Test.** `RecoveryPlanTest.theCopyOfASyncNodeIsUnfinishedUntilItHasTheJointMark`.
+**Tests.** `EmptySyncNodeTest`, and `RecoveryPlanTest.theCopyOfASyncNodeIsUnfinishedUntilItHasTheJointMark`.
 
 **Cost.** Such a stream needs the option even if its sync node happens to hold everything.

@@ -17,6 +17,7 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.StreamCondition;
 import io.streamlift.protocol.registry.StreamEntry;
@@ -329,7 +330,7 @@ final class RecoverCommand implements Callable<Integer> {
         Copy<Holder> best = plan.best();
         Copy<Holder> survivor = plan.survivor();
         AdminRequest.Recover request;
-        if (plan.hasNoCopy() && emptyOn == null) {
+        if (best == null && emptyOn == null) {
             return failed(stream, "no copy survives; see --from-dir and --empty-on", replicas);
         } else if (survivor != null && survivor.holder() instanceof OnNode(String node)) {
             request = plan.request(stream.stream(), node);
@@ -444,9 +445,9 @@ final class RecoverCommand implements Callable<Integer> {
      * The machine that had the stream if possible, under its new id, since clients look there. Never a survivor, since
      * the heir drops what it holds.
      */
-    private static @Nullable NodeInfo heirOf(ClusterStatus status, StreamEntry stream, NodeList survivors) {
+    static @Nullable NodeInfo heirOf(ClusterStatus status, StreamEntry stream, NodeList survivors) {
         List<NodeInfo> able = status.nodes().stream()
-                .filter(node -> !node.draining())
+                .filter(node -> !node.draining() && node.readiness() != Readiness.FULL)
                 .map(ClusterStatus.NodeStatus::info)
                 .filter(node -> node.state() == NodeInfo.State.UP && !survivors.contains(node.id()))
                 .toList();

@@ -47,7 +47,10 @@ final class AdminCall extends NodeCall {
     void answered(Response response, Link link, Dispatcher dispatcher) {
         if (!(response instanceof Response.Administered administered)) {
             failOn(response);
-        } else if (administered.reply() instanceof RegistryReply.Unavailable unavailable) {
+            return;
+        }
+        dispatcher.relayed(link.node, !(administered.reply() instanceof RegistryReply.Unavailable));
+        if (administered.reply() instanceof RegistryReply.Unavailable unavailable) {
             inDoubt = true;
             dispatcher.retryAfterPause(this, "the registry did not answer: " + unavailable.reason());
         } else if (administered.reply() instanceof RegistryReply.Ticketed ticketed) {

@@ -12,9 +12,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,9 @@ final class Dispatcher {
     private final List<Call> parked = new ArrayList<>();
 
     private final Queue<Call> shed = new ArrayDeque<>();
+
+    /** The nodes that last failed to reach the registry, the earliest first. */
+    private final Set<Integer> cutOffNodes = new LinkedHashSet<>();
 
     private long pauses;
     private long returns;
@@ -361,8 +366,23 @@ final class Dispatcher {
         if (nodeCall.node != NodeList.NOBODY) {
             return links.isUsable(nodeCall.node) ? nodeCall.node : NodeList.NOBODY;
         }
-        int other = links.anyUsable(random.nextInt(), node -> node != nodeCall.lastAsked);
+        int other =
+                links.anyUsable(random.nextInt(), node -> node != nodeCall.lastAsked && !cutOffNodes.contains(node));
+        if (other == NodeList.NOBODY) {
+            other = cutOffNodes.stream()
+                    .filter(node -> node != nodeCall.lastAsked && links.isUsable(node))
+                    .findFirst()
+                    .orElse(NodeList.NOBODY);
+        }
         return other != NodeList.NOBODY ? other : links.anyUsable(0, node -> true);
+    }
+
+    /** Notes whether a node has had an answer from the registry for this client. One that has not is asked after all others. */
+    void relayed(int node, boolean answered) {
+        cutOffNodes.remove(node);
+        if (!answered) {
+            cutOffNodes.add(node);
+        }
     }
 
     private void tick(long now) {

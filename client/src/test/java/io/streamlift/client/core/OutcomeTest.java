@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an append is finally told, after attempts that went wrong in each way. */
 class OutcomeTest {
@@ -51,6 +52,23 @@ class OutcomeTest {
                     assertThat(failure.code()).isEqualTo(ErrorCode.UNKNOWN);
                     assertThat(failure.message()).contains("no registry member");
                 });
+    }
+
+    /** The client has open connections only to the others, and prefers those. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void anAdminRequestFindsTheOnlyNodeThatReachesTheRegistry(int sound) {
+        ScriptedCluster five = new ScriptedCluster(5);
+        for (int id = 1; id <= 5; id++) {
+            RegistryReply reply =
+                    id == sound ? new RegistryReply.Done("done") : new RegistryReply.Unavailable("cut off");
+            five.node(id).answers(request -> new Response.Administered(request.id(), reply));
+        }
+        List<Response> answers = new ArrayList<>();
+
+        five.client.administer(new AdminRequest.Status(), ScriptedCluster.TIMEOUT_MILLIS, answers::add);
+
+        assertThat(five.await(answers)).isInstanceOf(Response.Administered.class);
     }
 
     @Test

@@ -243,11 +243,6 @@ public final class RecoveryPlan<T> {
                 && !record.quorum().contains(live.node());
     }
 
-    /** Whether nothing is known of the stream's events, so that going on means starting it again, empty. */
-    public boolean hasNoCopy() {
-        return best() == null || (isUnfinished() && last().position() == 0);
-    }
-
     public List<Share<T>> shares() {
         return shares;
     }

@@ -24,6 +24,7 @@ class EmptySyncNodeTest {
         var plan = stream.planRecovery(List.of());
 
         assertThat(plan.survivor()).isNotNull();
-        assertThat(plan.hasNoCopy()).isTrue();
+        assertThat(plan.isUnfinished()).isTrue();
+        assertThat(plan.restsOnUnfinishedCopies(_ -> true)).isTrue();
     }
 }

@@ -1,0 +1,35 @@
+package io.streamlift.cli.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.ClusterStatus.NodeStatus;
+import io.streamlift.protocol.registry.Readiness;
+import io.streamlift.protocol.registry.StreamEntry;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class RecoverCommandTest {
+    @Test
+    void aFullNodeIsGivenNoCopyEvenIfItsMachineHeldTheStream() {
+        NodeStatus sound = node(3, "n2", NodeInfo.State.UP, Readiness.READY);
+        List<NodeStatus> nodes = List.of(
+                node(1, "n1", NodeInfo.State.RETIRED, Readiness.READY),
+                node(2, "n1", NodeInfo.State.UP, Readiness.FULL),
+                sound);
+        var status = new ClusterStatus(new UUID(1, 1), 1, 0, nodes, List.of(), List.of(1L), 0, 0, 0, 0, 1);
+        var stream = new StreamEntry(StreamName.of("s"), new StreamRecord(1, NodeList.of(1), NodeList.EMPTY));
+
+        assertThat(RecoverCommand.heirOf(status, stream, NodeList.EMPTY)).isEqualTo(sound.info());
+    }
+
+    private static NodeStatus node(int id, String name, NodeInfo.State state, Readiness readiness) {
+        return new NodeStatus(
+                new NodeInfo(id, name, "zone", "", "", state), false, readiness, NodeList.EMPTY, 0, 0, 0, 0, 0);
+    }
+}
