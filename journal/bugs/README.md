@@ -114,6 +114,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [One wrong clock deleted unexpired events, or had a retry stored twice](one-wrong-clock.md)
 - [A node that booted alone trusted one machine's clock](lone-node-trusts-one-clock.md)
 - [An expired event showed again after a boot with a slow clock](slow-clock-after-a-boot.md)
+- [A clock that was a second fast hid a young event](clock-a-second-out.md)
 - [A retry that began within two minutes outlasted the memory of ids](retry-outlasts-the-ids.md)
 - [A paused leader made a tail skip events that were kept](paused-leader-skips-a-tail.md)
 - [A limit that had been lifted, with an answer, landed afterwards](lifted-limit-lands-later.md)
@@ -207,3 +208,6 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A gRPC append that its client cancelled was stored in part](cancelled-append-is-stored-in-part.md)
 - [A stream said "deleted", and went on acknowledging appends that later vanished](deleted-stream-takes-appends.md)
 - [A stream that was deleted for good answered "lost" once its nodes were retired](deleted-stream-says-lost.md)
+- [A late retry of a gRPC "no stream" append brings its deleted event back](late-no-stream-retry-recreates.md)
+- [A read of history waited for a stalled disk without a deadline](read-waits-for-a-stalled-disk.md)
+- [A recovery brought a stream back empty, unasked, from the copy that a move had just begun](recovery-takes-an-unfinished-copy.md)

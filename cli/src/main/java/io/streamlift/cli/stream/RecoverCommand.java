@@ -84,7 +84,8 @@ final class RecoverCommand implements Callable<Integer> {
     @Option(
             names = "--empty-on",
             paramLabel = "NODE",
-            description = "If no copy survives: start the stream again, empty, on this node.")
+            description =
+                    "If no copy survives: start the stream again, empty, on this node. If a move had copied part of it, go on with that.")
     @Nullable
     String emptyOn;
 
@@ -97,6 +98,8 @@ final class RecoverCommand implements Callable<Integer> {
     @Nullable
     OnDamage onDamage;
 
+    // It has no default, since either choice can be wrong and nothing that survives says which. Give SHOW if the copy
+    // is known to be whole, and HIDE if no hidden event may be seen again. See journal/bugs/count-after-a-recovery.md.
     @Option(
             names = "--on-count",
             paramLabel = "CHOICE",
@@ -222,6 +225,13 @@ final class RecoverCommand implements Callable<Integer> {
                 .filter(id -> ReplicaReport.infoOf(status, id).state() != NodeInfo.State.RETIRED)
                 .union(formerHolders(session, status, stream));
         RecoveryPlan<Holder> plan = plan(session, status, stream, survivors);
+        if (emptyOn == null && plan.restsOnUnfinishedCopies(holder -> isSyncNode(holder, status, stream.record()))) {
+            return failed(
+                    stream,
+                    "no copy survives but the unfinished one of a move, with " + keptBy(plan)
+                            + "; see --from-dir, or accept that with --empty-on",
+                    replicas);
+        }
         if (plan.isDamaged() && onDamage == null) {
             return failed(stream, damageOf(plan) + "; see --on-damage", replicas);
         }
@@ -284,6 +294,13 @@ final class RecoverCommand implements Callable<Integer> {
             }
         }
         return plan;
+    }
+
+    private static boolean isSyncNode(Holder holder, ClusterStatus status, StreamRecord record) {
+        return record.next().stream()
+                .filter(id -> !record.quorum().contains(id))
+                .anyMatch(id -> holder.equals(
+                        new OnNode(ReplicaReport.infoOf(status, id).name())));
     }
 
     private static String damageOf(RecoveryPlan<Holder> plan) {
