@@ -215,3 +215,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A stream waits for a leader that loses packets (open)](leader-that-loses-packets.md)
 - [A recovery chose a node with a full disk, on every run](recovery-picks-a-full-node.md)
 - [An admin request went back and forth between nodes that were cut off from the registry](admin-request-circles-cut-off-nodes.md)
+- [A tighter limit whose leader had died took effect when that node returned](tighter-limit-lands-late.md)

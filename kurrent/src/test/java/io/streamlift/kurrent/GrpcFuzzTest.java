@@ -45,6 +45,7 @@ class GrpcFuzzTest {
     private static final int SETTINGS = 4;
     private static final int END_STREAM = 1;
     private static final int END_HEADERS = 4;
+    private static final String PING = new String(new byte[] {0, 0, 8, 6, 0, 0, 0, 0, 0}, ISO_8859_1);
     private static final byte[] PING_ANSWER = {0, 0, 8, 6, 1, 0, 0, 0, 0};
 
     /** What callers send in a call: the first three are for the first three methods. */
@@ -168,21 +169,28 @@ class GrpcFuzzTest {
         sent.writeCharSequence("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", ISO_8859_1);
         frame(sent, SETTINGS, 0, new byte[0]);
         channel.writeInbound(sent.writeBytes(frames));
+        StringBuilder answer = new StringBuilder();
         // An append waits for the answers to pings, which are numbered from 1.
-        for (long ping = 1; ping <= 3 && channel.isOpen(); ping++) {
+        for (char ping = 1; drain(channel, answer).contains(PING + "\0".repeat(7) + ping) && channel.isOpen(); ping++) {
             channel.writeInbound(Unpooled.buffer().writeBytes(PING_ANSWER).writeLong(ping));
         }
         channel.runPendingTasks();
         channel.advanceTimeBy(1, TimeUnit.SECONDS);
         channel.runScheduledPendingTasks();
         channel.runPendingTasks();
-        StringBuilder answer = new StringBuilder();
-        for (ByteBuf part; (part = channel.readOutbound()) != null; part.release()) {
-            answer.append(part.toString(ISO_8859_1));
-        }
+        var _ = drain(channel, answer);
         channel.finishAndReleaseAll();
         assertThat(api.openCalls()).isZero();
         assertThat(api.heldBytes()).isZero();
+        return answer.toString();
+    }
+
+    /** Returns all that has been sent back so far. */
+    private static String drain(EmbeddedChannel channel, StringBuilder answer) {
+        channel.runPendingTasks();
+        for (ByteBuf part; (part = channel.readOutbound()) != null; part.release()) {
+            answer.append(part.toString(ISO_8859_1));
+        }
         return answer.toString();
     }
 

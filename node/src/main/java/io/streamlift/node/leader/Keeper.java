@@ -273,7 +273,7 @@ final class Keeper {
         } else if (mustClose(request) && shard.registrar.isOutOfTouch()) {
             // At once, or the client's time would run out with this attempt still waiting, and so "unknown".
             call.fail(ErrorCode.REFUSED, "the registry does not answer");
-        } else if (!request.wanted().deleted() && !leader.makeWayForRetention()) {
+        } else if (!isUrgent(request.wanted()) && !leader.makeWayForRetention()) {
             call.fail(
                     ErrorCode.REFUSED,
                     "the stream is being copied, and a change of retention has already made that start again; retry later");
@@ -328,9 +328,17 @@ final class Keeper {
         });
     }
 
-    /** A deletion for good takes all that is appended until it is known, so it too must stop the appends first. */
+    /**
+     * A deletion for good, or a tighter limit, would take events that are appended while only its proposer knows of it. That
+     * node may be away for days. Only a plain truncation takes nothing but what it names.
+     */
     private boolean mustClose(Request.Retain request) {
-        return claims(request) || loosens(request.wanted());
+        return claims(request) || changesLimits(request.wanted());
+    }
+
+    /** A deletion for good comes only once, and a limit goes on deleting until it is lifted. */
+    private boolean isUrgent(Retention wanted) {
+        return wanted.deleted() || loosens(wanted);
     }
 
     /** Whether the request succeeds only if it is the one to make the change, and not whenever the record is as it wants. */
@@ -386,11 +394,12 @@ final class Keeper {
 
     /** A proposal can have made only the epoch after the one that it names. */
     private boolean mayHaveBeenReplaced(Call call, Request.Retain request) {
+        return call.isWritten() && replica.record().epoch() > request.ifEpoch() + 1 && changesLimits(request.wanted());
+    }
+
+    private boolean changesLimits(Retention wanted) {
         Retention now = replica.record().retention();
-        return call.isWritten()
-                && replica.record().epoch() > request.ifEpoch() + 1
-                && (now.maxAgeMillis() != request.wanted().maxAgeMillis()
-                        || now.maxCount() != request.wanted().maxCount());
+        return now.maxAgeMillis() != wanted.maxAgeMillis() || now.maxCount() != wanted.maxCount();
     }
 
     private static long ageOf(Retention retention) {

@@ -35,19 +35,21 @@ class ChangeInDoubtTest {
     enum Kind {
         TRUNCATE,
         LIFT_COUNT,
+        TIGHTEN_COUNT,
         DELETE_FOR_GOOD,
         CONDITIONAL_TRUNCATE,
         CONDITIONAL_DELETE,
         CONDITIONAL_DELETE_FOR_GOOD;
 
         long expected() {
-            return this == TRUNCATE || this == LIFT_COUNT || this == DELETE_FOR_GOOD ? Request.ANY_POSITION : END;
+            return name().startsWith("CONDITIONAL") ? END : Request.ANY_POSITION;
         }
 
         RetentionChange change() {
             return switch (this) {
                 case TRUNCATE, CONDITIONAL_TRUNCATE -> new RetentionChange(1, null, false);
                 case LIFT_COUNT -> count(Retention.UNLIMITED);
+                case TIGHTEN_COUNT -> count(1);
                 case CONDITIONAL_DELETE -> new RetentionChange(Request.END, null, false);
                 case DELETE_FOR_GOOD, CONDITIONAL_DELETE_FOR_GOOD -> new RetentionChange(Request.END, null, true);
             };

@@ -75,6 +75,18 @@ class TruncatedWhileMovingTest {
         assertThat(stream.isDeleted()).isTrue();
     }
 
+    @Test
+    void norIsTheLiftingOfALimit() {
+        beginACopyThatCrawls();
+        cluster.runFor(ofSeconds(60));
+        stream.retainAndAwait(new RetentionChange(0, new RetentionChange.Limits(0, 1_000_000), false));
+        cluster.runUntil(stream::isMoving);
+
+        stream.retainAndAwait(new RetentionChange(0, new RetentionChange.Limits(0, 0), false));
+
+        assertThat(stream.record().retention().keepsEverything()).isTrue();
+    }
+
     /** Each has been truncated since the registry handed it out. */
     @Test
     void streamsThatWaitTheirTurnUnderACapAreMovedInOnePass() {

@@ -280,10 +280,11 @@ class WitnessesTest {
         cluster.registry().stop();
 
         assertThat(cluster.await(stream.append("unwitnessed"))).isNotEqualTo(SimClient.Outcome.STORED);
+        stream.tryReadAll().ifPresent(events -> assertThat(events).containsExactly("base"));
 
         cluster.registry().start();
         stream.appendAndAwaitAck("witnessed");
-        assertThat(stream.readAll()).startsWith("base").endsWith("witnessed");
+        assertThat(stream.readAll()).isIn(List.of("base", "witnessed"), List.of("base", "unwitnessed", "witnessed"));
     }
 
     @Test
