@@ -1,5 +1,7 @@
 # One admin request killed a small node
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** Any token could send a list of 16 million empty names, and end a node with a heap of 400 MiB.
 
 **Cause.** The list was built before the request's size or the caller's rights were looked at.

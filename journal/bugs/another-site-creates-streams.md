@@ -1,5 +1,7 @@
 # Another site's page created streams on a plain node
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** A page opened tails through `0.0.0.0` or `[::ffff:127.0.0.1]`, and each made an empty stream.
 
 **Cause.** Any address counted as a local name. To those two a browser sends no `Sec-Fetch-Site`, and a GET has no `Origin`.

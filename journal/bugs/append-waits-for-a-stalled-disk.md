@@ -1,5 +1,7 @@
 # An append waited for a stalled disk without a deadline
 
+**Found by.** A developer or a reviewer of the fixes that followed the outside review. Which of them was not recorded.
+
 **What.** A node whose disk had stalled left requests unanswered for as long as the stall lasted, if their stream was not in memory. P4 promises an answer within 2 s.
 The documents took that back for a stalled disk, and the simulator stopped its clock meanwhile. Without that excuse, 3 seeds of about 1,000 failed.
 

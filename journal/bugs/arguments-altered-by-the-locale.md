@@ -1,5 +1,7 @@
 # With no UTF-8 locale, the command line altered names and text
 
+**Found by.** The outside review of `90fe847`.
+
 **How it showed.** Under cron, or in a container with no locale, `append dm/josé héllo` was confirmed with U+FFFD in place of every byte above 127.
 `dm/josé` and `dm/josè` were one stream, and `stream delete dm/zoë` reported a deletion while that stream stayed.
 

@@ -1,5 +1,7 @@
 # Binary metadata came back altered over HTTP
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** The bytes `00000031`, `3100` and `3120` were all read as `"metadata": 1`.
 
 **Cause.** All metadata was tried as JSON, by a parser that detects UTF-16 and UTF-32 and drops white space.

@@ -1,5 +1,7 @@
 # The command line reported an unknown deletion as a plain failure
 
+**Found by.** The outside review of `90fe847`.
+
 **How it showed.** With the registry paused, `stream delete --for-good` said that time ran out and exited 1, as for a refusal. The stream was then deleted.
 
 **Cause.** Only `append` looked at the error's code. Every other command printed the message and exited 1.

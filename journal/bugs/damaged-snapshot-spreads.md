@@ -1,5 +1,7 @@
 # One flipped bit was copied to every registry member
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** A bit flipped in a cold file of the registry's leader. The members' disks were then replaced one at a time, and the cluster was healthy after each. All three ended up with the damaged file.
 
 **Cause.** A snapshot's files were sent as they were read. Ratis's digest covers only the transfer, and RocksDB checks a block only when something reads it.

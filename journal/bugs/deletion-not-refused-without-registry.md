@@ -1,5 +1,7 @@
 # A conditional deletion was not refused while the registry was down
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** With the registry paused for ten seconds, a conditional deletion ended "unknown" instead of "refused", and took effect if the registry came back just after.
 
 **Cause.** The leader waited for a lookup before it refused, and the client retries refusals, so an attempt was nearly always waiting when the deadline came. That attempt went ahead whenever the lookup was answered.

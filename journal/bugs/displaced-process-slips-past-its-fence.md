@@ -1,5 +1,7 @@
 # A process that a copy of its disk had displaced could still answer, or keep a tail silent
 
+**Found by.** A developer or a reviewer of the fixes that followed the outside review. Which of them was not recorded.
+
 **How it showed.** In the simulator, a snapshot of a node was started elsewhere while the node was frozen or cut off. The [witnesses](old-disk-passes-for-good.md) stopped the original's appends, but three things got past them.
 
 1. A stream that the node had led since it was alone in the cluster gave stale reads and false conflicts.

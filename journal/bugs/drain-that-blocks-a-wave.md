@@ -1,5 +1,7 @@
 # An accepted drain left a wave, or itself, unable to end
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** One of the three targets of a wave to factor 3 was drained, and the wave ran for ever. With three nodes and a move to factor 3 under way, it was the drain that never ended.
 
 **Cause.** A drain was held only against the quorums of its own node's streams, and not against active waves or the quorums that moves were about to make.

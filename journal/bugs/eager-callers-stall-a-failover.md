@@ -1,5 +1,7 @@
 # Callers that do not back off stall a mass failover (open)
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** One node of three is killed, and both survivors are sent an append to each of 20,000 streams four times a second. In the simulator most streams never serve again.
 Real nodes do recover. With the whole cluster and its callers on two cores they took 6 s. On one core, or beside other work, they took 17 to 34 s, and for up to 10 s no further stream served.
 

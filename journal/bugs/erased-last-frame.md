@@ -1,5 +1,7 @@
 # A recovery did not notice an erased last frame
 
+**Found by.** A developer or a reviewer of the fixes that followed the outside review. Which of them was not recorded.
+
 **How it showed.** The header of a journal's last frame was overwritten with zeros. `stream recover` reported no damage, and the positions of that frame's events went to new ones.
 
 **Cause.** The journal ended wherever no frame began. Unused space is zeros, or what an earlier use of the segment left, so an erased frame looked like space that had never been written.

@@ -1,5 +1,7 @@
 # An evicted replica was changed, and sealed over the live one
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** With no disk fault, an event that was acknowledged at factor 3 was gone after a failover, and the next append got its position.
 Or the node's sound disk was called damaged at its next start.
 

@@ -1,5 +1,7 @@
 # What had failed to flush was trusted after a restart
 
+**Found by.** The outside review of `90fe847`.
+
 **How it showed.** One flush of the journal failed, and the node stopped. After its restart it acknowledged the client's retry. Then the power went:
 the event was on no disk, and the hole in the journal had the whole directory set aside.
 

@@ -1,5 +1,7 @@
 # A disk that something else filled stopped the node
 
+**Found by.** A developer or a reviewer of the fixes that followed the outside review. Which of them was not recorded.
+
 **How it showed.** Another program took all the room on a node's disk. The node stopped at its next spill or save of its identity, though it could have gone on with reads.
 
 **Cause.** Storage treated every failure alike. That is right for a flush, after which nothing can be trusted. A write, a creation or a rename that is refused for want of room leaves nothing in doubt.

@@ -1,5 +1,7 @@
 # A first limit could land after a later deletion had been answered
 
+**Found by.** A developer or a reviewer of the fixes that followed the outside review. Which of them was not recorded.
+
 **What.** "Keep the last event" was asked of a stream that did not exist, and ended "unknown". The stream was then deleted, with an answer. The first attempt arrived afterwards, created the stream and set the limit, which took later events.
 
 **Cause.** Only a new epoch shuts out an attempt that is still on its way, and three changes were answered without one: a deletion of a stream that has no record, a truncation before position 0, and a gRPC Delete of a stream that has no events.

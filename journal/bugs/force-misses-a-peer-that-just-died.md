@@ -1,5 +1,7 @@
 # `node retire --force` missed a peer that had just died, and counted only afterwards
 
+**Found by.** A developer or a reviewer of the fixes that followed the outside review. Which of them was not recorded.
+
 **What.** Two members of a stream died together, and one was retired by force within 2 s. The stream later went on without a warning, though its last event may have been only on those two.
 The command also said how many streams it had given up only once that could not be undone.
 

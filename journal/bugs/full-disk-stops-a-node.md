@@ -1,5 +1,7 @@
 # A full disk stopped a node for good
 
+**Found by.** The outside review of `90fe847`.
+
 **How it showed.** One writer filled the disks of all three replicas. The nodes stopped, and every restart failed for want of room, so nothing could be read or deleted.
 With nobody writing, the merge of one long stream did the same to disks that were 63% full, and the restart then failed beside the merge's own abandoned output.
 

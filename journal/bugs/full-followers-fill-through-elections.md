@@ -1,5 +1,7 @@
 # Full followers went on filling through elections
 
+**Found by.** A developer or a reviewer of the fixes that followed the outside review. Which of them was not recorded.
+
 **How it showed.** Two members of three were full, and their leader had room. One writer put 20 MB on each of their 8 MB disks in the simulator, where a real node would have stopped.
 Its appends ended as "unknown" or stored, never as refused.
 

@@ -1,5 +1,7 @@
 # gRPC said UNAUTHENTICATED, and then stored the append
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** A token was revoked while its append or tombstone waited for a paused node. The call ended UNAUTHENTICATED, and the change was made afterwards. Any error of a whole BatchAppend, and any eviction, denied the appends under way in the same manner.
 
 **Cause.** Those endings did not look at what the call had begun, and the node's own client went on trying.

@@ -1,5 +1,7 @@
 # One gRPC message, with no token, killed a node
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** A gossip request of 17 MiB, made of empty unknown fields, ended a node with `OutOfMemoryError`. With a token, BatchAppend did it with millions of empty events.
 
 **Cause.** Every method took 17 MiB, and only the encoded bytes were charged. Protobuf then built the whole message, unknown fields included, at up to a hundred times that size.

@@ -1,5 +1,7 @@
 # After a failover, an idle tail got an event up to 10 s late
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** The leader died just after it had committed an event with one follower. One of 5,000 idle tails resumed at the other follower, and got that event after 8.8 s.
 
 **Cause.** A member holds a resumed tail without an election if its own log has nothing more for it, and opens it in the background within 8 s. Nothing told it that its log was short.

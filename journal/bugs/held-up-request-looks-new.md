@@ -1,5 +1,7 @@
 # A request that was held up on its way looked new
 
+**Found by.** A developer or a reviewer of the fixes that followed the outside review. Which of them was not recorded.
+
 **What.** An append lay in the network for five minutes while its retry was stored, and was then stored too. Over HTTP and gRPC, a `DELETE` or an append whose bytes trickled in was served as if it had just been sent.
 
 **Cause.** A node timed a request from when its last byte reached the machine.

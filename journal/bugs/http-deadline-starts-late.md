@@ -1,5 +1,7 @@
 # HTTP answered late on a node that had just started
 
+**Found by.** A developer or a reviewer of the fixes that followed the outside review. Which of them was not recorded.
+
 **What.** Under faults, a few requests in 250,000 were answered after 2.3 to 2.5 s, where 2 are promised. Each had gone to a node that had begun to serve within the last two seconds.
 
 **Cause.** Such a node answered nothing for one or two seconds. It had been started with `--no-warm-up`, beside seven other processes on six cores. And a request's 1.8 s began only when the node read it:

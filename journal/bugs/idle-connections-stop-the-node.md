@@ -1,5 +1,7 @@
 # Connections that sent nothing stopped a node
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** A stranger opened connections to both ports, and the node stopped with "Too many open files".
 
 **Cause.** The budgets assumed 20,000 open files, and counted a connection only from when its thread took it until it was evicted. Accepting waited for neither that nor the close.

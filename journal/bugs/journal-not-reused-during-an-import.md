@@ -1,5 +1,7 @@
 # The journal was not reused for as long as an import saturated the disk
 
+**Found by.** The outside review of `90fe847`.
+
 **How it showed.** While one client appended as fast as the disk allowed, the journal grew as large as everything imported. The import took twice its room, and a restart read all of it.
 
 **Cause.** The node seals replicas from two queues: those with many new bytes, and those that changed longest ago. Only the second frees the journal, and it was served only when the first was empty,

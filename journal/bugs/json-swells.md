@@ -1,5 +1,7 @@
 # JSON took far more memory than its bytes
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** A few HTTP bodies of tiny events ended a small node. So did requests with long keys, sent one at a time.
 
 **Cause.** All 760,000 events of a body were built before the append's size was checked, and metadata was built as a tree. The parser's shared table of names kept up to 6,000 keys of up to 50,000 bytes.

@@ -1,5 +1,7 @@
 # Large appends exhausted the heap, or overflowed a buffer
 
+**Found by.** The outside review of `90fe847`.
+
 **How it showed.** Appends of 1 MB to 400 streams with subscribers killed a node with a heap of 256 MiB. One import that was faster than the disk killed one with 400 MiB.
 With 20 GiB for one loop, such an import overflowed the array that holds a stream's events, at 2 GiB.
 

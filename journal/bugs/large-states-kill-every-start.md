@@ -1,5 +1,7 @@
 # A node ran out of memory after every start
 
+**Found by.** The outside review of `90fe847`.
+
 **How it showed.** A node with a heap of 256 MiB was killed a few times while 300 streams took one append of 1 MB each. From then on it died half a minute after every start, with no client.
 
 **Cause.** A replica's sealed state holds its uncommitted events, and after a crash the last append of each stream counts as uncommitted. Scans and loads of states were bounded by count alone: 128 to 4,096 at a time.

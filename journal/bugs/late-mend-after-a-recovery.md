@@ -1,5 +1,7 @@
 # A late mend replaced new events with abandoned ones
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** A peer's answer to a request for damaged history was held up while the stream was lost, recovered by force and appended to. When it arrived, reads showed the old event in place of an acknowledged new one.
 
 **Cause.** Committed events are the same on every replica, so a mend was stored whatever its sender's epoch. A forced recovery is the one thing that makes that untrue.

@@ -1,5 +1,7 @@
 # The system deleted sound copies, since it took "left out" for "held elsewhere"
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** A node deleted its copy as soon as it saw an epoch that did not list it. That shows that the copy is no member any more, and not that anybody else can read the events. Six cases lost acknowledged events:
 
 1. A shrink dropped two sound copies while the survivor's mended history was only in memory, and the survivor then crashed.

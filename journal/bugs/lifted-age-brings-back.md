@@ -1,5 +1,7 @@
 # An event that expired while its age limit was being lifted showed again
 
+**Found by.** A developer or a reviewer of the fixes that followed the outside review. Which of them was not recorded.
+
 **How it showed.** With a slow registry, a read during the change found an event gone, and a read after it showed the event.
 
 **Cause.** The change writes down what has expired when it is proposed. Reads went on hiding by the old limit until it was made, on that leader or on its successor.

@@ -1,5 +1,7 @@
 # A limit that had been lifted, with an answer, landed afterwards
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** With the registry paused, "keep the last event" ended "unknown". The operator took it back with "keep everything", which was answered at once. When the registry went on, the first change landed and deleted the events.
 
 **Cause.** The client answered a change that the record already met without asking for a new epoch. Only a new epoch shuts out an attempt that is still on its way.

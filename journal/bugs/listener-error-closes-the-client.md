@@ -1,5 +1,7 @@
 # One listener's Error closed the whole client
 
+**Found by.** The outside review of `90fe847`.
+
 **How it showed.** A listener overflowed its stack on a deeply nested event. The client's I/O thread died, its other subscriptions ended, and every later call was refused.
 
 **Cause.** `Subscription` caught only `RuntimeException` and `AssertionError` around its listener.

@@ -1,5 +1,7 @@
 # A node that booted alone trusted one machine's clock
 
+**Found by.** A developer or a reviewer of the fixes that followed the outside review. Which of them was not recorded.
+
 **How it showed.** Every node was down, and one booted on the machine of the registry's leader, whose clock was a year slow. It acknowledged an event in a stream with a limit of 90 days, which vanished when the others started. With a fast clock it hid young events.
 
 **Cause.** Without an agreement a node goes by all the clocks that it has heard of. Here that was one clock, heard twice.

@@ -1,5 +1,7 @@
 # A merge destroyed a chunk that it could not read
 
+**Found by.** A developer or a reviewer of the fixes that followed the outside review. Which of them was not recorded.
+
 **How it showed.** A sound chunk was read wrongly three times in a row during a merge, or the disk refused it for ten minutes. It was damaged for good afterwards, and at factor 1 its events were lost.
 
 **Cause.** The merge wrote out the wrong bytes, so as not to hold up all later merges, and then deleted its input, which had the right ones.

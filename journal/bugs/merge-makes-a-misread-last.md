@@ -1,5 +1,7 @@
 # A merge made one wrong read permanent
 
+**Found by.** The outside review of `90fe847`.
+
 **How it showed.** One read by a merge came back with a wrong bit, while the file was sound. A chunk was then missing from the output, with nothing logged and nothing for a scrub to find.
 A state was written out with the wrong bit, which cost the node its id. In both cases the sound input was deleted.
 

@@ -1,5 +1,7 @@
 # A merge needed room for a second copy of its longest stream
 
+**Found by.** The outside review of `90fe847`.
+
 **How it showed.** On a disk that was two thirds full, a long stream's files were never merged into one run, so reading it took more disk reads.
 
 **Cause.** A merge committed only between two streams. Its output lies above its inputs, so the output's record of a deletion (a *cut*) would have hidden the part of the stream that was still in them.

@@ -1,5 +1,7 @@
 # Metadata was confirmed while an older limit went on deleting
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** A set of `$maxCount` answered OK, and the old, tighter count stayed in force. A token that may only append could cause that at will. So could two admins whose sets both timed out.
 
 **Cause.** A set that was no longer the last event of `name$$` assumed that the later event's limits had been applied. That event could be a plain append, or a set that got no further.

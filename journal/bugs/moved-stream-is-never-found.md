@@ -1,5 +1,7 @@
 # Without the registry, a client never found a stream that had moved
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** Streams had moved from their first node to three new ones. With that node and the registry down, every append to them failed after 30 s.
 
 **Cause.** There were two. The client asked only nodes that it was connected to, and new nodes have no slots, so it had no use for those. And a call that had only been told "I do not know" queued for its retries

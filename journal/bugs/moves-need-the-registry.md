@@ -1,5 +1,7 @@
 # A stream in mid-promotion froze without the registry, and one whose leader was cut off from it was never repaired
 
+**Found by.** The outside review of `90fe847`.
+
 **How it showed.** The registry stopped while a stream was under a joint ballot. If its leader then died, or was cut off for two seconds, it served nothing until the registry was back.
 And a stream whose leader reached its peers but not the registry stayed in mid-move for as long as that lasted.
 

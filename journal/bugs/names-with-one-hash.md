@@ -1,5 +1,7 @@
 # Names with one hash stalled a node
 
+**Found by.** The outside review of `90fe847`.
+
 **How it showed.** A client with a read-only token asked for some tens of thousands of streams that did not exist. Other clients' appends then took seconds, or were not served at all.
 
 **Cause.** A name's hash is a CRC, so equal hashes are easy to make, and they all go to one loop. The table of replicas and the index of storage's buffer probed linearly on that hash, so each name was compared with all before it.

@@ -1,5 +1,7 @@
 # A clone or a namesake displaced a node that was running
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** A snapshot of an idle node's volume was started at another address, and was admitted at once. Both processes acknowledged an append at the same position. Separately, a process with a mistyped name waited for ever,
 and had the real node retired when that stood still for three seconds.
 

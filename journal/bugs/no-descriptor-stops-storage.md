@@ -1,5 +1,7 @@
 # A shortage of file descriptors stopped the node
 
+**Found by.** The outside review of `90fe847`.
+
 **How it showed.** A stranger opened connections until the process had no descriptor left. The next table that storage began failed with "Too many open files", and the node exited.
 
 **Cause.** Storage stops at any failure of the file system, because after a failed write or flush nobody knows what is on the disk. An open that finds no descriptor leaves no such doubt.

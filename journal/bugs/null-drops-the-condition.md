@@ -1,5 +1,7 @@
 # HTTP altered input before acting on it
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** `"expected_position": null` made an append or a truncation unconditional, and JavaScript writes NaN that way. Half a surrogate pair in an event's type was stored as `?`.
 
 **Cause.** Null was read as "not given". Strings were encoded without a check, and the JSON parser takes some ill-formed UTF-8 for characters.

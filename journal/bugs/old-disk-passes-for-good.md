@@ -1,5 +1,7 @@
 # At factor 1, a slightly old disk passed for a good one
 
+**Found by.** The outside review of `90fe847`.
+
 **How it showed.** A node came back on a copy of its disk that lacked its last half second, or all that it had written while the registry could not hear it. Acknowledged events were gone with no error,
 their positions got second winners, and the cluster called itself healthy. A snapshot that was started beside a frozen original forked a stream in the same way.
 

@@ -1,5 +1,7 @@
 # One wave's cap held up all other waves, drains and repairs
 
+**Found by.** The outside review of `90fe847`.
+
 **How it showed.** The admin of one prefix started a wave capped at a byte a second, and the operator's uncapped wave never ended. A stream whose member died in the middle of a capped move stayed on two disks for as long as that cap took.
 
 **Cause.** A node had one budget for all its jobs, and the strictest cap set it. Whether a move was a repair was decided once, when its copy began.

@@ -1,5 +1,7 @@
 # One idle token kept everyone from opening a tail
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** A read-only token opened subscriptions until it was refused, and sent nothing more. Every other caller's tail was refused for as long as it stayed.
 
 **Cause.** A loop had one count of subscriptions for all callers, and subscriptions do not end by themselves.

@@ -1,5 +1,7 @@
 # One wrong clock deleted unexpired events, or had a retry stored twice
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** At factor 3, with a limit of 90 days, a node that booted a year fast freed events that were a minute old. A leader that was a year slow acknowledged events that vanished when it was corrected.
 A step of one second's length hid events for as long as the leader stayed awake, and the next change of retention deleted them. A clock three minutes off had a retry stored twice after a failover. The cluster was "healthy" throughout.
 

@@ -1,5 +1,7 @@
 # An owner on an old disk aborted its move, and with it events that three disks had acknowledged
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** A stream was growing from one node to three when the registry stopped. Appends went on under the joint ballot, each flushed on all three. The owner came back on a snapshot from before them,
 or with a bad bit in its last journal frame. It aborted the move, the sync nodes deleted their copies, and the positions were given out again.
 

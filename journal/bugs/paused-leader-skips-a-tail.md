@@ -1,5 +1,7 @@
 # A paused leader made a tail skip events that were kept
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** A leader was paused and cut off, and its stream's age limit was lifted meanwhile. When it resumed, it told a tail that was behind to skip events that every read still showed.
 
 **Cause.** A read whose round had been confirmed started a search for expired events. The search read the clock when it ran, after the pause, when the leader's record no longer held. Tails skip to its result with no round of their own.

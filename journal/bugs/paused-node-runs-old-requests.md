@@ -1,5 +1,7 @@
 # A paused node ran old requests when it woke
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** A caller gave up on a paused node and repeated its change at another. The first node woke, read the old request from its socket, and ran it.
 A `DELETE` took events that had been confirmed since. After a pause of over 150 s, an append was stored a second time.
 

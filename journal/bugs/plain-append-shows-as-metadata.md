@@ -1,5 +1,7 @@
 # A plain append showed as metadata and applied no limits
 
+**Found by.** A developer or a reviewer of the fixes that followed the outside review. Which of them was not recorded.
+
 **What.** An admin appended `{"$maxCount": 1}` to `s$$` over HTTP. A gRPC client then read that as the metadata of `s`, which went on keeping everything.
 
 **Cause.** The gRPC API keeps metadata in the ordinary stream `name$$`, and applies the limits as a second step. Every other API could make the first step alone.

@@ -1,5 +1,7 @@
 # A cancelled wave dropped copies after a later one was done
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** A wave to factor 1 was cancelled, and a wave to factor 3 was done. A node that had not heard from the registry for 50 s then cut five streams to one copy.
 
 **Cause.** The node went on planning from its queue, and a plan did not say which wave it was for. The registry refused plans against the latest wave's factor for only 30 s after that ended.

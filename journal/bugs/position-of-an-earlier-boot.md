@@ -1,5 +1,7 @@
 # A sound disk was set aside for a position of its previous boot
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** A node came back on a slightly old disk, which the registry rightly admitted. At its next restart, a clean one, the disk was called old and set aside,
 and the factor-1 streams that it had acknowledged since then answered "lost".
 

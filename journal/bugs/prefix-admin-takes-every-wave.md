@@ -1,5 +1,7 @@
 # The admin of a prefix could keep the operator from starting a wave
 
+**Found by.** The outside review of `90fe847`.
+
 **How it showed.** A token that was admin of one prefix started 64 waves and paused them. The operator's next wave was refused with "too many waves". One paused wave onto three named nodes likewise had every drain of those nodes refused.
 
 **Cause.** The registry did not know who had started a wave, so all shared one limit.

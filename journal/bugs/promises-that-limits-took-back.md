@@ -1,5 +1,7 @@
 # Promises that a documented limit took back
 
+**Found by.** A developer or a reviewer of the fixes that followed the outside review. Which of them was not recorded.
+
 The documents were compared with what they promised at `90fe847`. These are open, and their tests are expected to fail. Most are the price of avoiding something worse.
 
 | What happens | Why it is open | Test |

@@ -1,5 +1,7 @@
 # `read` and `tail` stopped at one valid event, and printed others altered
 
+**Found by.** The outside review of `90fe847`.
+
 **How it showed.** Both commands exited 1 at an event that held `1e9999999999`. They respelt numbers, dropped repeated keys, and never printed metadata.
 
 **Cause.** Each event went through a JSON tree with `BigDecimal` numbers.

@@ -1,5 +1,7 @@
 # A recovery chose a damaged survivor over a sound copy
 
+**Found by.** The outside review of `90fe847`.
+
 **How it showed.** A running node's copy had a flipped bit that nobody had met. It was chosen over an intact directory, or over a second survivor, which then dropped its copy. The stream could not be read, and was no longer lost.
 
 **Cause.** A running node's copy was ranked by its end alone, and won ties.

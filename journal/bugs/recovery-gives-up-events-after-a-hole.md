@@ -1,5 +1,7 @@
 # A recovery gave up the intact events after a hole
 
+**Found by.** The outside review of `90fe847`.
+
 **How it showed.** One bit flipped in the sixth of 1,000 events, and neither choice of `--on-damage` kept any. The command still said "recovered with 1000 events".
 With a second directory whose flaw lay elsewhere, 494 came back.
 

@@ -1,5 +1,7 @@
 # A recovery onto a dead node deleted the last copy
 
+**Found by.** The outside review of `90fe847`.
+
 **How it showed.** The chosen survivor lost its disk after it was inspected. The registry took the recovery all the same, and the other survivor dropped its copy.
 
 **Cause.** The registry asked only that the node was not retired.

@@ -1,5 +1,7 @@
 # A recovery took a damaged journal for a short one
 
+**Found by.** The outside review of `90fe847`.
+
 **How it showed.** One bit flipped in one journal frame. `stream recover` brought every stream back without the events of all later frames, exited 0, and their positions went to new events.
 If the frame was the last, it did not even warn.
 

@@ -1,5 +1,7 @@
 # A recovery took a damaged state for no copy
 
+**Found by.** The outside review of `90fe847`.
+
 **How it showed.** One bit flipped in a stream's sealed state. `stream recover` said "no copy survives" and pointed to `--empty-on`, while all the events were intact in the history.
 
 **Cause.** `Salvage` replaced a state that it could not read by a blank one.

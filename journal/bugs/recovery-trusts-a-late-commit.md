@@ -1,5 +1,7 @@
 # A recovery could splice two histories where a commit came later than its ballot
 
+**Found by.** A developer or a reviewer of the fixes that followed the outside review. Which of them was not recorded.
+
 **How it showed.** In a random model of five members, not on a cluster. It is figure 8 of the Raft paper. A first leader writes events that reach nobody, a second writes others at the same positions, and a third commits the first one's.
 A member that is catching up has been sent just those, and knows them to be committed. If a forced recovery went on with the second leader's copy, that member's copy passed for a prefix of it.
 It could fill a hole with events of the other history, bring them back in a second recovery, or mend the heir with them.

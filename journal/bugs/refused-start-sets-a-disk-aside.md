@@ -1,5 +1,7 @@
 # A start that was refused put a sound disk out of use
 
+**Found by.** The outside review of `90fe847`.
+
 **How it showed.** A node was started before its last file had been copied, or one read gave one wrong bit. The start was refused, as it should be, but the directory had already been renamed,
 and every later start said to mount the volume. Renaming it back did not help, since it had also been marked as damaged.
 

@@ -1,5 +1,7 @@
 # A registry that was behind its nodes went unnoticed, and the cure destroyed its newest data
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** Every process was killed, and the registry came back from copies that were 30 s old. It called the cluster healthy, and acknowledged streams answered "no such stream".
 When it did notice, its advice was to start a majority on their newest directories. Those then copied the third member's old log over their own.
 

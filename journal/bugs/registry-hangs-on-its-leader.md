@@ -1,5 +1,7 @@
 # The registry hung on a leader that could not flush, or that the nodes could not reach
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** With two sound members of three, no stream could be created for as long as the leader's disk stalled, or the nodes were cut from the leader alone. Killing the leader cured both.
 
 **Cause.** Ratis commits nothing beyond the leader's own flush, and the leader's heartbeats need no disk, so nobody called an election. Nodes sent commands only to a member that said it led.

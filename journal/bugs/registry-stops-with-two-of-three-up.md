@@ -1,5 +1,7 @@
 # The registry stopped with two of three members up
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** One member died, and the process of a second restarted within 10 s, before the first had been suspended. The registry served nothing until the dead one was started again.
 
 **Cause.** Nothing on a disk shows that it is not an old copy, so a restarted member had to hear from every voter what it might have forgotten.

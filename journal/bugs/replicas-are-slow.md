@@ -1,5 +1,7 @@
 # A stream's replicas took 3 to 8 s to show
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** `GET /v1/streams/{name}/replicas` took 3 to 4 s beside a paused node, and 8 s while the registry was paused. A request about a stream is promised an answer within 2 s.
 
 **Cause.** It shared its deadlines with the listing of the cluster's streams: 8 s for each question to the registry, and then 3 s for the nodes.

@@ -1,5 +1,7 @@
 # A process that restarted beside a dead peer froze its streams
 
+**Found by.** The outside review of `90fe847`.
+
 **How it showed.** One node of three died, and the process of another was killed and started again within ten seconds. Their streams then waited for the dead one for ever, though a majority was up.
 
 **Cause.** After any unclean stop a node doubted its disk, and only all its peers together could prove it.

@@ -1,5 +1,7 @@
 # A resumed tail skipped events after its stream got shorter
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** A subscriber had been given positions 0 to 5. The stream then lost some of them, to an old disk or a forced recovery, and gave their positions to new events. The tail resumed at 6 with no error, and never saw the new ones.
 
 **Cause.** A resumed tail named only a position, and one beyond the end simply waited.

@@ -1,5 +1,7 @@
 # A sound witness was given up without force, and an old disk then passed for a good one
 
+**Found by.** A developer or a reviewer of the fixes that followed the outside review. Which of them was not recorded.
+
 **How it showed.** In the simulator, a node came back on an old disk, and only one peer had witnessed the append that it lacked. That peer started with its volume unmounted, and was replaced automatically since it
 held no stream. The old disk was then admitted, with an acknowledged event gone and no error. `node retire` without `--force` did the same, and `node safe-to-restart` called the peer safe to wipe.
 

@@ -1,5 +1,7 @@
 # A node was retired without force though its disk had the only copy of an event
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** At factor 3, n1 came back on a slightly old disk while n3 was down, and the stream rightly waited for n3. `node retire n3` passed with no `--force`, as did a start with `--replace-lost-disk`. The stream went on
 without an acknowledged event, its position got a second winner, and `stream recover` refused n3's intact disk because the stream was "not lost". Likewise, the node with the last copy of a lost stream was retired without a word.
 

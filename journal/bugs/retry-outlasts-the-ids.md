@@ -1,5 +1,7 @@
 # A retry that began within two minutes outlasted the memory of ids
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** An append ended "unknown" at its deadline of 90 s, and was sent again at once. The nodes came back after 160 s and stored it a second time. Every clock was right.
 
 **Cause.** Ids were remembered for the two minutes of P6 and 30 s of slack. That left nothing for the time that the retry itself may take.

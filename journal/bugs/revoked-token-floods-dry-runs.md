@@ -1,5 +1,7 @@
 # A revoked token kept working while it flooded the registry
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** An admin of one prefix kept hundreds of dry runs open, was revoked, and went on appending for as long as it flooded.
 
 **Cause.** A node fetches the tokens with a query, which waited in the registry's one queue behind the dry runs until the node had given up.

@@ -1,5 +1,7 @@
 # A node was called safe to wipe while new streams were given one copy on it
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** Every stream was at factor 3, but the default factor was still 1. `node safe-to-restart n3` passed, new streams were created on n3, and wiping it lost them.
 
 **Cause.** The check looked only at the records that existed when it ran.

@@ -1,5 +1,7 @@
 # Streams that served were counted as waiting
 
+**Found by.** A developer or a reviewer of the fixes that followed the outside review. Which of them was not recorded.
+
 **What.** A node was cut off from the registry only. Its streams took appends, and `node list` and the console counted them as waiting.
 
 **Cause.** The count comes from the registry, which took every node that it did not hear for stopped.

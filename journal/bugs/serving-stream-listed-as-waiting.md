@@ -1,5 +1,7 @@
 # Streams that served were listed as waiting
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** A node was cut off from the registry only. Its streams took appends, and `stream list --waiting` said that they waited for it, for which the advice is to start or retire the node.
 
 **Cause.** The list asks the replicas, but did not ask a node that the registry called down.

@@ -1,5 +1,7 @@
 # A slow flush could hide that the registry was old
 
+**Found by.** A developer or a reviewer of the fixes that followed the outside review. Which of them was not recorded.
+
 **What.** A node created a stream and acknowledged an append while the flush of its mark of the registry hung, and then lost power. The registry was put back to before the creation. Nobody noticed, and the stream did not exist.
 
 **Cause.** The node waited only 250 ms for that flush, and took a failed write for a finished one. It did not wait at all for a record that it learnt from an ordinary lookup or a job, as it does when the answer to its own change is lost.

@@ -1,5 +1,7 @@
 # On a slow link the client stored an append twice, and a bulk load collapsed
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** With no fault, 108 appends of 200 KiB over 8 Mbit/s mostly ended "unknown", and some were stored twice. Over 100 Mbit/s a bulk load lost more than half of its appends to the deadline.
 
 **Cause.** An attempt was given up after 3 s, though it still lay in the client's own socket, and a full copy was queued behind it. That backlog took hundreds of megabytes, so copies left minutes after their calls had ended, when the ids were forgotten.

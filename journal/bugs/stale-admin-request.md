@@ -1,5 +1,7 @@
 # A paused node woke and replayed an old admin request
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** An operator's program retired the dead n2 and was told "done". A new n2 started. Then n3, which had been paused meanwhile, woke, and the new n2 was retired. In the same way a wave that had been resumed and then paused ran again.
 
 **Cause.** The client repeats a request through another node when the first is silent, and the first copy stays in that node's socket. Most changes carried nothing by which the registry could tell a late copy, and a retirement named its node only by name.

@@ -1,5 +1,7 @@
 # A floor that was left behind proved an old copy of a registry member
 
+**Found by.** A developer or a reviewer of the fixes that followed the outside review. Which of them was not recorded.
+
 **What.** Member B was moved to another machine under the same address, and confirmed five creations together with C while A was down. Then C died, and B was started on its first machine again, on the directory that it had left there.
 A and B elected a leader, and the five streams did not exist. One run of B that could not use `/dev/shm` had the same effect.
 

@@ -1,5 +1,7 @@
 # Statuses froze while the registry could not commit
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** While the disks of the registry stalled, it called the cluster healthy 20 s after two of three nodes had died. A member that had flushed nothing for 15 s was listed as up, so an operator stopped another, and the registry stopped.
 
 **Cause.** A node is judged down by a clock that advances only with commands, and a linearizable read needs no disk. A member was up if it answered a call from memory.

@@ -1,5 +1,7 @@
 # A tail was silent while its leader's disk hung
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** One disk of three hung while a tail was reading history from it. The tail heard nothing for a minute or more, and reads of that history failed.
 
 **Cause.** A read of history had no deadline, and did not count as the disk's delay. So the node stayed fit, and its peers sent clients back to it.

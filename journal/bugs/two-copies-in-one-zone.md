@@ -1,5 +1,7 @@
 # Two of three copies stayed in one zone for good, in a healthy cluster
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** With zones a, a, b and c, the node in c was restarted. Every stream created meanwhile got a, a, b and kept that. No status showed it, and the loss of zone a lost them all. A shrink or a rebalance could do the same.
 
 **Cause.** Zones counted only when a node was added to a quorum, and then only among the nodes that were up. They were no part of health, of repair or of a wave's goal, and a shrink kept the first members.

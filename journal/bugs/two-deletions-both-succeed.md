@@ -1,5 +1,7 @@
 # Two deletions that expected the stream to exist both succeeded
 
+**Found by.** A developer or a reviewer of the fixes that followed the outside review. Which of them was not recorded.
+
 **How it showed.** Two callers deleted a stream at once, each on condition that it existed. Both were told that they had, though in any order the second finds no stream.
 
 **Cause.** A change has no id. The client took an empty stream in a later epoch for its own work, and the leader did the same with a record that looked as it had asked.

@@ -1,5 +1,7 @@
 # Two registry members voted under one Raft id
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** One of three members was suspended, and a second was replaced on another machine. The replacement took over the old Raft id, while the configuration kept the old address.
 Nodes were sent to that address and found no leader. When the old machine booted again it voted under the same id, and pauses alone elected a leader that lacked committed records.
 

@@ -1,5 +1,7 @@
 # Two old disks of five proved each other, and lost an event
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** At factor 5, a leader and two followers confirmed an append. The leader and one follower came back on disks from just before it, while the third was paused. The position was given out again.
 
 **Cause.** The follower had shunned the third member, and so did not wait for it. It did wait for the leader, but took the leader's word although that was unproven itself.

@@ -1,5 +1,7 @@
 # Two recoveries at once, or one late part, cut the recovered stream
 
+**Found by.** The outside review of `90fe847`.
+
 **How it showed.** Two runs of `stream recover` brought different copies of a stream with a limit. One reported 301 events, and 9 were left. A late retry of a first part, after the heir had trimmed it, did the same.
 
 **Cause.** For a stream with limits, any part could begin a copy and drop what came before. Nothing checked that the heir still had the whole copy when the registry was told.

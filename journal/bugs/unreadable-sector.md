@@ -1,5 +1,7 @@
 # One unreadable sector stopped the node, each time
 
+**Found by.** The outside review of `90fe847`.
+
 **How it showed.** A disk reports a bad sector as a read error, and not as wrong bytes. At factor 3, every read of the stream that had one stopped the node, and nothing was mended.
 One in `manifest-a` kept the node from starting, though `manifest-b` was intact.
 

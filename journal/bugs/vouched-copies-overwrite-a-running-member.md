@@ -1,5 +1,7 @@
 # Old copies that were vouched for overwrote a newer member that had been out of reach
 
+**Found by.** A developer or a reviewer of the fixes that followed the outside review. Which of them was not recorded.
+
 **What.** Two members were restarted on old copies with `--trust-this-directory`, while the third ran on with newer records, cut off from them. Once it was in reach again it took their snapshot, and the newer records were gone.
 
 **Cause.** A member compared its last committed command with the leader's log only when it started or rejoined. Raft's own checks do not help, since old copies use the same terms and positions again.

@@ -1,5 +1,7 @@
 # The survivors of a registry could not be brought back
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** `--trust-this-directory` did not help if one survivor had been suspended before the others stopped, or if two of three disks were lost. No leader was elected, `/healthz` named no obstacle, and no node could start again.
 
 **Cause.** The option only dropped the floor. The configuration still named voters that were gone.

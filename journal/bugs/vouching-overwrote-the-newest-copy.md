@@ -1,5 +1,7 @@
 # Vouching for a registry member could overwrite the newest copy
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** Two members were started on their newest directories with `--trust-this-directory`, beside a third on an old copy that had reached a higher term. They followed it, and lost their records.
 The other way round, two old copies that were vouched for elected one of themselves, although the third member answered with a longer log. Streams that had been created were gone.
 

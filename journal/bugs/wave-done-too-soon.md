@@ -1,5 +1,7 @@
 # A wave was done while its streams had one copy or two
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** A wave to factor 3 said "done" at once when an overlapping wave was started, though that one was then cancelled. It also said so while its streams still listed a retired node.
 
 **Cause.** A wave counted only the streams that it had yet to move itself, and took all others to have reached its goal. The goal was a number of members, whether or not they were retired.

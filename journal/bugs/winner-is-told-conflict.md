@@ -1,5 +1,7 @@
 # The winner of a position was told that it had lost
 
+**Found by.** The outside review of `90fe847`.
+
 **What.** An append with an expected position was stored, and its event was later deleted and freed. A retry was then told of a conflict, which means "not stored".
 Over gRPC, a late retry of a "no stream" append that had created a deleted stream anew was told the same, though its event was still there.
 
