@@ -210,7 +210,10 @@ final class Convergence {
                                 node.door()
                                         .append(stream, stream.prepare(Request.ANY_POSITION, "lost"), true)
                                         .thenApply(answer -> answer instanceof Response.Failure failure
-                                                && (failure.code() == due || failure.code() == ErrorCode.DELETED))));
+                                                && (failure.code() == ErrorCode.DELETED
+                                                        || (failure.code() == due
+                                                                && failure.message()
+                                                                        .contains("stream recover"))))));
             }
         }
         cluster.runFor(answers.isEmpty() ? Duration.ZERO : SLOWEST_LOOK);

@@ -199,6 +199,16 @@ public final class SimNode implements CopyHolder {
         scratchpad = kept;
     }
 
+    /** Takes a snapshot of the disk and the shared memory. Returns what puts both back, with no process running. */
+    public Runnable snapshotWithMemory() {
+        Backup backup = backUp();
+        SimScratchpad memory = scratchpad.copy();
+        return () -> {
+            restore(backup);
+            scratchpad = memory;
+        };
+    }
+
     /** Cuts the power, and takes from the disk all that it knows of other nodes' journals. */
     public void forgetWhatItWitnessed() {
         crash();

@@ -10,6 +10,14 @@ final class SimScratchpad implements Scratchpad {
     private int boot;
     private long position;
 
+    SimScratchpad copy() {
+        SimScratchpad copy = new SimScratchpad();
+        copy.directory = directory;
+        copy.boot = boot;
+        copy.position = position;
+        return copy;
+    }
+
     @Override
     public boolean vouchesFor(UUID directory, int boot, long position) {
         return directory.equals(this.directory) && boot == this.boot && position >= this.position;

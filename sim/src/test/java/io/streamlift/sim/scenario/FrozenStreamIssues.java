@@ -75,6 +75,16 @@ class FrozenStreamIssues {
     }
 
     @Test
+    void aSoleOwnerThatReachesNobodyButItsClientsServesThem() {
+        cluster.runFor(ofSeconds(3));
+
+        cluster.registry().stop();
+        cluster.isolate("a");
+
+        assertThat(cluster.await(stream.append("first"))).isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    @Test
     void aClusterOfOneNodeIsReadWithoutTheRegistry() {
         var one = SimulatedCluster.of(1, "a");
         SimStream alone = one.createStreamOn("a");

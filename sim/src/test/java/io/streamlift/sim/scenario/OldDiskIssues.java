@@ -37,4 +37,23 @@ class OldDiskIssues {
 
         stream.tryReadAll().ifPresent(events -> assertThat(events).contains("second"));
     }
+
+    @Test
+    void norThoughItsMachineIsPutBackTogetherWithItsMemory() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimNode a = cluster.node("a");
+        SimStream stream = cluster.createStreamOn("a");
+        stream.appendAndAwaitAck("first");
+        cluster.runFor(ofSeconds(3));
+        cluster.registry().stop();
+        Runnable putBack = a.snapshotWithMemory();
+        stream.appendAndAwaitAck("second");
+
+        putBack.run();
+        cluster.registry().start();
+        a.start();
+        cluster.runFor(ofSeconds(30));
+
+        stream.tryReadAll().ifPresent(events -> assertThat(events).contains("second"));
+    }
 }
