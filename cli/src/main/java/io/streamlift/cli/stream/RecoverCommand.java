@@ -11,11 +11,13 @@ import io.streamlift.node.log.RecoveryPlan;
 import io.streamlift.node.log.RecoveryPlan.Copy;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.StreamCondition;
 import io.streamlift.protocol.registry.StreamEntry;
@@ -32,6 +34,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -44,6 +47,7 @@ import picocli.CommandLine.Parameters;
         header = "Bring lost streams back from their best surviving copies, accepting loss.",
         description = "Copies rank as in an election. Acknowledged events that no copy knows of are gone, and their"
                 + " positions will be used again."
+                + " It also takes streams that wait for the disk of a node that was retired by force."
                 + " A stream comes back at factor 1; grow it with a wave. Without --accept-data-loss this only"
                 + " shows the copies. Exits 1 if any of the streams is still lost.",
         footer = {
@@ -60,9 +64,14 @@ final class RecoverCommand implements Callable<Integer> {
     @Nullable
     String name;
 
-    @Option(names = "--all", description = "Every lost stream.")
+    // Saves naming each stream. Off, because a recovery cannot be undone. Turn it on when a lost disk has taken many.
+    // The gain was not measured. See journal/salvage.md.
+    @Option(names = "--all", description = "Every stream that is lost, or waits for a retired node's disk.")
     boolean all;
 
+    // Carries the recovery out. Off, because it cannot be undone and may give up acknowledged events, so the default
+    // only shows the plan. Turn it on once you have read that, and the lost disks will not return. The gain was not
+    // measured. See journal/salvage.md.
     @Option(names = "--accept-data-loss", description = "Do it.")
     boolean accepted;
 
@@ -76,7 +85,8 @@ final class RecoverCommand implements Callable<Integer> {
     @Option(
             names = "--empty-on",
             paramLabel = "NODE",
-            description = "If no copy survives: start the stream again, empty, on this node.")
+            description =
+                    "If no copy survives: start the stream again, empty, on this node. If a move had copied part of it, go on with that.")
     @Nullable
     String emptyOn;
 
@@ -88,6 +98,16 @@ final class RecoverCommand implements Callable<Integer> {
                     + " KEEP_LATEST does the same even if that end is not known. Default: the stream stays lost.")
     @Nullable
     OnDamage onDamage;
+
+    // It has no default, since either choice can be wrong and nothing that survives says which. Give SHOW if the copy
+    // is known to be whole, and HIDE if no hidden event may be seen again. See journal/bugs/count-after-a-recovery.md.
+    @Option(
+            names = "--on-count",
+            paramLabel = "CHOICE",
+            description = "If the stream keeps only its last so many events, those that are lost may have hidden those"
+                    + " that survive: SHOW shows these again; HIDE deletes them. Default: the stream stays lost.")
+    @Nullable
+    OnCount onCount;
 
     @Mixin
     Target target;
@@ -109,6 +129,11 @@ final class RecoverCommand implements Callable<Integer> {
         KEEP_EVENTS,
         KEEP_POSITIONS,
         KEEP_LATEST
+    }
+
+    enum OnCount {
+        SHOW,
+        HIDE
     }
 
     /** Where a copy is. */
@@ -141,7 +166,7 @@ final class RecoverCommand implements Callable<Integer> {
     private boolean recoverOne(Session session, ClusterStatus status, String stream) {
         StreamRecord record = session.client().blocking().describe(stream).record();
         if (record.quorum().majority(id -> ReplicaReport.infoOf(status, id).state() != NodeInfo.State.RETIRED)
-                && !session.client().view().join().isLost(record)) {
+                && !session.client().view().join().needsRecovery(record)) {
             throw new IllegalStateException(stream + " is not lost: a majority of its quorum is not retired");
         }
         Recovery recovery = recover(session, status, new StreamEntry(StreamName.of(stream), record));
@@ -153,14 +178,23 @@ final class RecoverCommand implements Callable<Integer> {
     }
 
     private boolean recoverAll(Session session, ClusterStatus status) {
+        boolean lost = recoverAll(session, status, StreamCondition.LOST, _ -> true);
+        ClusterView view = session.client().view().join();
+        boolean waiting = view.unvouched().isEmpty()
+                || recoverAll(session, status, StreamCondition.WAITING, view::needsRetiredDisk);
+        return lost && waiting;
+    }
+
+    private boolean recoverAll(
+            Session session, ClusterStatus status, StreamCondition condition, Predicate<StreamRecord> wanted) {
         boolean complete = true;
         StreamName after = null;
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             do {
                 var page = session.ask(
-                        new AdminRequest.ListStreams(StreamCondition.LOST, after, PAGE_STREAMS),
-                        RegistryReply.Streams.class);
+                        new AdminRequest.ListStreams(condition, after, PAGE_STREAMS), RegistryReply.Streams.class);
                 List<CompletableFuture<Recovery>> begun = page.streams().stream()
+                        .filter(stream -> wanted.test(stream.record()))
                         .map(stream -> CompletableFuture.supplyAsync(() -> recover(session, status, stream), threads)
                                 .exceptionally(failure -> brokeOff(stream, failure)))
                         .toList();
@@ -192,6 +226,13 @@ final class RecoverCommand implements Callable<Integer> {
                 .filter(id -> ReplicaReport.infoOf(status, id).state() != NodeInfo.State.RETIRED)
                 .union(formerHolders(session, status, stream));
         RecoveryPlan<Holder> plan = plan(session, status, stream, survivors);
+        if (emptyOn == null && plan.restsOnUnfinishedCopies(holder -> isSyncNode(holder, status, stream.record()))) {
+            return failed(
+                    stream,
+                    "no copy survives but the unfinished one of a move, with " + keptBy(plan)
+                            + "; see --from-dir, or accept that with --empty-on",
+                    replicas);
+        }
         if (plan.isDamaged() && onDamage == null) {
             return failed(stream, damageOf(plan) + "; see --on-damage", replicas);
         }
@@ -199,7 +240,16 @@ final class RecoverCommand implements Callable<Integer> {
             return failed(stream, damageOf(plan) + "; only --on-damage keep_events or keep_latest can go on", replicas);
         }
         boolean keepsEvents = onDamage == OnDamage.KEEP_EVENTS && plan.keepsEvents();
-        return carryOut(session, status, stream, keepsEvents ? plan : plan.keepingPositions(), survivors, replicas);
+        RecoveryPlan<Holder> chosen = keepsEvents ? plan : plan.keepingPositions();
+        if (chosen.mayShowHidden() && onCount == null) {
+            return failed(
+                    stream,
+                    "it keeps its last " + stream.record().retention().maxCount() + " events, so any that were lost had"
+                            + " hidden some or all of " + keptBy(chosen) + "; see --on-count",
+                    replicas);
+        }
+        boolean hides = chosen.mayShowHidden() && onCount == OnCount.HIDE;
+        return carryOut(session, status, stream, hides ? chosen.hidingAll() : chosen, survivors, replicas);
     }
 
     /** The nodes that the stream has left, and that still have their copies. They come last, since theirs are older. */
@@ -247,6 +297,13 @@ final class RecoverCommand implements Callable<Integer> {
         return plan;
     }
 
+    private static boolean isSyncNode(Holder holder, ClusterStatus status, StreamRecord record) {
+        return record.next().stream()
+                .filter(id -> !record.quorum().contains(id))
+                .anyMatch(id -> holder.equals(
+                        new OnNode(ReplicaReport.infoOf(status, id).name())));
+    }
+
     private static String damageOf(RecoveryPlan<Holder> plan) {
         List<String> facts = new ArrayList<>();
         if (plan.isEndHidden()) {
@@ -273,10 +330,10 @@ final class RecoverCommand implements Callable<Integer> {
         Copy<Holder> best = plan.best();
         Copy<Holder> survivor = plan.survivor();
         AdminRequest.Recover request;
-        if (survivor != null && survivor.holder() instanceof OnNode(String node)) {
-            request = plan.request(stream.stream(), node);
-        } else if (best == null && emptyOn == null) {
+        if (best == null && emptyOn == null) {
             return failed(stream, "no copy survives; see --from-dir and --empty-on", replicas);
+        } else if (survivor != null && survivor.holder() instanceof OnNode(String node)) {
+            request = plan.request(stream.stream(), node);
         } else {
             NodeInfo heir = best == null ? upNode(status, emptyOn) : heirOf(status, stream, survivors);
             if (heir == null) {
@@ -304,8 +361,18 @@ final class RecoverCommand implements Callable<Integer> {
                     .distinct()
                     .forEach(notes::add);
         }
+        if (plan.isUnfinished()) {
+            notes.add("from a copy that a move had not finished, which may lack many events");
+        }
         if (plan.firstPosition() > 0) {
             notes.add("those before position " + plan.firstPosition() + " are gone");
+        }
+        if (plan.mayShowHidden()) {
+            notes.add("its count may have hidden these before");
+        }
+        if (plan.losesIds()) {
+            notes.add("the ids of deleted events are lost, so until four minutes after its nodes were retired it takes"
+                    + " only appends with an expected position");
         }
         if (plan.reusesPositions()) {
             notes.add(
@@ -378,9 +445,9 @@ final class RecoverCommand implements Callable<Integer> {
      * The machine that had the stream if possible, under its new id, since clients look there. Never a survivor, since
      * the heir drops what it holds.
      */
-    private static @Nullable NodeInfo heirOf(ClusterStatus status, StreamEntry stream, NodeList survivors) {
+    static @Nullable NodeInfo heirOf(ClusterStatus status, StreamEntry stream, NodeList survivors) {
         List<NodeInfo> able = status.nodes().stream()
-                .filter(node -> !node.draining())
+                .filter(node -> !node.draining() && node.readiness() != Readiness.FULL)
                 .map(ClusterStatus.NodeStatus::info)
                 .filter(node -> node.state() == NodeInfo.State.UP && !survivors.contains(node.id()))
                 .toList();

@@ -30,9 +30,6 @@ final class RetainCall extends StreamCall {
     /** How the stream stood for the current proposal, or null before the first. */
     private Response.@Nullable Retained basis;
 
-    /** Whether the limits may have been set by this call, and replaced by another before this one saw them. */
-    private boolean mayHaveBeenReplaced;
-
     RetainCall(
             StreamName stream, long expected, RetentionChange change, long deadlineMillis, Consumer<Response> caller) {
         super(stream, deadlineMillis, caller);
@@ -70,11 +67,13 @@ final class RetainCall extends StreamCall {
         } else if (inDoubt
                 && epochOf(now) > epochOf(basis)
                 && change.isMetBy(now.record().retention())) {
-            fail(ErrorCode.UNKNOWN, "the events were deleted, by an earlier attempt or by another caller");
+            fail(ErrorCode.UNKNOWN, "the change was made, by an earlier attempt or by another caller");
+        } else if (inDoubt && change.limits() != null && epochOf(now) > epochOf(basis) + 1) {
+            // Limits can be set and set back. Setting ours a second time would undo a later change.
+            fail(ErrorCode.UNKNOWN, "an earlier attempt may have set the limits, which have been changed since");
         } else {
-            // Limits can be set and set back, so if epochs have gone by unseen, ours may have been among them.
-            mayHaveBeenReplaced |= change.limits() != null && epochOf(now) > epochOf(basis) + 1;
-            inDoubt |= mayHaveBeenReplaced;
+            // An attempt can have made only the epoch after its basis, and this is another's.
+            inDoubt &= change.limits() == null || epochOf(now) <= epochOf(basis);
             if (holds(now)) {
                 basis = now;
                 dispatcher.retry(this, "the stream's record kept changing");
@@ -86,26 +85,20 @@ final class RetainCall extends StreamCall {
     void rejected(Response.Failure failure, Dispatcher dispatcher) {
         if (failure.code() == ErrorCode.NO_SUCH_STREAM && basis == null) {
             begin(ABSENT, dispatcher);
-        } else if (failure.code() == ErrorCode.DELETED
-                && basis != null
-                && change.forGood()
-                && expected != Request.STREAM_EXISTS) {
-            // It was there when this call began, so the caller has what it asked for, whichever attempt did it.
-            long end = basis.nextPosition();
-            finish(new Response.Retained(0, basis.record().retaining(wanted(basis)), end, end));
         } else {
             super.rejected(failure, dispatcher);
         }
     }
 
     /**
-     * Of deletions that expect the stream to exist only one may succeed, so it is not enough that the events have gone.
-     * Only the leader that made it can say whose deletion that was.
+     * It is not enough that the stream stands as wanted, since another caller may have seen to that after this one's condition
+     * had ceased to hold. And of deletions that end the stream, only one may succeed. Only the leader that made a change can say whose it was.
      */
     private boolean isDoneIn(Response.Retained now) {
-        return expected == Request.STREAM_EXISTS
-                ? now.emptied()
-                : change.isMetBy(now.record().retention());
+        return now.made()
+                || (!change.forGood()
+                        && change.isMetBy(now.record().retention())
+                        && (expected == Request.ANY_POSITION || expected == now.nextPosition()));
     }
 
     private void begin(Response.Retained now, Dispatcher dispatcher) {
@@ -114,7 +107,8 @@ final class RetainCall extends StreamCall {
             return;
         }
         if (change.before() == Request.END) {
-            change = new RetentionChange(now.nextPosition(), change.limits(), change.forGood());
+            change = new RetentionChange(now.nextPosition(), change.limits(), change.forGood())
+                    .onlyIn(change.onlyInEpoch());
         }
         if (change.before() > now.nextPosition()) {
             fail(
@@ -130,15 +124,19 @@ final class RetainCall extends StreamCall {
     }
 
     /**
-     * Ends the call if the stream does not end where the caller expects. A stream that has grown past that position
+     * Ends the call if the stream does not end where the caller expects, or has left the epoch. A stream that has grown past that position
      * shuts out every attempt: a conditional change is proposed only while the stream is closed to appends, and only a
      * new epoch opens it again. So an attempt that the record does not show by now has failed.
      */
     private boolean holds(Response.Retained now) {
+        if (change.onlyInEpoch() != RetentionChange.ANY_EPOCH && epochOf(now) != change.onlyInEpoch()) {
+            fail(ErrorCode.REFUSED, RetentionChange.OVERTAKEN);
+            return false;
+        }
         if (Request.isAsExpected(expected, now.record().retention(), now.nextPosition())) {
             return true;
         }
-        if (mayHaveBeenReplaced || (inDoubt && now.nextPosition() < expected)) {
+        if (inDoubt && now.nextPosition() < expected) {
             fail(
                     ErrorCode.UNKNOWN,
                     "the stream ends at " + now.nextPosition() + ", but an earlier attempt may have taken effect");

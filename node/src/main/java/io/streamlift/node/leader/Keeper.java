@@ -38,7 +38,9 @@ final class Keeper {
     private long clockSetbacks;
     private boolean searching;
     private int changesOut;
-    private boolean emptying;
+
+    /** Whether a change is on its way whose caller must be told if it was the one to be made. */
+    private boolean claiming;
 
     Keeper(ShardContext shard, Replica replica, Leader leader) {
         this.shard = shard;
@@ -48,17 +50,21 @@ final class Keeper {
         clockSetbacks = shard.steadyClock.setbacks();
     }
 
-    /** Refuses the call, and says so, if it depends on an age limit while this machine's clock is all there is to go by. */
+    /**
+     * Refuses the call, and says so, if it depends on an age limit while this machine's clock is all there is to go by.
+     * Any append does, since a limit may be set later, unless the registry has carried the time to stamp it by.
+     */
     static boolean refusesForWantOfClocks(ShardContext shard, Replica replica, Call call) {
         if (shard.steadyClock.isCorroborated()) {
             return false;
         }
         boolean refused = hasAge(replica.record().retention())
+                || (call.request() instanceof Request.Append && !shard.steadyClock.isCarriedExactly())
                 || (call.request() instanceof Request.Retain retain && hasAge(retain.wanted()));
         if (refused) {
             call.fail(
                     ErrorCode.REFUSED,
-                    "an age limit needs the time, and only one machine's clock has been heard; start another node");
+                    "this needs the time, and only one machine's clock has been heard; start another node");
         }
         return refused;
     }
@@ -103,6 +109,29 @@ final class Keeper {
         boolean refused = hidesInDoubt();
         if (refused) {
             call.fail(ErrorCode.REFUSED, "the stream's retention is being changed, and its age limit may be lifted");
+        }
+        return refused;
+    }
+
+    /**
+     * Refuses a call that {@link #isUpToDateFor} has passed, and says so, if the first event that this node would show may
+     * have been hidden already by a faster clock. Hiding it too would trust that clock.
+     */
+    boolean refusesBetweenClocks(Call call) {
+        Retention retention = replica.record().retention();
+        long judgedMillis = hasAge(retention) ? shard.steadyClock.mayHaveJudgedByMillis() : 0;
+        boolean harmless = switch (call.request()) {
+            case Request.Append _ -> true;
+            case Request.Subscribe subscribe -> subscribe.from() == Request.END;
+            case Request.Retain retain -> retain.wanted().deleted();
+            case Request.Read _ -> false;
+        };
+        boolean refused = judgedMillis != 0
+                && !harmless
+                && (unexpired.blocked()
+                        || (unexpired.timeMillis() != 0 && retention.hasExpired(unexpired.timeMillis(), judgedMillis)));
+        if (refused) {
+            call.fail(ErrorCode.REFUSED, "the clocks disagree on whether events have expired; set the wrong one right");
         }
         return refused;
     }
@@ -207,11 +236,15 @@ final class Keeper {
         boolean deletesAll = request.expected() == Request.STREAM_EXISTS;
         // An append that is in flight will move the end, but cannot make the stream cease to exist.
         boolean endIsMoving = conditional && !deletesAll && log.last().position() != end;
-        StreamRecord emptiedBy = call.emptiedBy();
-        if (emptiedBy != null) {
+        StreamRecord made = call.made();
+        if (made != null) {
             // Appends may have followed, so the present end would not show what the call did.
-            long first = emptiedBy.retention().firstPosition();
-            call.answer(new Response.Retained(call.id(), emptiedBy, first, first, true));
+            long endThen = deletesAll ? made.retention().firstPosition() : conditional ? request.expected() : end;
+            long first = made.retention().deleted() ? endThen : hidesInDoubt() ? goneByAnyTime() : firstKept();
+            call.answer(new Response.Retained(call.id(), made, Math.min(first, endThen), endThen, true));
+        } else if (mayHaveBeenReplaced(call, request)) {
+            // The present record would look as if the change had not been made, and its client would make it again.
+            call.fail(ErrorCode.UNKNOWN, "the limits have been changed since this attempt proposed its own");
         } else if (request.ifEpoch() != record.epoch()) {
             if (!refusesInDoubt(call)) {
                 call.answer(new Response.Retained(call.id(), record, firstKept(), end));
@@ -232,20 +265,24 @@ final class Keeper {
                     () -> call.fail(
                             ErrorCode.REFUSED,
                             "too few clocks agree to tell which events have expired; start the other nodes, and retry"));
-        } else if (deletesAll && emptying) {
+        } else if (claiming && claims(request)) {
             // Proposed beside the other, it could end only as unknown. Its retry is told of the conflict.
-            call.fail(ErrorCode.REFUSED, "another deletion of the stream is under way");
+            call.fail(ErrorCode.REFUSED, "another change of the stream's retention is under way");
         } else if (shard.registrar.isOverloaded()) {
             call.fail(ErrorCode.REFUSED, "the node is overloaded");
-        } else if ((conditional || loosens(request.wanted())) && shard.registrar.isOutOfTouch()) {
+        } else if (mustClose(request) && shard.registrar.isOutOfTouch()) {
             // At once, or the client's time would run out with this attempt still waiting, and so "unknown".
             call.fail(ErrorCode.REFUSED, "the registry does not answer");
-        } else if (replica.state().isClosed() || !(conditional || loosens(request.wanted()))) {
+        } else if (!isUrgent(request.wanted()) && !leader.makeWayForRetention()) {
+            call.fail(
+                    ErrorCode.REFUSED,
+                    "the stream is being copied, and a change of retention has already made that start again; retry later");
+        } else if (replica.state().isClosed() || !mustClose(request)) {
             // What the old limits have taken must stay gone under the new.
-            change(call, request.wanted().from(deletesAll ? end : firstKept()));
+            change(call, request.wanted().from(deletesAll ? end : firstKept()), claims(request));
         } else if (record.isMoving()) {
             // In this epoch a joint ballot belongs to the move. The client asks again in the next.
-            change(call, record.retention());
+            change(call, record.retention(), false);
         } else {
             close(call);
         }
@@ -291,26 +328,42 @@ final class Keeper {
         });
     }
 
-    private void change(Call call, Retention wanted) {
+    /**
+     * A deletion for good, or a tighter limit, would take events that are appended while only its proposer knows of it. That
+     * node may be away for days. Only a plain truncation takes nothing but what it names.
+     */
+    private boolean mustClose(Request.Retain request) {
+        return claims(request) || changesLimits(request.wanted());
+    }
+
+    /** A deletion for good comes only once, and a limit goes on deleting until it is lifted. */
+    private boolean isUrgent(Retention wanted) {
+        return wanted.deleted() || loosens(wanted);
+    }
+
+    /** Whether the request succeeds only if it is the one to make the change, and not whenever the record is as it wants. */
+    private static boolean claims(Request.Retain request) {
+        return request.expected() != Request.ANY_POSITION || request.wanted().deleted();
+    }
+
+    private void change(Call call, Retention wanted, boolean claims) {
         int epoch = replica.record().epoch();
-        boolean empties = ((Request.Retain) call.request()).expected() == Request.STREAM_EXISTS
-                && replica.state().isClosed();
         changesOut++;
         call.markWritten();
         shard.stats.count(Stat.RETENTION_CHANGES);
-        emptying |= empties;
+        claiming |= claims;
         shard.proposals.propose(replica, wanted, (record, made) -> {
             changesOut--;
-            emptying &= !empties;
+            claiming &= !claims;
             if (record == null || record.epoch() <= epoch) {
                 call.fail(ErrorCode.UNKNOWN, "the registry did not take the change");
-            } else if (empties
+            } else if (claims
                     && !made
                     && (record.epoch() > epoch + 1 || record.retention().equals(wanted))) {
-                call.fail(ErrorCode.UNKNOWN, "the stream's record has changed, and does not show who deleted from it");
+                call.fail(ErrorCode.UNKNOWN, "the stream's record has changed, and does not show by whom");
             } else {
-                if (empties && made) {
-                    call.markEmptiedBy(record);
+                if (claims && made) {
+                    call.markMade(record);
                 }
                 serveAgain(call);
             }
@@ -337,6 +390,16 @@ final class Keeper {
     private boolean wouldDeleteByAnUncertainTime(Retention wanted) {
         long goneAnyway = Math.max(wanted.firstPosition(), goneByAnyTime());
         return !shard.steadyClock.hasAgreed() && !wanted.deleted() && firstKept() > goneAnyway;
+    }
+
+    /** A proposal can have made only the epoch after the one that it names. */
+    private boolean mayHaveBeenReplaced(Call call, Request.Retain request) {
+        return call.isWritten() && replica.record().epoch() > request.ifEpoch() + 1 && changesLimits(request.wanted());
+    }
+
+    private boolean changesLimits(Retention wanted) {
+        Retention now = replica.record().retention();
+        return now.maxAgeMillis() != wanted.maxAgeMillis() || now.maxCount() != wanted.maxCount();
     }
 
     private static long ageOf(Retention retention) {

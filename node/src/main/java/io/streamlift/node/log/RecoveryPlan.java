@@ -1,6 +1,7 @@
 package io.streamlift.node.log;
 
 import io.streamlift.protocol.cluster.ForcedRecovery;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.EventBlock;
@@ -8,6 +9,7 @@ import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -123,10 +125,14 @@ public final class RecoveryPlan<T> {
     /** The events below it are gone, by the record or by any copy. */
     private final long firstKept;
 
+    /** Some copy has freed the events below it, which it does only once they are too old to be retried. */
+    private final long freedBelow;
+
     private final boolean endHidden;
     private final long firstPosition;
+    private final boolean hidesAll;
 
-    /** Consecutive, and empty if no event is kept. The first may begin with events that are gone, for their ids. */
+    /** Consecutive. The first may begin with events that are gone, for their ids, or have only such events. */
     private final List<Share<T>> shares;
 
     private RecoveryPlan(StreamRecord record, List<Copy<T>> offered) {
@@ -146,19 +152,27 @@ public final class RecoveryPlan<T> {
             }
         }
         top = highest;
+        freedBelow = floor;
         Point last = last();
         firstKept = Math.max(floor, record.retention().firstKept(last.position()));
         endHidden = !record.retention().deleted() && offered.stream().anyMatch(this::mayHideTheEnd);
-        shares = last.position() > firstKept ? earliestRun() : List.of();
+        shares = last.position() > firstKept ? earliestRun() : goneEvents();
         firstPosition = shares.isEmpty() ? firstKept : Math.max(firstKept, start());
+        hidesAll = false;
     }
 
     private RecoveryPlan(RecoveryPlan<T> plan, List<Share<T>> shares, long firstPosition) {
+        this(plan, shares, firstPosition, false);
+    }
+
+    private RecoveryPlan(RecoveryPlan<T> plan, List<Share<T>> shares, long firstPosition, boolean hidesAll) {
+        this.hidesAll = hidesAll;
         record = plan.record;
         copies = plan.copies;
         abandoned = plan.abandoned;
         top = plan.top;
         firstKept = plan.firstKept;
+        freedBelow = plan.freedBelow;
         endHidden = plan.endHidden;
         this.shares = shares;
         this.firstPosition = firstPosition;
@@ -183,6 +197,32 @@ public final class RecoveryPlan<T> {
                 : new RecoveryPlan<>(this, runs.getLast(), Math.max(firstKept, startOf(runs.getLast())));
     }
 
+    /**
+     * Whether a limit on the count may have hidden events that this plan keeps. No copy can show that the stream did not
+     * go on beyond its end, so the operator must be asked.
+     */
+    public boolean mayShowHidden() {
+        return keepsEvents()
+                && !record.retention().deleted()
+                && record.retention().maxCount() != Retention.UNLIMITED;
+    }
+
+    /** The plan that shows nothing which a count may have hidden: no event that it has, and no retry of one that is lost. */
+    public RecoveryPlan<T> hidingAll() {
+        return new RecoveryPlan<>(this, shares, end(), true);
+    }
+
+    /** Whether all there is are the copies of sync nodes that had not been seen to catch up. They may lack any part of the stream, or all. */
+    public boolean restsOnUnfinishedCopies(Predicate<T> isSyncNode) {
+        return !record.retention().deleted()
+                && !copies.isEmpty()
+                && copies.stream().allMatch(copy -> isSyncNode.test(copy.holder) && !isOfThisJointBallot(copy.last));
+    }
+
+    private boolean isOfThisJointBallot(Point point) {
+        return point.ballot().joint() && point.ballot().epoch() == record.epoch();
+    }
+
     /** The copy that the stream's last events come from, or null if there is none. */
     public @Nullable Copy<T> best() {
         return shares.isEmpty() ? top : shares.getLast().copy;
@@ -192,6 +232,15 @@ public final class RecoveryPlan<T> {
     public @Nullable Copy<T> survivor() {
         Copy<T> best = best();
         return best != null && best.isLive() && shares.size() <= 1 && best.last.equals(endPoint()) ? best : null;
+    }
+
+    /** Whether the best copy is that of a sync node. It was never promoted, so it may have any part of the stream, or none. */
+    public boolean isUnfinished() {
+        Copy<T> best = best();
+        return best != null
+                && best.source instanceof LiveCopy live
+                && record.next().contains(live.node())
+                && !record.quorum().contains(live.node());
     }
 
     public List<Share<T>> shares() {
@@ -219,7 +268,15 @@ public final class RecoveryPlan<T> {
     }
 
     public boolean keepsEvents() {
-        return !shares.isEmpty();
+        return firstPosition < endPoint().position();
+    }
+
+    /** Whether the stream goes on without deleted events that may still be retried, and so cannot recognise them. */
+    public boolean losesIds() {
+        Copy<T> survivor = survivor();
+        long idsFrom =
+                endPoint().position() < firstPosition ? firstPosition : survivor != null ? survivor.floor : start();
+        return !record.retention().deleted() && (hidesAll || Math.min(idsFrom, firstKept) > freedBelow);
     }
 
     /**
@@ -232,7 +289,7 @@ public final class RecoveryPlan<T> {
 
     /** Whether it gives up the stream's first events, because they are damaged or lie before a hole. */
     public boolean skipsDamage() {
-        return firstPosition > firstKept;
+        return !hidesAll && firstPosition > firstKept;
     }
 
     /** Whether damage may hide events beyond {@link #knownEnd}, whose positions any plan would use again. */
@@ -289,7 +346,8 @@ public final class RecoveryPlan<T> {
                 firstPosition,
                 nodeId,
                 boot,
-                Lineage.describe(endPoint(), committed()));
+                Lineage.describe(endPoint(), committed()),
+                losesIds());
     }
 
     /**
@@ -354,6 +412,15 @@ public final class RecoveryPlan<T> {
                 copy.holder, copy.epoch, floor, end, end, copy.readableUpTo(end), copy.hidden, new PartOf(copy.source));
     }
 
+    /** The last stretch of a best log of which nothing is kept. Without its ids, a retry would bring its events back. */
+    private List<Share<T>> goneEvents() {
+        if (top == null || record.retention().deleted() || top.last.position() < firstKept || top.readable.isEmpty()) {
+            return List.of();
+        }
+        Stretch stretch = top.readable.getLast();
+        return stretch.end.equals(top.last) ? List.of(new Share<>(top, stretch)) : List.of();
+    }
+
     /** The best log if it has no hole. Otherwise a worse one may reach further before its first. */
     private List<Share<T>> earliestRun() {
         return copies.stream()
@@ -400,9 +467,14 @@ public final class RecoveryPlan<T> {
 
     /** How far two logs are known to have the same events. */
     private static <T> Point agreement(Copy<T> copy, Copy<T> log) {
-        return copy.last.ballot().equals(log.last.ballot())
-                ? copy.last.min(log.last)
-                : Lineage.agreement(copy.committed, log.last, log.committed);
+        if (copy.last.ballot().equals(log.last.ballot())) {
+            return copy.last.min(log.last);
+        }
+        Point byCopy = Lineage.agreement(copy.committed, log.last, log.committed);
+        Point byLog = Lineage.agreement(log.committed, copy.last, copy.committed);
+        Point agreed = byLog.position() > byCopy.position() ? byLog : byCopy;
+        // A log that has only marks to add has the same events.
+        return agreed.position() == log.last.position() ? log.last : agreed;
     }
 
     /** Of two that reach as far, one that ends as the log does completes it, and a copy that ends there can go on as it is. */

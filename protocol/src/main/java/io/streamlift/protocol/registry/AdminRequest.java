@@ -79,7 +79,7 @@ public sealed interface AdminRequest extends RegistryRequest {
      *
      * @param force must be set if the node is up and holds streams, or if its disk may hold the only copy of an event
      * @param acceptDataLoss with {@code force}, lets the streams that wait for the node to vouch for a crashed peer go on
-     *     with what the other members hold. Otherwise they count as lost, so that a recovery can use the node's disk.
+     *     with what the other members hold. Otherwise they wait for a recovery, which can use the node's disk.
      * @param maxStreams how many streams the operator has agreed to give up. If force would give up more, nothing changes and the
      *     answer is {@code AtStake}.
      */
@@ -120,14 +120,23 @@ public sealed interface AdminRequest extends RegistryRequest {
      * @param nodeId the id that the node had when its copy was inspected
      * @param boot its boot then. The request is refused unless it is up in that boot; with 0, nothing is checked
      * @param end the rank of that copy
+     * @param losesIds whether that copy lacks deleted events that may be young enough to be retried
      */
     record Recover(
-            StreamName stream, int epoch, String node, long source, long firstPosition, int nodeId, int boot, Rank end)
+            StreamName stream,
+            int epoch,
+            String node,
+            long source,
+            long firstPosition,
+            int nodeId,
+            int boot,
+            Rank end,
+            boolean losesIds)
             implements AdminRequest {
         /** A recovery that does not say where its copy ends, as older logs have it. */
         public Recover(
                 StreamName stream, int epoch, String node, long source, long firstPosition, int nodeId, int boot) {
-            this(stream, epoch, node, source, firstPosition, nodeId, boot, Rank.UNKNOWN);
+            this(stream, epoch, node, source, firstPosition, nodeId, boot, Rank.UNKNOWN, false);
         }
 
         /** A recovery onto whatever that node holds, as older logs have it. */

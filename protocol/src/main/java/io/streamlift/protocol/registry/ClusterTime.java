@@ -10,11 +10,33 @@ import io.streamlift.protocol.wire.WireWriter;
  * @param agreed whether more than half of all clocks stand behind each bound, and the bounds are close. If not, the
  *     interval spans every clock that has been heard from
  * @param corroborated whether the interval rests on more than what may be one machine's clock. An agreed one does
+ * @param workedMillis the registry's own clock, which counts how long it has been at work, and ignores steps
+ * @param backedMillis a time that more than half of all clocks have reached, agreed or not; or 0 if too few were heard
+ * @param carriedMillis the last agreed time that a node reported, carried forward by the registry's own clock; or 0.
+ *     That clock stands still during an outage, so the true time is no earlier
+ * @param carriedExactly whether there has been no outage or step forward since, so that it is no later either
  */
 public record ClusterTime(
-        long registryMillis, long earliestMillis, long latestMillis, boolean agreed, boolean corroborated) {
+        long registryMillis,
+        long earliestMillis,
+        long latestMillis,
+        boolean agreed,
+        boolean corroborated,
+        long workedMillis,
+        long backedMillis,
+        long carriedMillis,
+        boolean carriedExactly) {
     static ClusterTime read(WireReader in) {
-        return new ClusterTime(in.fixed64(), in.fixed64(), in.fixed64(), in.bool(), in.bool());
+        return new ClusterTime(
+                in.fixed64(),
+                in.fixed64(),
+                in.fixed64(),
+                in.bool(),
+                in.bool(),
+                in.varlong(),
+                in.fixed64(),
+                in.fixed64(),
+                in.bool());
     }
 
     void write(WireWriter out) {
@@ -23,5 +45,9 @@ public record ClusterTime(
         out.fixed64(latestMillis);
         out.bool(agreed);
         out.bool(corroborated);
+        out.varint(workedMillis);
+        out.fixed64(backedMillis);
+        out.fixed64(carriedMillis);
+        out.bool(carriedExactly);
     }
 }

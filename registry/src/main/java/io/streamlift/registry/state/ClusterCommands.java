@@ -2,6 +2,7 @@ package io.streamlift.registry.state;
 
 import static io.streamlift.registry.state.Rejection.require;
 
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -74,10 +75,15 @@ final class ClusterCommands {
 
     private static String consequences(Dependents dependents, boolean acceptDataLoss) {
         long goingOn = dependents.unasked + dependents.witnessed + (acceptDataLoss ? dependents.unproven : 0);
-        long lost = dependents.total() - goingOn;
+        long waiting = dependents.stranded + (acceptDataLoss ? 0 : dependents.unproven);
+        long lost = dependents.total() - goingOn - waiting;
         return (lost == 0
                         ? ""
                         : ". " + lost + " of its streams are lost; keep its disk for `streamlift stream recover`")
+                + (waiting == 0
+                        ? ""
+                        : ". " + waiting
+                                + " of its streams wait for `streamlift stream recover`; keep its disk for that")
                 + (goingOn == 0
                         ? ""
                         : ". " + goingOn + " streams go on without its word, and may lack acknowledged events");
@@ -94,7 +100,7 @@ final class ClusterCommands {
                 dependents.describe() + ". Bring it back and drain it, or retire it by force"
                         + (dependents.unproven == 0
                                 ? ""
-                                : ": all of these then count as lost until they are recovered. If its disk is gone,"
+                                : ": none of these then serves until it is recovered. If its disk is gone,"
                                         + " --force --accept-data-loss lets the " + dependents.unproven
                                         + " go on with what their other nodes hold"));
     }
@@ -111,13 +117,15 @@ final class ClusterCommands {
                 NodeList.of(node.id()),
                 NodeList.EMPTY,
                 retention.deleted() ? retention : retention.from(request.firstPosition()),
-                record.recovery().then(epoch, request.source(), request.end()));
+                record.recovery()
+                        .then(epoch, request.source(), request.end())
+                        .blindUntil(blindUntilMillis(request, record)));
         if (!record.equals(recovered)) {
-            require(nodes.isLost(record.quorum()), "stream '" + request.stream() + "' is not lost");
+            require(nodes.needsRecovery(record.quorum()), "stream '" + request.stream() + "' is not lost");
             require(
                     record.epoch() == request.epoch(),
                     "stream '" + request.stream() + "' is at epoch " + record.epoch() + ", not " + request.epoch());
-            // A stream can be lost though a majority remains, and those nodes stop only once they hear of that.
+            // A stream can need a recovery though a majority remains, and those nodes stop only once they hear of that.
             require(
                     !record.quorum()
                             .majority(id -> !nodes.get(id).isRetired()
@@ -129,9 +137,27 @@ final class ClusterCommands {
                     request.boot() == 0
                             || (node.isUp() && node.id() == request.nodeId() && node.boot == request.boot()),
                     "node '" + node.name() + "' is down, or has restarted since its copy was inspected");
-            changes.install(request.stream(), row, recovered);
+            changes.install(request.stream(), row, recovered, 0);
         }
         return new Records(List.of(recovered));
+    }
+
+    /** A lost stream stores nothing, so every append that can be retried is older than the last retirement in its quorum. */
+    private long blindUntilMillis(Recover request, StreamRecord record) {
+        long until = record.recovery().blindUntilMillis();
+        if (record.epoch() != request.epoch()) {
+            return until; // A repeat.
+        }
+        if (request.losesIds()) {
+            long lostMillis = record.quorum().stream()
+                    .mapToObj(nodes::get)
+                    .filter(NodeEntry::isRetired)
+                    .mapToLong(member -> member.downMillis)
+                    .max()
+                    .orElse(tables.globals.nowMillis);
+            until = Math.max(until, lostMillis + Limits.ID_MEMORY_MILLIS);
+        }
+        return until > tables.globals.nowMillis ? until : 0;
     }
 
     Done invite(String name) {

@@ -8,6 +8,7 @@ import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -72,6 +73,11 @@ public final class SimStream {
         return cluster.registry().view().isLost(record);
     }
 
+    /** Whether it is lost, or waits for the disk of a node that was retired by force. */
+    public boolean needsRecovery() {
+        return cluster.registry().view().needsRecovery(record);
+    }
+
     /** The names of the machines that hold its quorum. */
     public List<String> quorum() {
         return record.quorum().stream()
@@ -105,7 +111,11 @@ public final class SimStream {
         Autopsy copy = machine.disk().autopsy();
         long first = record.retention().firstKept(copy.end(name));
         long source = ForcedRecovery.fingerprint(copy.last(name).rank());
-        order(new AdminRequest.Recover(name, record.epoch(), node, source, first), false, Long.MAX_VALUE);
+        order(
+                new AdminRequest.Recover(
+                        name, record.epoch(), node, source, first, 0, 0, Rank.UNKNOWN, copy.end(name) < first),
+                false,
+                Long.MAX_VALUE);
     }
 
     /** The choice of {@code stream recover}, among the copies of present and former nodes, and those from old disks. */
@@ -188,7 +198,7 @@ public final class SimStream {
     private void order(AdminRequest.Recover request, boolean skipsDamage, long certainEnd) {
         SimNode target = cluster.node(request.node());
         history.keeping().recovering(request.firstPosition(), skipsDamage);
-        cluster.excuses().recovering(this, target, certainEnd);
+        cluster.excuses().recovering(this, target, certainEnd, skipsDamage);
         cluster.count("forced_recoveries");
         RegistryReply reply = cluster.registry().administer(request);
         if (!isSettledOn(target.name())) {

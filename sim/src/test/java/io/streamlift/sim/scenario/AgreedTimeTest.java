@@ -2,6 +2,7 @@ package io.streamlift.sim.scenario;
 
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,12 +14,14 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.sim.check.Append;
+import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Wire;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -193,6 +196,158 @@ class AgreedTimeTest {
         assertThat(stream.readAll()).containsExactly("expires");
 
         cluster.runFor(ofSeconds(10));
+
+        assertThat(stream.readAll()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anExpiredEventStaysHiddenAfterABootWithASlowClock(boolean alone) {
+        use(alone ? new String[] {"a"} : new String[] {"a", "b"});
+        stream.appendAndAwaitAck("expired");
+        cluster.runFor(ofMinutes(2));
+        keepFor(ofMinutes(1));
+        assertThat(stream.readAll()).isEmpty();
+
+        a.kill();
+        a.skewClock(ofSeconds(-100));
+        // Until then its last vote still counts.
+        cluster.runFor(ofSeconds(10));
+        a.start();
+        stream.appendAndAwaitAck("young");
+
+        assertThat(stream.readAll()).containsExactly("young");
+    }
+
+    /** The registry cannot know by what time the nodes have gone meanwhile, and no clock says which of the others is right. */
+    @Test
+    void norDoesItShowIfItExpiredWhileTheRegistryWasDown() {
+        use("a", "b");
+        keepFor(ofMinutes(5));
+        stream.appendAndAwaitAck("expired");
+        cluster.runFor(ofSeconds(10));
+        cluster.registry().stop();
+        cluster.runFor(ofMinutes(6));
+        assertThat(stream.readAll()).isEmpty();
+
+        cluster.nodes().forEach(SimNode::killProcess);
+        a.skewClock(ofMinutes(-3));
+        cluster.registry().start();
+        cluster.nodes().forEach(SimNode::start);
+        cluster.runUntil(a::isServing);
+        assertThat(stream.tryReadAll()).as("a read").isEmpty();
+
+        a.skewClock(Duration.ZERO);
+        cluster.runFor(ofSeconds(3));
+        assertThat(stream.readAll()).isEmpty();
+    }
+
+    @Test
+    void whatANodeStoresAloneBesideTheRegistryDoesNotExpireEarlyUnderALaterLimit() {
+        cluster.nodes().forEach(SimNode::killProcess);
+        cluster.registry().skewClock(ofDays(-365));
+        a.skewClock(ofDays(-365));
+        cluster.runFor(ofMinutes(1));
+        a.start();
+        stream.appendAndAwaitAck("young");
+
+        cluster.heal();
+        cluster.runFor(ofMinutes(1));
+        keepFor(ofDays(90));
+
+        assertThat(stream.readAll()).containsExactly("young");
+    }
+
+    /** The clock is slow by as long as the registry was down, so nothing shows that it is wrong. */
+    @Test
+    void norAfterAnOutageOfTheRegistry() {
+        cluster.nodes().forEach(SimNode::killProcess);
+        cluster.registry().stop();
+        cluster.runFor(ofMinutes(30));
+        cluster.registry().skewClock(ofMinutes(-30));
+        a.skewClock(ofMinutes(-30));
+        cluster.registry().start();
+        a.start();
+        cluster.runUntil(a::isServing);
+        assertThat(cluster.await(stream.append("alone"))).isEqualTo(SimClient.Outcome.REFUSED);
+
+        cluster.node("b").start();
+        stream.appendAndAwaitAck("beside another");
+        cluster.heal();
+        cluster.runFor(ofMinutes(1));
+        keepFor(ofMinutes(20));
+
+        assertThat(stream.readAll()).containsExactly("beside another");
+    }
+
+    @Test
+    void theSpaceOfExpiredEventsIsFreedWhileOneClockOfThreeIsFast() {
+        use("a", "b");
+        keepFor(ofMinutes(1));
+        IntStream.range(0, 100).forEach(_ -> stream.appendAndAwaitAck(LARGE));
+        cluster.node("b").skewClock(ofHours(1));
+        cluster.runFor(ofMinutes(20));
+        assertThat(stream.readAll()).isEmpty();
+        long whileWrong = a.disk().usedBytes();
+
+        cluster.heal();
+        cluster.runFor(ofMinutes(10));
+
+        assertThat(whileWrong - a.disk().usedBytes())
+                .as("bytes that were freed only once the clock was right")
+                .isLessThan(1_000_000);
+    }
+
+    /** All three are wrong at first, but too briefly to count. */
+    @Test
+    void nothingIsFreedByClocksThatOneOfThreeContradicts() {
+        use("a", "b");
+        keepFor(ofDays(90));
+        stream.appendAndAwaitAck(LARGE);
+        cluster.nodes().forEach(SimNode::killProcess);
+        stepEveryClock(ofDays(365));
+        cluster.nodes().forEach(SimNode::start);
+        cluster.runFor(ofSeconds(20));
+        cluster.node("b").skewClock(Duration.ZERO);
+        cluster.runFor(ofMinutes(20));
+
+        cluster.heal();
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(stream.readAll()).containsExactly(LARGE);
+    }
+
+    /** The first is the clock's error when it stamps the event, and the second when it judges its age. */
+    @ParameterizedTest
+    @CsvSource({"0, 900", "-900, 0", "-450, 450"})
+    void aClockThatIsLessThanASecondOutDeletesNoYoungEvent(int stampingMillis, int judgingMillis) {
+        keepFor(ofSeconds(3));
+        a.skewClock(ofMillis(stampingMillis));
+        cluster.runFor(ofMinutes(5));
+        stream.appendAndAwaitAck("young");
+        a.skewClock(ofMillis(judgingMillis));
+        cluster.runFor(ofMillis(2_500));
+        assertThat(stream.readAll()).containsExactly("young");
+
+        keepFor(ofDays(1));
+
+        assertThat(stream.readAll()).containsExactly("young");
+    }
+
+    @Test
+    void norDoesItShowAgainWhatTheLastLeaderHid() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        cluster.addNode("d", Hardware.ordinary("zone", 1));
+        cluster.startAll();
+        keepFor(ofSeconds(3));
+        cluster.node("b").skewClock(ofMillis(-900));
+        cluster.node("c").skewClock(ofMillis(-900));
+        cluster.runFor(ofSeconds(10));
+        stream.appendAndAwaitAck("expired");
+        cluster.runFor(ofMillis(3_100));
+        assertThat(stream.readAll()).isEmpty();
+
+        a.stop();
 
         assertThat(stream.readAll()).isEmpty();
     }

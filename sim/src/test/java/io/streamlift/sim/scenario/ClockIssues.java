@@ -34,25 +34,4 @@ class ClockIssues {
                 .as("events that are kept for 90 days")
                 .contains("young");
     }
-
-    @Test
-    void whatANodeStoresAloneBesideTheRegistryDoesNotExpireEarlyUnderALaterLimit() {
-        var cluster = SimulatedCluster.of(1, "a", "b", "c");
-        SimStream stream = cluster.createStreamOn("a");
-        cluster.nodes().forEach(node -> node.killProcess());
-        cluster.registry().skewClock(ofDays(-365));
-        cluster.node("a").skewClock(ofDays(-365));
-        cluster.runFor(ofMinutes(1));
-        cluster.node("a").start();
-        stream.appendAndAwaitAck("young");
-
-        cluster.heal();
-        cluster.runFor(ofMinutes(1));
-        stream.retainAndAwait(
-                new RetentionChange(0, new RetentionChange.Limits(ofDays(90).toMillis(), Retention.UNLIMITED), false));
-
-        assertThat(stream.tryReadAll().orElse(List.of()))
-                .as("events that are kept for 90 days")
-                .contains("young");
-    }
 }

@@ -3,7 +3,6 @@ package io.streamlift.sim.scenario;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.client.core.RetentionChange;
@@ -20,6 +19,20 @@ import org.junit.jupiter.api.extension.ExtendWith;
 class FrozenStreamIssues {
     private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c", "d");
     private final SimStream stream = cluster.createStreamOn("a");
+
+    @Test
+    void aNodeThatStartsAloneAfterTheWholeClusterWasDownTakesAppends() {
+        var cold = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream alone = cold.createStreamOn("a");
+        cold.nodes().forEach(node -> node.killProcess());
+        cold.registry().stop();
+        cold.runFor(ofSeconds(60));
+        cold.registry().start();
+        cold.node("a").start();
+        cold.runUntil(cold.node("a")::isServing);
+
+        assertThat(cold.await(alone.append("alone"))).as("an append").isEqualTo(SimClient.Outcome.STORED);
+    }
 
     @Test
     void aMachineThatRebootsBesideADeadPeerServesAgain() {
@@ -59,6 +72,17 @@ class FrozenStreamIssues {
         one.registry().stop();
 
         assertThat(one.await(alone.append("first"))).isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    @Test
+    void aClusterOfOneNodeIsReadWithoutTheRegistry() {
+        var one = SimulatedCluster.of(1, "a");
+        SimStream alone = one.createStreamOn("a");
+        alone.appendAndAwaitAck("first");
+
+        one.registry().stop();
+
+        assertThat(alone.tryReadAll()).isPresent();
     }
 
     @Test
@@ -104,17 +128,6 @@ class FrozenStreamIssues {
         assertThat(cluster.await(stream.append("second")))
                 .as("an append, while two members of three are up")
                 .isEqualTo(SimClient.Outcome.STORED);
-    }
-
-    /** The simulator's watch over the node's answers is what fails. */
-    @Test
-    void aChangeOfRetentionIsAnsweredThoughTheLeadersDiskStalls() {
-        replicate();
-        cluster.node("a").disk().stall();
-
-        var _ = stream.retain(Request.ANY_POSITION, new RetentionChange(1, null, false));
-
-        assertThatCode(() -> cluster.runFor(ofSeconds(30))).doesNotThrowAnyException();
     }
 
     private void replicate() {

@@ -2,26 +2,22 @@ package io.streamlift.sim.scenario;
 
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
-import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.client.core.RetentionChange;
-import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.sim.check.Append;
-import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.known.ExpectedToFail;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
-/** What a limit has hidden stays hidden and is freed, and a deletion does not keep a retry from its answer. */
+/** What a limit has hidden is freed, and a deletion does not keep a retry from its answer. */
 @ExtendWith(ExpectedToFail.class)
 class RetentionIssues {
     private static final long UNLIMITED = Retention.UNLIMITED;
@@ -31,48 +27,10 @@ class RetentionIssues {
     private final SimStream stream = cluster.createStreamOn("a");
 
     @Test
-    void anExpiredEventStaysHiddenAfterABootWithASlowClock() {
-        stream.appendAndAwaitAck("expired");
-        cluster.runFor(ofMinutes(2));
-        stream.retainAndAwait(limits(60_000, UNLIMITED));
-        assumeTrue(stream.readAll().isEmpty());
-
-        a.kill();
-        a.skewClock(ofSeconds(-100));
-        cluster.runFor(ofSeconds(10));
-        a.start();
-        cluster.runUntil(a::isServing);
-
-        assertThat(stream.readAll()).as("events that had expired").isEmpty();
-    }
-
-    @Test
-    void anEventThatACountHasHiddenStaysHiddenAfterARecovery() {
-        cluster.addNode("c", Hardware.ordinary("zone", 1));
-        cluster.startAll();
-        stream.moveAndAwaitSettled("a", "b", "c");
-        stream.retainAndAwait(limits(UNLIMITED, 1));
-        stream.appendAndAwaitAck("hidden");
-        cluster.runFor(ofSeconds(3));
-        cluster.isolate("b");
-        stream.appendAndAwaitAck("last");
-        assumeTrue(!stream.readAll().contains("hidden"));
-
-        for (SimNode lost : List.of(a, cluster.node("c"))) {
-            lost.wipeDisk();
-            lost.retire();
-        }
-        cluster.healAndVerify();
-        stream.recoverOn("b");
-
-        assertThat(stream.readAll()).as("events of the recovered stream").doesNotContain("hidden");
-    }
-
-    @Test
-    void theSpaceOfExpiredEventsIsFreedWhileOneClockOfThreeIsWrong() {
+    void theSpaceOfExpiredEventsIsFreedWhileOneClockOfThreeIsSlow() {
         stream.retainAndAwait(limits(60_000, UNLIMITED));
         IntStream.range(0, 100).forEach(_ -> stream.appendAndAwaitAck("x".repeat(20_000)));
-        cluster.node("b").skewClock(ofHours(1));
+        cluster.node("b").skewClock(ofHours(-1));
         cluster.runFor(ofMinutes(20));
         assumeTrue(stream.readAll().isEmpty());
         long whileWrong = a.disk().usedBytes();
@@ -94,20 +52,6 @@ class RetentionIssues {
         cluster.runFor(ofMinutes(10));
 
         assertThat(cluster.await(stream.send(append))).as("the retry").isEqualTo(SimClient.Outcome.STORED);
-    }
-
-    @Test
-    void aRetryDoesNotBringADeletedEventBackAfterARecovery() {
-        Append append = stream.prepare(Request.ANY_POSITION, "deleted");
-        cluster.await(stream.send(append));
-        stream.retainAndAwait(new RetentionChange(Request.END, null, false));
-        a.wipeDisk();
-        cluster.healAndVerify();
-        stream.recoverOn("b");
-
-        cluster.await(stream.send(append));
-
-        assertThat(stream.readAll()).as("events of the recovered stream").isEmpty();
     }
 
     private static RetentionChange limits(long maxAgeMillis, long maxCount) {
