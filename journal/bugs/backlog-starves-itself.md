@@ -14,7 +14,9 @@ The same log showed something worse. For 16 s after the killed node served again
 Those of one outage keep their order, and the outages take turns, both for tokens and for room in the node's window (`Backlogs`).
 
 **Tests.** In `OverloadTest`, `theBacklogOfAnOutageAsLongAsTheDeadlineIsServed` and `aNewCallThatIsRefusedOnceDoesNotWaitForTheBacklogOfAnOutage`. Both fail without the fix.
-The workload's runs before and after are in [the results](../../docs/results/fault-runs.md).
+
+**What remains.** [The workload's next run](../../docs/results/fault-runs.md) killed a node with three times the traffic, and its slowest append still took 25 s. That run was not logged, so its cause is not known, and the delay stays a known issue.
+A call that is made before the client has found the node again still belongs to the outage's backlog, which gets a quarter of the node's window.
 
 **Cost.** While a backlog is being worked off, a call in its last second is passed over, and so fails where it might just have been served. Later retries take up to half of the room from an older backlog.
 No message or format changed.
