@@ -17,6 +17,8 @@ Those of one outage keep their order, and the outages take turns, both for token
 
 **What remains.** [The workload's next run](../../docs/results/fault-runs.md) killed a node with three times the traffic, and its slowest append still took 25 s. That run was not logged, so its cause is not known, and the delay stays a known issue.
 A call that is made before the client has found the node again still belongs to the outage's backlog, which gets a quarter of the node's window.
+In a short, logged run that killed the owner of a hot stream, the backlog began to drain 5 s after the node's return, against 16 s before the fix, and was gone after 15 s. Calls went on expiring until then.
+An earlier short run had killed a node with no streams, and showed nothing.
 
 **Cost.** While a backlog is being worked off, a call in its last second is passed over, and so fails where it might just have been served. Later retries take up to half of the room from an older backlog.
 No message or format changed.
