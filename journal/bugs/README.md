@@ -216,3 +216,5 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A recovery chose a node with a full disk, on every run](recovery-picks-a-full-node.md)
 - [An admin request went back and forth between nodes that were cut off from the registry](admin-request-circles-cut-off-nodes.md)
 - [A tighter limit whose leader had died took effect when that node returned](tighter-limit-lands-late.md)
+- [Without the registry, a stream at factor 1 stops though its node reaches other peers (open)](witnesses-are-not-replaced-without-the-registry.md)
+- [After a large import, or a failover, a stream refused even single events for minutes](import-freezes-its-stream.md)

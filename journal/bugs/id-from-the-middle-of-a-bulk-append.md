@@ -9,7 +9,7 @@ A false hit costs a read and never a wrong refusal. Filters are made only while 
 
 **Tests.** `EventIdsTest.anIdFromTheMiddleOfABulkAppendIsNotStoredAgain`, `norIsItOnceThereIsNoMemoryForFilters` and `aSearchThatWaitsForTheDiskLetsNoRepeatedIdPast`.
 
-**Cost.** Four bytes for each id of an import, for 240 s, within the old budget. A stream's appends wait while one of them is searched for. An append is refused if over a million ids without a filter would have to be read, until some expire.
+**Cost.** Four bytes for each id of an import, for 240 s, within the old budget. A stream's appends wait while one of them is searched for. A [large](import-freezes-its-stream.md) append is refused if over a million ids without a filter would have to be read, until some expire.
 By that arithmetic, a node imports about 9 million random ids in 240 s for each 512 MiB of heap, which is a twelfth of the rate that was measured before. Ids that rise, as those of a counter or UUIDv7 do, lie outside every range and are not slowed.
 To leave room for the filters, a stream keeps every id in its table only up to 256 KiB, where it was 2 MiB.
 

@@ -9,6 +9,8 @@ A later run with the node's intact directory did nothing, since they were no lon
 
 **Fix.** If the only copies are those of sync nodes that lack the move's joint mark, the stream stays lost, and the command says how much they hold. With `--empty-on` it goes on with them (`RecoveryPlan.restsOnUnfinishedCopies`).
 
+A tester of that fix found the same with a member that had been down since the stream was created. Empty copies now count only if they are those of half the quorum, which shows that nothing was acknowledged.
+
 **Tests.** `EmptySyncNodeTest`, and `RecoveryPlanTest.theCopyOfASyncNodeIsUnfinishedUntilItHasTheJointMark`.
 
 **Cost.** Such a stream needs the option even if its sync node happens to hold everything.

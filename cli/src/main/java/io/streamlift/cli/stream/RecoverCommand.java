@@ -229,7 +229,7 @@ final class RecoverCommand implements Callable<Integer> {
         if (emptyOn == null && plan.restsOnUnfinishedCopies(holder -> isSyncNode(holder, status, stream.record()))) {
             return failed(
                     stream,
-                    "no copy survives but the unfinished one of a move, with " + keptBy(plan)
+                    "no copy survives but one that had not caught up, with " + keptBy(plan)
                             + "; see --from-dir, or accept that with --empty-on",
                     replicas);
         }

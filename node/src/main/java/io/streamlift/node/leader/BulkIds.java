@@ -18,6 +18,9 @@ final class BulkIds {
     /** One id in three million is a false hit. */
     private static final int FILTER_BYTES_PER_ID = 4;
 
+    /** For a leader that takes a stream over while memory is short. One id in a thousand is a false hit. */
+    private static final int LEAN_FILTER_BYTES_PER_ID = 2;
+
     private static final int PROBES = 16;
 
     /** A hit has a whole span read, and every id is looked for in every span. */
@@ -44,9 +47,9 @@ final class BulkIds {
         long minLow = Long.MAX_VALUE;
         long maxLow = Long.MIN_VALUE;
 
-        Span(int capacity, boolean filtered, long expiryMillis) {
+        Span(int capacity, int filterBytesPerId, long expiryMillis) {
             this.capacity = capacity;
-            this.filter = filtered ? new long[Math.ceilDiv(capacity * FILTER_BYTES_PER_ID, Long.BYTES)] : null;
+            this.filter = filterBytesPerId > 0 ? new long[Math.ceilDiv(capacity * filterBytesPerId, Long.BYTES)] : null;
             this.firstExpiryMillis = expiryMillis;
             this.expiryMillis = expiryMillis;
         }
@@ -115,9 +118,9 @@ final class BulkIds {
         this.salt = salt;
     }
 
-    /** Remembers the append that has those indexes among the ids. */
-    void add(SealedIds ids, int start, int end, long expiryMillis) {
-        Span span = spanFor(ids.firstPosition() + start, end - start, expiryMillis);
+    /** Remembers the append that has those indexes among the ids. One that is {@code stored} can no longer be refused. */
+    void add(SealedIds ids, int start, int end, long expiryMillis, boolean stored) {
+        Span span = spanFor(ids.firstPosition() + start, end - start, expiryMillis, stored);
         for (int i = start; i < end; i++) {
             span.add(ids.halves()[2 * i], ids.halves()[2 * i + 1], salt);
         }
@@ -150,7 +153,7 @@ final class BulkIds {
     }
 
     /** Each new span has room for an eighth as many ids as are held, so that there are few and little room is unused. */
-    private Span spanFor(long position, int ids, long expiryMillis) {
+    private Span spanFor(long position, int ids, long expiryMillis, boolean stored) {
         Span last = spans.isEmpty() ? null : spans.getLast();
         if (last != null
                 && last.count + ids <= last.capacity
@@ -160,9 +163,14 @@ final class BulkIds {
         }
         long wanted = Math.max(ids, Math.min(count / 8, MAX_SPAN_IDS));
         long affordable = budget.filterBytes() / FILTER_BYTES_PER_ID;
+        int bytesPerId = FILTER_BYTES_PER_ID;
+        if (affordable < ids && stored) {
+            bytesPerId = LEAN_FILTER_BYTES_PER_ID;
+            affordable = budget.spareFilterBytes(sizeBytes) / bytesPerId;
+        }
         boolean filtered = affordable >= ids;
         long capacity = Math.min(wanted, filtered ? affordable : Math.max(ids, MAX_UNFILTERED_SPAN_IDS));
-        Span span = new Span((int) capacity, filtered, expiryMillis);
+        Span span = new Span((int) capacity, filtered ? bytesPerId : 0, expiryMillis);
         spans.add(span);
         sizeBytes += span.sizeBytes();
         return span;

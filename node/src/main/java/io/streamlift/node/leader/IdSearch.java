@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The stream takes no other append meanwhile, so the answer still holds when it comes.
  */
 final class IdSearch {
-    /** What an append may have read for want of filters. More would keep the stream's other appends waiting too long. */
+    /** What a large append may have read for want of filters. Refusing it keeps the search short for small ones, which add nothing to it. */
     private static final long MAX_UNFILTERED_EVENTS = 1 << 20;
 
     private static final int MEMORY_PAGE_BYTES = 1 << 20;
@@ -59,7 +59,7 @@ final class IdSearch {
                 .filter(suspect -> !suspect.filtered())
                 .mapToLong(suspect -> suspect.toExclusive() - suspect.from())
                 .sum();
-        if (unfiltered > MAX_UNFILTERED_EVENTS) {
+        if (unfiltered > MAX_UNFILTERED_EVENTS && append.count() > RecentIds.SMALL_APPEND_EVENTS) {
             refusal = "the node has no room for more of this stream's ids; retry when some have expired";
         } else {
             proceed();

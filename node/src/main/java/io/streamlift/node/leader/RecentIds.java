@@ -172,7 +172,7 @@ final class RecentIds {
         if (append.count() == 1) {
             generationFor(1, expiryMillis).add(append.idHigh(0), append.idLow(0), position);
         } else {
-            addAppend(SealedIds.of(position, append), 0, append.count(), expiryMillis);
+            addAppend(SealedIds.of(position, append), 0, append.count(), expiryMillis, false);
         }
     }
 
@@ -181,7 +181,7 @@ final class RecentIds {
         int end = (int) Math.min(ids.count(), endPosition - ids.firstPosition());
         for (int start = end - 1; start >= 0; start--) {
             if (start == 0 || !ids.continued()[start - 1]) {
-                addAppend(ids, start, end, expiryMillis);
+                addAppend(ids, start, end, expiryMillis, true);
                 end = start;
             }
         }
@@ -226,7 +226,7 @@ final class RecentIds {
         return previousBytes + (current == null ? 0 : current.sizeBytes()) + (bulk == null ? 0 : bulk.sizeBytes());
     }
 
-    private void addAppend(SealedIds ids, int start, int end, long expiryMillis) {
+    private void addAppend(SealedIds ids, int start, int end, long expiryMillis, boolean stored) {
         long[] halves = ids.halves();
         int count = end - start;
         boolean verbatim =
@@ -239,7 +239,7 @@ final class RecentIds {
             ByteBuffer digest = digest(halves, start, end);
             generation.add(digest.getLong(0), digest.getLong(Long.BYTES), ids.firstPosition() + start);
             bulk = bulk == null ? new BulkIds(budget, salt) : bulk;
-            bulk.add(ids, start, end, expiryMillis);
+            bulk.add(ids, start, end, expiryMillis, stored);
         }
     }
 

@@ -212,11 +212,21 @@ public final class RecoveryPlan<T> {
         return new RecoveryPlan<>(this, shares, end(), true);
     }
 
-    /** Whether all there is are the copies of sync nodes that had not been seen to catch up. They may lack any part of the stream, or all. */
+    /**
+     * Whether all there is are the copies of sync nodes that had not been seen to catch up, or empty ones of too few members
+     * to show that nothing was acknowledged. They may lack any part of the stream, or all.
+     */
     public boolean restsOnUnfinishedCopies(Predicate<T> isSyncNode) {
+        long members = copies.stream()
+                .filter(copy ->
+                        copy.source instanceof LiveCopy live && record.quorum().contains(live.node()))
+                .count();
         return !record.retention().deleted()
                 && !copies.isEmpty()
-                && copies.stream().allMatch(copy -> isSyncNode.test(copy.holder) && !isOfThisJointBallot(copy.last));
+                && 2 * members < record.factor()
+                && copies.stream()
+                        .allMatch(copy -> !isOfThisJointBallot(copy.last)
+                                && (isSyncNode.test(copy.holder) || (copy.isLive() && copy.last.position() == 0)));
     }
 
     private boolean isOfThisJointBallot(Point point) {

@@ -50,6 +50,11 @@ public final class IdBudget {
         return (freeBytes() - limitBytes / 8 * 5) / 4;
     }
 
+    /** The same for ids that are being loaded, by a stream that holds so much already. It stays clear of {@link #mayGrow}. */
+    public long spareFilterBytes(long sizeBytes) {
+        return (freeBytes() - sizeBytes - limitBytes / 8) / 4;
+    }
+
     /** Whether streams that are not in use should give up their ids, and read them again when they need them. */
     boolean isTight() {
         return freeBytes() < limitBytes / 2;

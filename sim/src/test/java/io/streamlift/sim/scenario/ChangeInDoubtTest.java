@@ -132,10 +132,11 @@ class ChangeInDoubtTest {
                 a.door().append(stream, stream.prepare(END, "racer"), false);
             }
         });
+        long closedBefore = cluster.counters().getOrDefault("streams_closed_total", 0L);
         var answer = new CompletableFuture<Response>();
         deleter.retain(stream, END, Kind.CONDITIONAL_TRUNCATE.change(), answer::complete);
         assertThat(cluster.await(answer)).isInstanceOf(Response.WrongPosition.class);
-        assertThat(cluster.counters()).containsEntry("streams_closed_total", 1L);
+        assertThat(cluster.counters()).containsEntry("streams_closed_total", closedBefore + 1);
         cluster.registry().stop();
 
         stream.appendAndAwaitAck("later");

@@ -2,6 +2,7 @@ package io.streamlift.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.time.Duration;
@@ -26,5 +27,23 @@ class EmptySyncNodeTest {
         assertThat(plan.survivor()).isNotNull();
         assertThat(plan.isUnfinished()).isTrue();
         assertThat(plan.restsOnUnfinishedCopies(_ -> true)).isTrue();
+    }
+
+    @Test
+    void norThatOfAMemberThatWasNeverSentTheStream() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        cluster.runFor(Duration.ofSeconds(2));
+        cluster.registry().administer(new AdminRequest.SetDefaultFactor(3));
+        cluster.isolate("c");
+        SimStream stream = cluster.createStreamOn("a");
+        stream.appendAndAwaitAck("first");
+        for (String lost : List.of("a", "b")) {
+            cluster.node(lost).crash();
+            cluster.node(lost).retire();
+        }
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(stream.planRecovery(List.of()).restsOnUnfinishedCopies(_ -> false))
+                .isTrue();
     }
 }

@@ -176,6 +176,17 @@ class EventIdsTest {
     }
 
     @Test
+    void anImportThatIsRefusedLeavesItsStreamTakingSingleEvents() {
+        Response answer;
+        do {
+            answer = ask(a, emptyEvents(40_000));
+            cluster.runFor(ofSeconds(1));
+        } while (!answer.toString().contains("no room for more of this stream's ids"));
+
+        assertThat(ask(a, emptyEvents(1))).isInstanceOf(Response.Appended.class);
+    }
+
+    @Test
     void filtersLeaveRoomForAnImportOfRisingIdsToGoOn() {
         for (long first = 0; first < 700_000; first += 500) {
             List<Event> events = LongStream.range(first, first + 500)

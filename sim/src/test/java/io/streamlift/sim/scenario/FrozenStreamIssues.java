@@ -85,6 +85,19 @@ class FrozenStreamIssues {
     }
 
     @Test
+    void aSoleOwnerThatReachesItsPeersAgainServesWithoutTheRegistry() {
+        cluster.runFor(ofSeconds(3));
+        cluster.isolate("a");
+        cluster.runFor(ofSeconds(3));
+
+        cluster.registry().stop();
+        cluster.network().heal();
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(cluster.await(stream.append("first"))).isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    @Test
     void aClusterOfOneNodeIsReadWithoutTheRegistry() {
         var one = SimulatedCluster.of(1, "a");
         SimStream alone = one.createStreamOn("a");
