@@ -7,6 +7,7 @@ import io.streamlift.cli.cluster.NodeCommand;
 import io.streamlift.cli.cluster.RegistryCommand;
 import io.streamlift.cli.cluster.SettingsCommand;
 import io.streamlift.cli.session.Exit;
+import io.streamlift.cli.session.RegistrySession;
 import io.streamlift.cli.stream.AppendCommand;
 import io.streamlift.cli.stream.ReadCommand;
 import io.streamlift.cli.stream.StreamCommand;
@@ -125,7 +126,8 @@ public final class Main {
         } else {
             command.getErr().println("streamlift: " + cause.getMessage());
         }
-        boolean unknown = cause instanceof StreamliftException error && error.code() == ErrorCode.UNKNOWN;
+        boolean unknown = cause instanceof RegistrySession.Unknown
+                || (cause instanceof StreamliftException error && error.code() == ErrorCode.UNKNOWN);
         if (unknown) {
             command.getErr().println("The outcome is unknown: any change that was asked for may have been made.");
         }

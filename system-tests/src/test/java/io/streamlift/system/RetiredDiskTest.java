@@ -4,7 +4,9 @@ import static io.streamlift.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.cluster.NodeInfo;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** What an operator sees of a stream that needs the disk of a node which was retired by force, and how it goes on. */
@@ -37,6 +39,26 @@ class RetiredDiskTest {
                             .contains("chat/1 is recovered"));
             cluster.appendToEach(List.of("chat/1"));
             assertThat(cluster.readAll("chat/1")).hasSize(2);
+        }
+    }
+
+    /** As when every node waits at its start for a witness that is gone. */
+    @Test
+    void aNodeIsRetiredThoughNoNodeServes() throws Exception {
+        try (TestCluster cluster = new TestCluster("retired-unaided", 3)) {
+            cluster.local.kill(cluster.local.nodes());
+            String members =
+                    cluster.local.registry().stream().map(LocalProcess::address).collect(Collectors.joining(","));
+
+            cluster.cli("node retire node-3 --force --timeout 60 --registry " + members)
+                    .succeeded();
+
+            cluster.local.start(cluster.local.nodes().subList(0, 2));
+            eventually(
+                    "it is retired",
+                    () -> cluster.status().nodes().stream()
+                            .anyMatch(node -> node.info().name().equals("node-3")
+                                    && node.info().state() == NodeInfo.State.RETIRED));
         }
     }
 }

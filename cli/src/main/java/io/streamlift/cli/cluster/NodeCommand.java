@@ -2,6 +2,7 @@ package io.streamlift.cli.cluster;
 
 import io.streamlift.cli.serve.RunNodeCommand;
 import io.streamlift.cli.session.Output;
+import io.streamlift.cli.session.RegistrySession;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
 import io.streamlift.cli.wave.Cap;
@@ -15,8 +16,10 @@ import java.io.Console;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -169,23 +172,45 @@ public final class NodeCommand {
                             description = "With --force, if its disk is gone: streams that wait for it to vouch for a"
                                     + " crashed peer go on with what their other nodes hold, and need no recovery.")
                     boolean acceptDataLoss,
+            // Works while no node can start. Off, because it needs a node's certificate and a way to the registry's
+            // ports. Turn it on when every node waits for the one that is gone. The gain was not measured. See
+            // journal/bugs/no-node-starts-and-none-can-be-retired.md.
+            @Option(
+                            names = "--registry",
+                            split = ",",
+                            paramLabel = "HOST:PORT",
+                            description = "If no node serves: ask these members of the registry instead. On a secured"
+                                    + " cluster, give --tls the directory of a node.")
+                    @Nullable
+                    List<String> members,
             @Mixin Target target,
             @Mixin Output output) {
-        try (Session session = target.connect()) {
-            RegistryReply reply =
-                    session.ask(new AdminRequest.Retire(node, force, acceptDataLoss, 0), RegistryReply.class);
-            if (reply instanceof RegistryReply.AtStake(long streams, String description)) {
-                output.warn("This gives up " + streams + " streams: " + description + ".");
-                requireConsent();
-                reply = session.ask(new AdminRequest.Retire(node, force, acceptDataLoss, streams), RegistryReply.class);
+        LongFunction<AdminRequest.Retire> givingUp =
+                streams -> new AdminRequest.Retire(node, force, acceptDataLoss, streams);
+        if (members == null) {
+            try (Session session = target.connect()) {
+                askToRetire(streams -> session.ask(givingUp.apply(streams), RegistryReply.class), output);
             }
-            if (reply instanceof RegistryReply.AtStake(long streams, String description)) {
-                throw new IllegalStateException("nothing has changed, since the number has grown to " + streams + ": "
-                        + description + ". If the node is still taking new streams, stop it first");
+        } else {
+            try (RegistrySession session = target.connectToRegistry(members)) {
+                askToRetire(streams -> session.change(givingUp.apply(streams)), output);
             }
-            RegistryReply.Done done = (RegistryReply.Done) reply;
-            output.print(done, done.message());
         }
+    }
+
+    private static void askToRetire(LongFunction<RegistryReply> askGivingUp, Output output) {
+        RegistryReply reply = askGivingUp.apply(0);
+        if (reply instanceof RegistryReply.AtStake(long streams, String description)) {
+            output.warn("This gives up " + streams + " streams: " + description + ".");
+            requireConsent();
+            reply = askGivingUp.apply(streams);
+        }
+        if (reply instanceof RegistryReply.AtStake(long streams, String description)) {
+            throw new IllegalStateException("nothing has changed, since the number has grown to " + streams + ": "
+                    + description + ". If the node is still taking new streams, stop it first");
+        }
+        RegistryReply.Done done = (RegistryReply.Done) reply;
+        output.print(done, done.message());
     }
 
     /** A script has given its consent with {@code --force}. */

@@ -6,6 +6,9 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.local.LocalCluster;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.tls.Role;
+import io.streamlift.protocol.tls.Tls;
+import io.streamlift.registry.link.RegistryLink;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -44,6 +47,13 @@ public final class Target {
         Credentials credentials = local != null ? security.credentials(local) : security.credentials();
         return new Session(StreamliftClient.connect(
                 ClientOptions.of(addresses).withDeadline(deadline).withCredentials(credentials)));
+    }
+
+    /** Connects to these members of the registry, which on a secured cluster takes a node's certificate. */
+    public RegistrySession connectToRegistry(List<String> members) {
+        Tls tls = security.tls == null ? null : Tls.loadAs(Role.NODE, security.tls);
+        return new RegistrySession(
+                RegistryLink.borrowing(members, tls), Duration.ofMillis(Math.round(timeoutSeconds * 1000)));
     }
 
     /** Connects for one request to the registry. */

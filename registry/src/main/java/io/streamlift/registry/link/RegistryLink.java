@@ -82,6 +82,11 @@ public final class RegistryLink implements AutoCloseable {
         this(addresses, null, null, shared);
     }
 
+    /** For a command that borrows a node's certificate, or speaks in the clear if that is null. */
+    public static RegistryLink borrowing(List<String> addresses, @Nullable Tls tls) {
+        return new RegistryLink(addresses, tls, null, null);
+    }
+
     /** A node's link: with its certificate, or in the clear if that is null, and remembering the members in the file. */
     public RegistryLink(List<String> addresses, @Nullable Tls tls, MembersFile file) {
         this(addresses, tls, file, null);

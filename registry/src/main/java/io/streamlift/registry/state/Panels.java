@@ -49,7 +49,8 @@ final class Panels {
                 ? null
                 : "node '" + node.name() + "' has streams at factor 1, and only its witnesses can tell whether this"
                         + " disk has all their events. It starts once more of these are running, or have been retired: "
-                        + awaited.stream().mapToObj(id -> nodes.get(id).name()).collect(Collectors.joining(", "));
+                        + awaited.stream().mapToObj(id -> nodes.get(id).name()).collect(Collectors.joining(", "))
+                        + ". While no node serves, give `streamlift node retire` the option --registry";
     }
 
     /** What a retired member witnessed is given up with its disk. */

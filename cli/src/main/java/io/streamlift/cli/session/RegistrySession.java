@@ -1,0 +1,55 @@
+package io.streamlift.cli.session;
+
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.Ticket;
+import io.streamlift.registry.link.RegistryLink;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+
+/** One command's connection to the registry itself, for when no node runs that could pass a request on. */
+public record RegistrySession(RegistryLink link, Duration deadline) implements AutoCloseable {
+    private static final Duration PAUSE = Duration.ofMillis(250);
+
+    /** Some attempt may have taken effect. */
+    public static final class Unknown extends RuntimeException {
+        Unknown(String message) {
+            super(message);
+        }
+    }
+
+    /** Repeats the change under one ticket, as the client does, so that it is made once at most. */
+    public RegistryReply change(AdminRequest.Sequenced change) {
+        long dueNanos = System.nanoTime() + deadline.toNanos();
+        Ticket ticket = Ticket.NONE;
+        boolean inDoubt = false;
+        String problem = "it gave only tickets";
+        while (System.nanoTime() - dueNanos < 0) {
+            RegistryReply reply =
+                    link.ask(new AdminRequest.Ordered(ticket, change)).join();
+            switch (reply) {
+                case RegistryReply.Ticketed ticketed -> ticket = ticketed.ticket();
+                case RegistryReply.Unavailable(var reason) -> {
+                    inDoubt |= !ticket.equals(Ticket.NONE);
+                    problem = reason;
+                    LockSupport.parkNanos(PAUSE.toNanos());
+                }
+                case RegistryReply.Rejected(var reason) -> throw failure(reason, inDoubt);
+                case RegistryReply.NotFound(var reason) -> throw failure(reason, inDoubt);
+                default -> {
+                    return reply;
+                }
+            }
+        }
+        throw failure("the registry did not answer: " + problem, inDoubt);
+    }
+
+    @Override
+    public void close() {
+        link.close();
+    }
+
+    private static RuntimeException failure(String reason, boolean inDoubt) {
+        return inDoubt ? new Unknown(reason) : new IllegalStateException(reason);
+    }
+}
