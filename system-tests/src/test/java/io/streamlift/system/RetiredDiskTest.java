@@ -50,8 +50,7 @@ class RetiredDiskTest {
             String members =
                     cluster.local.registry().stream().map(LocalProcess::address).collect(Collectors.joining(","));
 
-            cluster.cli("node retire node-3 --force --timeout 60 --registry " + members)
-                    .succeeded();
+            cluster.cli("node retire node-3 --force --registry " + members).succeeded();
 
             cluster.local.start(cluster.local.nodes().subList(0, 2));
             eventually(
