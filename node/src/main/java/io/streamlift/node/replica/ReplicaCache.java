@@ -3,9 +3,11 @@ package io.streamlift.node.replica;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.node.batch.Turn;
+import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.SealedState;
 import io.streamlift.storage.ShardStorage;
@@ -283,7 +285,16 @@ public final class ReplicaCache {
 
     private boolean isIdle(Replica replica, boolean shrink) {
         Role role = replica.role();
-        return (role == null || role.tidy(tickMillis, shrink)) && !replica.dirty && replica.pins == 0;
+        // The only target of a move acknowledges only while it knows its record to be fresh, which is not stored.
+        Ballot promised = replica.state().promised();
+        boolean needsFreshRecord = replica.recordIsFresh
+                && replica.record().next().size() == 1
+                && promised.node() != NodeList.NOBODY
+                && promised.fits(replica.record());
+        return (role == null || role.tidy(tickMillis, shrink))
+                && !replica.dirty
+                && replica.pins == 0
+                && !needsFreshRecord;
     }
 
     private void evict(Replica replica) {

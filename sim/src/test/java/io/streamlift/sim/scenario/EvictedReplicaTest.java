@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
@@ -16,6 +17,7 @@ import io.streamlift.sim.world.Wire;
 import io.streamlift.sim.world.World;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -63,6 +65,32 @@ class EvictedReplicaTest {
 
         assertThat(a.id()).isEqualTo(id);
         cluster.healAndVerify();
+    }
+
+    /** Only the registry could tell it again that its record is fresh. */
+    @Test
+    void theOnlyTargetOfAMoveGoesOnAcknowledgingWithoutTheRegistry() {
+        var cluster = new SimulatedCluster(new World(1, Trace.OFF));
+        cluster.addNode("a", new Hardware("zone", 1, 1 << 20, false));
+        cluster.addNode("b", Hardware.ordinary("zone", 1));
+        cluster.addNode("c", Hardware.ordinary("zone", 1));
+        cluster.startAll();
+        SimStream stream = cluster.createStreamOn("b");
+        stream.appendAndAwaitAck("first");
+        for (int i = 0; i < 400; i++) {
+            var _ = cluster.createStreamOn("a").subscribe(0);
+        }
+        cluster.runFor(ofSeconds(15));
+        cluster.registry().onAsked(change -> {
+            if (change instanceof RecordChange.Promote) {
+                cluster.registry().stop();
+            }
+        });
+        stream.moveTo("a");
+        cluster.runFor(ofSeconds(60));
+
+        assertThat(stream.isMoving()).isTrue();
+        stream.appendAndAwaitAck("second");
     }
 
     private static SimStream answerLate(SimulatedCluster cluster, long expected) {
