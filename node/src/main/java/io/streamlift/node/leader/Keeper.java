@@ -336,9 +336,14 @@ final class Keeper {
         return claims(request) || changesLimits(request.wanted());
     }
 
-    /** A deletion for good comes only once, and a limit goes on deleting until it is lifted. */
+    /** A limit goes on deleting until it is lifted. Unlike raising it, neither that nor a deletion for good can be repeated. */
     private boolean isUrgent(Retention wanted) {
-        return wanted.deleted() || loosens(wanted);
+        Retention old = replica.record().retention();
+        return wanted.deleted()
+                || (changesLimits(wanted)
+                        && (wanted.maxCount() == Retention.UNLIMITED || wanted.maxCount() == old.maxCount())
+                        && (wanted.maxAgeMillis() == Retention.UNLIMITED
+                                || wanted.maxAgeMillis() == old.maxAgeMillis()));
     }
 
     /** Whether the request succeeds only if it is the one to make the change, and not whenever the record is as it wants. */
@@ -404,16 +409,6 @@ final class Keeper {
 
     private static long ageOf(Retention retention) {
         return retention.maxAgeMillis() == Retention.UNLIMITED ? Long.MAX_VALUE : retention.maxAgeMillis();
-    }
-
-    /** Appends move the old count on, and time the old age. What they take must not come back under a looser limit. */
-    private boolean loosens(Retention wanted) {
-        Retention old = replica.record().retention();
-        return countOf(wanted) > countOf(old) || (!wanted.deleted() && ageOf(wanted) > ageOf(old));
-    }
-
-    private static long countOf(Retention retention) {
-        return retention.maxCount() == Retention.UNLIMITED ? Long.MAX_VALUE : retention.maxCount();
     }
 
     boolean isIdle() {

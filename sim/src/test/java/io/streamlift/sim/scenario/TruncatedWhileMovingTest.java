@@ -87,6 +87,20 @@ class TruncatedWhileMovingTest {
         assertThat(stream.record().retention().keepsEverything()).isTrue();
     }
 
+    @Test
+    void aLimitThatIsRaisedAgainAndAgainDoesNotStarveTheMove() {
+        fill();
+
+        stream.moveTo("a", "b", "c");
+        for (long count = 1_000_000; count < 1_000_120; count++) {
+            var _ = stream.retain(
+                    Request.ANY_POSITION, new RetentionChange(0, new RetentionChange.Limits(0, count), false));
+            cluster.runFor(ofMillis(500));
+        }
+
+        assertThat(stream.quorum()).hasSize(3);
+    }
+
     /** Each has been truncated since the registry handed it out. */
     @Test
     void streamsThatWaitTheirTurnUnderACapAreMovedInOnePass() {
