@@ -12,7 +12,8 @@ import java.time.Duration;
  *
  * <p>The interval spans all that was agreed within {@link Limits#ID_MEMORY_MILLIS}, so even a step of every clock counts
  * only once it has lasted that long. Until there has been an agreement, it spans every clock that has been heard from,
- * but begins no earlier than the last agreed time that the registry knows of.
+ * but begins no earlier than the last agreed time that the registry knows of. An early end that was agreed goes back at
+ * once only as far as the late end of a new agreement, since one slow clock of three moves the early end by itself.
  *
  * <p>Times are kept as offsets: how far they are ahead of the monotonic clock.
  */
@@ -28,6 +29,9 @@ public final class SteadyClock {
 
     /** The longest that nodes are taken to serve on while the registry is down, and so to hide events unknown to it. */
     private static final long MAX_OUTAGE_MILLIS = Duration.ofDays(30).toMillis();
+
+    /** The early end falls behind by at most one part in so many. That is more than a monotonic clock drifts. */
+    private static final long SLOWING = 100;
 
     private static final long NONE = Long.MIN_VALUE;
 
@@ -50,11 +54,17 @@ public final class SteadyClock {
     private long earliestOffset = Long.MAX_VALUE;
     private long latestOffset = Long.MIN_VALUE;
 
+    /** The lowest early end that was lately agreed. Events are freed by it, and it is never above {@link #earliestOffset}. */
+    private long surestOffset;
+
     /** The lowest of all clocks that were heard before the first agreement. */
     private long lowestOffset = Long.MAX_VALUE;
 
     /** From {@link ClusterTime#carriedMillis}, until the first agreement. */
     private long carriedOffset = NONE;
+
+    /** The most that it can be. A later answer cannot raise this, since the registry's one clock may be running fast. */
+    private long carriedAtMostOffset;
 
     private boolean carriedExactly;
 
@@ -104,9 +114,11 @@ public final class SteadyClock {
         registryWorkedMillis = Math.max(registryWorkedMillis, time.workedMillis());
         if (time.agreed() && reading.isPrompt()) {
             agreedForMillis += agreed ? Math.min(now - agreedAtMillis, MAX_COUNTED_MILLIS) : 0;
+            long kept = agreed ? Math.min(earliestOffset - Math.ceilDiv(now - agreedAtMillis, SLOWING), high) : NONE;
             agreedAtMillis = now;
             agreed = true;
-            earliestOffset = earliest.add(low, agreedForMillis);
+            surestOffset = earliest.add(low, agreedForMillis);
+            earliestOffset = Math.max(surestOffset, kept);
             latestOffset = -negatedLatest.add(-high, agreedForMillis);
             comparedOffset = own;
         } else if (!agreed) {
@@ -114,6 +126,7 @@ public final class SteadyClock {
             lowestOffset = Math.min(lowestOffset, Math.min(own, low));
             takeCarriedTime(reading);
             earliestOffset = Math.max(lowestOffset, carriedOffset);
+            surestOffset = earliestOffset;
             latestOffset = Math.max(Math.max(latestOffset, carriedOffset), Math.max(own, high));
             comparedOffset = own;
         }
@@ -130,13 +143,19 @@ public final class SteadyClock {
         ClusterTime time = reading.time();
         if (time.carriedMillis() != 0) {
             long offset = time.carriedMillis() - reading.answeredMillis();
-            carriedOffset = time.carriedExactly() ? offset : Math.max(carriedOffset, offset);
+            long atMost = time.carriedMillis() - reading.askedMillis();
+            if (carriedOffset == NONE || (time.carriedExactly() && !carriedExactly)) {
+                carriedAtMostOffset = atMost;
+            } else if (time.carriedExactly()) {
+                carriedAtMostOffset = Math.min(carriedAtMostOffset, atMost);
+            }
+            carriedOffset = Math.min(Math.max(carriedOffset, offset), carriedAtMostOffset);
             carriedExactly |= time.carriedExactly();
         }
     }
 
     public void tick() {
-        slowestOffset = slowest.add(agreed ? earliestOffset : lowestOffset, monotonicMillis(host));
+        slowestOffset = slowest.add(agreed ? surestOffset : lowestOffset, monotonicMillis(host));
         var _ = stampMillis(); // Notices if earlier stamps have come to lie in the future.
     }
 
@@ -144,7 +163,7 @@ public final class SteadyClock {
     public void heard(long peerStampMillis) {
         long now = monotonicMillis(host);
         long offset = peerStampMillis - now;
-        if (offset < earliestOffset - PEER_SLACK_MILLIS) {
+        if (offset < surestOffset - PEER_SLACK_MILLIS) {
             slowestOffset = slowest.add(offset, now);
         } else if (offset > latestOffset + PEER_SLACK_MILLIS) {
             sawFutureMillis = now;
@@ -228,9 +247,9 @@ public final class SteadyClock {
     /** The time by which they are freed, or 0. Without a lasting agreement it is one that most of the clocks have passed. */
     public long settledMillis() {
         if (agreedForMillis >= Limits.ID_MEMORY_MILLIS) {
-            return earliestMillis();
+            return read(surestOffset);
         }
-        return isSettled() ? Math.min(earliestMillis(), monotonicMillis(host) + backedOffset) : 0;
+        return isSettled() ? read(Math.min(surestOffset, backedOffset)) : 0;
     }
 
     /** How often {@link #earliestMillis} has gone back. What was found to have expired before then may not have. */

@@ -58,6 +58,10 @@ final class Clocks {
     /** Takes the stamp of the next command. */
     void tick(Command command) {
         long wallMillis = command.wallMillis();
+        // Votes are measured against one clock, and would all go back with it.
+        if (author != command.author() || wallMillis < leaderMillis) {
+            votes.clear();
+        }
         author = command.author();
         // A step back loses no time, but a step forward looks like an outage.
         reportedAheadMillis = Math.min(reportedAheadMillis, wallMillis - globals.nowMillis);
@@ -72,7 +76,9 @@ final class Clocks {
 
     ClusterTime compare(CompareClocks report) {
         if (nodes.exists(report.node()) && Math.abs(report.registryMillis() - leaderMillis) <= MAX_DELAY_MILLIS) {
-            votes.put(report.node(), new Vote(report.wallMillis() - report.registryMillis(), leaderMillis));
+            // It was sent before it arrived. If it says otherwise, it was measured against a faster clock than this.
+            long sentMillis = Math.min(report.registryMillis(), leaderMillis);
+            votes.put(report.node(), new Vote(report.wallMillis() - sentMillis, leaderMillis));
             retriesSince.put(report.node(), report.retriesSinceMillis());
             if (report.agreedMillis() != 0) {
                 globals.agreedAheadMillis = report.agreedMillis() - globals.nowMillis;

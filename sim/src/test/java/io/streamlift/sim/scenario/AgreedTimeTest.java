@@ -21,6 +21,7 @@ import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Wire;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -352,6 +353,63 @@ class AgreedTimeTest {
         assertThat(stream.readAll()).isEmpty();
     }
 
+    /** Every vote is measured against that clock. */
+    @Test
+    void aSlightlySlowClockInTheRegistryShowsNoExpiredEventAgain() {
+        requireStaysHidden(() -> cluster.registry().skewClock(ofSeconds(-2)));
+    }
+
+    /** The time without a leader is as long as the new one is slow, so its clock does not seem to go back. */
+    @Test
+    void norDoesThatOfItsNextLeader() {
+        keepFor(ofSeconds(3));
+        cluster.runFor(ofSeconds(10));
+        stream.appendAndAwaitAck("expired");
+        cluster.runFor(ofMillis(500));
+        cluster.registry().stop();
+        cluster.runFor(ofMillis(2_600));
+        assertThat(stream.readAll()).isEmpty();
+
+        cluster.registry().skewClock(ofMillis(-2_500));
+        cluster.registry().start();
+
+        requireNothingShows();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesTheSlowestOfThreeClocks(boolean oneIsDown) {
+        if (oneIsDown) {
+            cluster.node("c").stop();
+        } else {
+            use("a", "b");
+        }
+
+        requireStaysHidden(() -> cluster.node("b").skewClock(ofSeconds(-20)));
+    }
+
+    @Test
+    void aClockInTheRegistryThatRunsFastHidesNoYoungEvent() {
+        use("a");
+        keepFor(ofMinutes(1));
+        stream.appendAndAwaitAck("young");
+        cluster.runFor(ofSeconds(2));
+        a.kill();
+        cluster.registry().skewClock(ofSeconds(100));
+        cluster.runFor(ofSeconds(6));
+        a.start();
+        cluster.runUntil(a::isServing);
+
+        for (int i = 0; i < 300; i++) {
+            cluster.registry().skewClock(ofSeconds(100 + i));
+            cluster.runFor(ofMillis(100));
+        }
+
+        assertThat(stream.tryReadAll().orElse(List.of("young")))
+                .as("a read that is not refused")
+                .containsExactly("young");
+    }
+
     @Test
     void aClockThatIsFarOffShowsInTheStatus() {
         cluster.runUntil(() -> cluster.registry().status().isHealthy());
@@ -429,6 +487,25 @@ class AgreedTimeTest {
         cluster.await(stream.send(payment));
 
         assertThat(stream.readAll()).hasSize(1);
+    }
+
+    private void requireStaysHidden(Runnable fault) {
+        keepFor(ofSeconds(3));
+        cluster.runFor(ofSeconds(10));
+        stream.appendAndAwaitAck("expired");
+        cluster.runFor(ofMillis(3_100));
+        assertThat(stream.readAll()).isEmpty();
+
+        fault.run();
+
+        requireNothingShows();
+    }
+
+    private void requireNothingShows() {
+        for (int i = 0; i < 100; i++) {
+            cluster.runFor(ofMillis(100));
+            assertThat(stream.readAll()).isEmpty();
+        }
     }
 
     private void requireNothingGoes(Runnable correction) {
