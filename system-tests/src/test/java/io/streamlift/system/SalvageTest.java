@@ -13,6 +13,7 @@ import io.streamlift.protocol.stream.StoredEvent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -143,7 +144,16 @@ class SalvageTest {
                     .map(StoredEvent::position)
                     .containsExactly(1L);
             assertThat(cluster.blocking.read("hidden", 0, 10)).isEmpty();
-            assertThat(cluster.blocking.append("hidden", 2, TestCluster.oneEvent()))
+            assertThat(cluster.blocking.append("hidden", 3, TestCluster.oneEvent()))
+                    .isEqualTo(new AppendResult.WrongPosition(2));
+            assertThat(cluster.client
+                            .withDeadline(Duration.ofSeconds(2))
+                            .append("hidden", 2, TestCluster.oneEvent())
+                            .join())
+                    .as("an append that may be the retry of a hidden event")
+                    .isNotInstanceOf(AppendResult.Appended.class);
+            assertThat(cluster.blocking.read("hidden", 0, 10)).isEmpty();
+            assertThat(cluster.blocking.append("shown", 2, TestCluster.oneEvent()))
                     .isInstanceOf(AppendResult.Appended.class);
         }
     }

@@ -372,7 +372,7 @@ final class RecoverCommand implements Callable<Integer> {
         }
         if (plan.losesIds()) {
             notes.add("the ids of deleted events are lost, so until four minutes after its nodes were retired it takes"
-                    + " only appends with an expected position");
+                    + " only appends with an expected position, and none if it has a count or a shorter age limit");
         }
         if (plan.reusesPositions()) {
             notes.add(

@@ -271,12 +271,17 @@ public final class RecoveryPlan<T> {
         return firstPosition < endPoint().position();
     }
 
-    /** Whether the stream goes on without deleted events that may still be retried, and so cannot recognise them. */
+    /** Whether the stream goes on without deleted or hidden events that may still be retried, and so cannot recognise them. */
     public boolean losesIds() {
         Copy<T> survivor = survivor();
         long idsFrom =
                 endPoint().position() < firstPosition ? firstPosition : survivor != null ? survivor.floor : start();
-        return !record.retention().deleted() && (hidesAll || Math.min(idsFrom, firstKept) > freedBelow);
+        Retention retention = record.retention();
+        // No copy shows what a limit has hidden beyond its end. Only an operator who keeps a count's events accepts
+        // that.
+        boolean mayLackHidden =
+                retention.expiresWithinRetries() || (retention.maxCount() != Retention.UNLIMITED && !keepsEvents());
+        return !retention.deleted() && (hidesAll || mayLackHidden || Math.min(idsFrom, firstKept) > freedBelow);
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.streamlift.protocol.cluster;
 
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 
@@ -44,6 +45,16 @@ public record Retention(long firstPosition, long maxAgeMillis, long maxCount, bo
 
     public boolean hasExpired(long eventTimeMillis, long nowMillis) {
         return maxAgeMillis != UNLIMITED && nowMillis - eventTimeMillis > maxAgeMillis;
+    }
+
+    /** Whether an event can expire while its append may still be retried. */
+    public boolean expiresWithinRetries() {
+        return maxAgeMillis != UNLIMITED && maxAgeMillis < Limits.ID_MEMORY_MILLIS;
+    }
+
+    /** Whether a limit can hide an event while its append may still be retried. No record says that it has. */
+    public boolean hidesWithinRetries() {
+        return maxCount != UNLIMITED || expiresWithinRetries();
     }
 
     /** The same, with nothing kept below that position. */

@@ -23,6 +23,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** P8: what has gone stays gone, nothing else goes, and positions never restart. */
 class RetentionTest {
@@ -214,13 +217,16 @@ class RetentionTest {
         assertThat(stream.readAll()).containsExactly("new");
     }
 
-    @Test
-    void anEventThatACountHasHiddenStaysHiddenAfterARecovery() {
+    @ParameterizedTest
+    @ValueSource(longs = {Request.ANY_POSITION, 1})
+    void anEventThatACountHasHiddenStaysHiddenAfterARecovery(long expected) {
         stream.moveAndAwaitSettled("a", "b", "c");
         stream.retainAndAwait(limits(Retention.UNLIMITED, 1));
         stream.appendAndAwaitAck("hidden");
         cluster.runFor(ofSeconds(3));
         cluster.isolate("b");
+        Append hiddenAndLost = stream.prepare(expected, "hidden and lost");
+        assertThat(cluster.await(stream.send(hiddenAndLost))).isEqualTo(SimClient.Outcome.STORED);
         stream.appendAndAwaitAck("last");
         assertThat(stream.readAll()).containsExactly("last");
         for (SimNode lost : List.of(a, cluster.node("c"))) {
@@ -233,8 +239,35 @@ class RetentionTest {
         assertThat(plan.mayShowHidden()).as("the operator is asked").isTrue();
         stream.recover(plan.hidingAll(), a);
 
+        assertThat(cluster.await(stream.send(hiddenAndLost))).isNotEqualTo(SimClient.Outcome.STORED);
         assertThat(stream.readAll()).as("events of the recovered stream").isEmpty();
+        cluster.runFor(ofMinutes(4));
         assertThat(cluster.await(stream.send(stream.prepare(1, "new")))).isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3000, 0, false", "3000, 0, true", "0, 1, false", "0, 1, true"})
+    void aRetryDoesNotShowWhatALimitHadHiddenOnALostDisk(long maxAgeMillis, long maxCount, boolean positioned) {
+        stream.retainAndAwait(limits(maxAgeMillis, maxCount));
+        Append append = stream.prepare(positioned ? 0 : Request.ANY_POSITION, "hidden");
+        cluster.await(stream.send(append));
+        stream.appendAndAwaitAck("last");
+        cluster.runFor(ofSeconds(4));
+        assertThat(stream.readAll()).doesNotContain("hidden");
+        a.wipeDisk();
+        cluster.healAndVerify();
+        stream.recover(stream.planRecovery(List.of()), cluster.node("b"));
+
+        assertThat(cluster.await(stream.send(append))).isNotEqualTo(SimClient.Outcome.STORED);
+        cluster.await(stream.retain(Request.ANY_POSITION, limits(Retention.UNLIMITED, Retention.UNLIMITED))
+                .handle((_, _) -> true));
+        assertThat(cluster.await(stream.send(append)))
+                .as("a retry after an attempt to lift the limit")
+                .isNotEqualTo(SimClient.Outcome.STORED);
+
+        cluster.runFor(ofMinutes(4));
+        stream.appendAndAwaitAck("new");
+        assertThat(stream.readAll()).containsExactly("new");
     }
 
     @Test

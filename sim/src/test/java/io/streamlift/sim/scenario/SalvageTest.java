@@ -112,6 +112,9 @@ class SalvageTest {
 
         stream.salvageOnto("b", copy);
 
+        assertThat(cluster.await(stream.send(stream.prepare(3, "may be a retry"))))
+                .isEqualTo(SimClient.Outcome.REFUSED);
+        cluster.runFor(ofMinutes(4));
         assertThat(cluster.await(stream.send(stream.prepare(3, "four")))).isEqualTo(SimClient.Outcome.STORED);
         cluster.healAndVerify();
     }
