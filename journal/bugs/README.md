@@ -66,6 +66,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [An append that shared only its first id with an old one was acknowledged and not stored](retry-known-by-its-first-id.md)
 - [After a recovery, a retry stored deleted events anew](retry-after-a-recovery.md)
 - [A recovery showed again, unasked, what a count had hidden](count-after-a-recovery.md)
+- [After a recovery, a retry showed again what a limit had hidden](retry-of-a-hidden-event.md)
 - [An id from the middle of a bulk append was stored again](id-from-the-middle-of-a-bulk-append.md)
 - [A tail went silent on an owner that never heard of its own promotion](tail-left-on-a-promoted-owner.md)
 - [A cluster that fell behind never came back](the-idle-leader.md)
@@ -114,6 +115,8 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A node that booted alone trusted one machine's clock](lone-node-trusts-one-clock.md)
 - [An expired event showed again after a boot with a slow clock](slow-clock-after-a-boot.md)
 - [A clock that was a second fast hid a young event](clock-a-second-out.md)
+- [One slightly slow clock took the agreed time back](slow-clock-takes-the-time-back.md)
+- [The carried time followed one fast clock](carried-time-follows-a-fast-clock.md)
 - [A retry that began within two minutes outlasted the memory of ids](retry-outlasts-the-ids.md)
 - [A paused leader made a tail skip events that were kept](paused-leader-skips-a-tail.md)
 - [A limit that had been lifted, with an answer, landed afterwards](lifted-limit-lands-later.md)

@@ -6,7 +6,7 @@
 
 **Fix.** A recovery now carries the deleted events of its best copy over, for their ids. If that copy lacks some that no copy had freed (`RecoveryPlan.losesIds`), nothing can tell their retries from new appends. The registry then writes a time into the record:
 240 s after the last retirement in the old quorum, by its own clock, which ignores steps. Until the registry has told a leader that this time has passed, the leader refuses every append that names no position. Since the time is in the record, it outlasts restarts, moves and another recovery.
-An append that expects the stream's end is taken, since no deleted append can have expected that. A gRPC append that expects no stream ends "unknown" meanwhile, since it would otherwise go on at the end.
+An append that expects the stream's end is taken, since no deleted append can have expected that, [unless the stream has limits](retry-of-a-hidden-event.md). A gRPC append that expects no stream ends "unknown" meanwhile, since it would otherwise go on at the end.
 
 **Tests.** `RetentionTest.aRetryDoesNotBringADeletedEventBackAfterARecovery`, and in the simulator's `SalvageTest`, `aStreamThatKeptNoEventKeepsTheIdsOfThoseThatWereDeleted` and `aRetryDoesNotBringBackADeletedEventThatTheOldDiskNeverHad`.
 
