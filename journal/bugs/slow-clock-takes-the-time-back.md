@@ -8,8 +8,9 @@ Of three clocks, the slowest alone sets the early end of the interval, and a nod
 
 **Fix.** The registry drops the votes whenever its leader changes or its clock goes back. A vote that claims to have been sent after it arrived was measured against the old clock, and is measured from its arrival instead.
 A node goes back at once only as far as the late end of a new agreement, which one slow clock cannot move. Beyond that its time runs 1% slow until the early end has caught up. It still frees events, and looks for retries, by the early end itself.
+That was not enough on real processes, where expired events still showed after a failover. A vote that waits for the election seems as slow as the new clock. So for 10 s after a node has seen the registry's clock go back, it allows the late end to be 5 s low.
 
-**Tests.** In `AgreedTimeTest`: `aSlightlySlowClockInTheRegistryShowsNoExpiredEventAgain`, `norDoesThatOfItsNextLeader` and `norDoesTheSlowestOfThreeClocks`.
+**Tests.** In `AgreedTimeTest`: `aSlightlySlowClockInTheRegistryShowsNoExpiredEventAgain`, `norDoesThatOfItsNextLeader` and `norDoesTheSlowestOfThreeClocks`. Also `SteadyClockTest`.
 
 **Cost.** There is no agreement for about a second after each change of the registry's leader, which matters only to a node that starts just then.
 If all of three clocks were fast together and only some are set right, a node gives up the fast time slowly, and hides events up to 30 s early meanwhile.
@@ -17,4 +18,3 @@ If all of three clocks were fast together and only some are set right, a node gi
 **Not chosen.** Never going back at all would let a drifting monotonic clock run up to 30 s ahead.
 
 **Still open.** A node that starts beside the slow clock of three has no time to keep, and takes the early end (`ClockIssues`). It could take the time that the registry has carried, but that rests on [one clock](carried-time-follows-a-fast-clock.md), and a change of limits would then delete by it.
-A step back that is smaller than the time between two commands of the registry goes unnoticed, and can take the time back by as much.

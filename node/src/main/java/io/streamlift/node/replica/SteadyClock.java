@@ -33,6 +33,12 @@ public final class SteadyClock {
     /** The early end falls behind by at most one part in so many. That is more than a monotonic clock drifts. */
     private static final long SLOWING = 100;
 
+    /** Votes that were measured before the registry's clock went back can count for so long, and be low by half as much. */
+    private static final long STALE_VOTES_MILLIS = 10_000;
+
+    /** Less than this may be rounding. */
+    private static final long LEAST_STEP_MILLIS = 5;
+
     private static final long NONE = Long.MIN_VALUE;
 
     /** The registry's answer, with the times on the monotonic clock between which it was true. */
@@ -80,6 +86,11 @@ public final class SteadyClock {
     /** The system's, when the registry last answered. */
     private long comparedOffset;
 
+    /** The least that the clock of the registry's leader can be, unless it has gone back. */
+    private long registryOffset = NONE;
+
+    private long staleVotesUntilMillis = NONE;
+
     private boolean agreed;
     private boolean corroborated;
     private long registryWorkedMillis;
@@ -112,9 +123,11 @@ public final class SteadyClock {
         long high = offsetOf(time.latestMillis(), reading, own, reading.askedMillis());
         corroborated |= time.corroborated();
         registryWorkedMillis = Math.max(registryWorkedMillis, time.workedMillis());
+        followRegistryClock(reading);
         if (time.agreed() && reading.isPrompt()) {
             agreedForMillis += agreed ? Math.min(now - agreedAtMillis, MAX_COUNTED_MILLIS) : 0;
-            long kept = agreed ? Math.min(earliestOffset - Math.ceilDiv(now - agreedAtMillis, SLOWING), high) : NONE;
+            long atMost = now < staleVotesUntilMillis ? high + STALE_VOTES_MILLIS / 2 : high;
+            long kept = agreed ? Math.min(earliestOffset - Math.ceilDiv(now - agreedAtMillis, SLOWING), atMost) : NONE;
             agreedAtMillis = now;
             agreed = true;
             surestOffset = earliest.add(low, agreedForMillis);
@@ -137,6 +150,15 @@ public final class SteadyClock {
         }
         setbacks += earliestOffset < before - CLOSE_MILLIS ? 1 : 0;
         tick();
+    }
+
+    private void followRegistryClock(Reading reading) {
+        long registryMillis = reading.time().registryMillis();
+        if (registryMillis - reading.askedMillis() + LEAST_STEP_MILLIS < registryOffset) {
+            staleVotesUntilMillis = reading.answeredMillis() + STALE_VOTES_MILLIS;
+            registryOffset = NONE;
+        }
+        registryOffset = Math.max(registryOffset, registryMillis - reading.answeredMillis());
     }
 
     private void takeCarriedTime(Reading reading) {
