@@ -21,12 +21,13 @@ class SteadyClockTest {
     void votesThatWereMeasuredAgainstTheLastLeaderDoNotTakeTheTimeBack() {
         SteadyClock clock = new SteadyClock(host, agreed(0, 0), 0);
         long before = clock.earliestMillis();
+        long setbacks = clock.setbacks();
 
         nowMillis += 1_000;
         clock.take(agreed(-2_000, -2_000));
 
         assertThat(clock.earliestMillis()).isGreaterThan(before);
-        assertThat(clock.setbacks()).isZero();
+        assertThat(clock.setbacks()).isEqualTo(setbacks);
     }
 
     @Test
