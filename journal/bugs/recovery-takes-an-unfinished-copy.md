@@ -9,7 +9,8 @@ A later run with the node's intact directory did nothing, since they were no lon
 
 **Fix.** If the only copies are those of sync nodes that lack the move's joint mark, the stream stays lost, and the command says how much they hold. With `--empty-on` it goes on with them (`RecoveryPlan.restsOnUnfinishedCopies`).
 
-A tester of that fix found the same with a member that had been down since the stream was created. Empty copies now count only if they are those of half the quorum, which shows that nothing was acknowledged.
+A tester of that fix found the same with a member that had been down since the stream was created. Empty copies now count only if they are those of exactly half the quorum, which shows that nothing was acknowledged.
+The next tester showed that more than half do not, since such a stream needs a recovery only because a member is unproven. That case was checked with real processes, and has no test.
 
 **Tests.** `EmptySyncNodeTest`, and `RecoveryPlanTest.theCopyOfASyncNodeIsUnfinishedUntilItHasTheJointMark`.
 

@@ -15,6 +15,9 @@ That was not enough on real processes, where expired events still showed after a
 **Cost.** There is no agreement for about a second after each change of the registry's leader, which matters only to a node that starts just then.
 If all of three clocks were fast together and only some are set right, a node gives up the fast time slowly, and hides events up to 30 s early meanwhile.
 
+**The fix caused a bug**, which a tester of it found. Of three clocks, a machine whose timer runs fast carries its kept time ahead, and its own clock is the late end. It hid an event of 33 s under a limit of 40 s, and lifting the limit deleted it.
+A change that would make such hiding final is now refused while the kept time is ahead of the agreed one (`SteadyClock.isSure`). The hiding, by up to 30 s, remains. The fix stays, since clocks that differ by a second or two are far more common than a timer that is over 1% fast.
+
 **Not chosen.** Never going back at all would let a drifting monotonic clock run up to 30 s ahead.
 
 **Still open.** A node that starts beside the slow clock of three has no time to keep, and takes the early end (`ClockIssues`). It could take the time that the registry has carried, but that rests on [one clock](carried-time-follows-a-fast-clock.md), and a change of limits would then delete by it.

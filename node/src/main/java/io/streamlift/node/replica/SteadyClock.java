@@ -256,6 +256,11 @@ public final class SteadyClock {
         return agreed;
     }
 
+    /** Whether the time by which it hides events has been agreed, and is not one that this machine's clock has carried beyond that. */
+    public boolean isSure() {
+        return agreed && earliestOffset - surestOffset <= 10 * LEAST_STEP_MILLIS;
+    }
+
     /** Whether some clock other than this machine's has had a say. Until then nothing may be stamped or judged for an age limit. */
     public boolean isCorroborated() {
         return corroborated;

@@ -100,9 +100,14 @@ final class ClusterCommands {
                 dependents.describe() + ". Bring it back and drain it, or retire it by force"
                         + (dependents.unproven == 0
                                 ? ""
-                                : ": none of these then serves until it is recovered. If its disk is gone,"
+                                : ": the " + dependents.unproven
+                                        + " then wait until they are recovered. If its disk is gone,"
                                         + " --force --accept-data-loss lets the " + dependents.unproven
-                                        + " go on with what their other nodes hold"));
+                                        + " go on with what their other nodes hold")
+                        + (dependents.witnessed + dependents.unasked == 0
+                                ? ""
+                                : ". With --force alone, " + (dependents.witnessed + dependents.unasked)
+                                        + " at factor 1 go on without its word, and may lack acknowledged events"));
     }
 
     Records recover(Recover request) {

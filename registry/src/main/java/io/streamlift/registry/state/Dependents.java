@@ -150,7 +150,7 @@ final class Dependents {
         NodeEntry owner = nodes.get(quorum.get(0));
         if (quorum.size() == 1 && Panels.hingesOn(nodes, owner, node.id())) {
             witnessed += owner.isUp() ? 0 : streams;
-            witnessPending |= owner.isUp() && owner.heardMillis - lastAliveMillis < NodeEntry.SILENCE_MILLIS;
+            witnessPending |= owner.isUp() && !owner.hasOutlived(lastAliveMillis);
         }
     }
 
@@ -170,7 +170,7 @@ final class Dependents {
      * or, if it runs on, later than the request.
      */
     private boolean hasReported(NodeEntry peer) {
-        boolean outlived = peer.heardMillis - lastAliveMillis >= NodeEntry.SILENCE_MILLIS;
+        boolean outlived = peer.hasOutlived(lastAliveMillis);
         // The audit lags behind the comparison, and finds the replicas that it has left in doubt.
         return !peer.isUp()
                 || (outlived

@@ -80,6 +80,17 @@ class RetirementTest {
     }
 
     @Test
+    void aHeartbeatThatWasHeldUpDoesNotShowThatAPeerOutlivedTheNode() {
+        scene.node(1).running = false;
+        scene.node(3).running = false;
+        scene.pass(8_000);
+
+        var _ = scene.beat(scene.node(1));
+
+        assertThat(scene.ask(ticketed(new Retire("n3", false)))).isNotInstanceOf(Done.class);
+    }
+
+    @Test
     void aNodeThatRunsIsRetiredByForceOnceItsPeersHaveOutlivedTheRequest() {
         Ordered retire = ticketed(new Retire("n3", true));
         assertThat(scene.ask(retire)).isInstanceOf(Unavailable.class);
