@@ -115,7 +115,7 @@ final class Boots {
     private boolean isOutlived(NodeEntry old) {
         IntPredicate survivor = id -> nodes.isUp(id)
                 && nodes.get(id).health.isProven()
-                && nodes.get(id).heardMillis - old.heardMillis >= NodeEntry.SILENCE_MILLIS;
+                && nodes.get(id).hasOutlived(old.heardMillis);
         return tables.census.sum(shape ->
                         shape.quorum().contains(old.id()) && !shape.quorum().majority(survivor))
                 == 0;
@@ -185,6 +185,7 @@ final class Boots {
         nodes.setHealth(node.id(), NodeHealth.UNKNOWN);
         node.sequence = 0;
         roster.heardFrom(node.id());
+        node.noteBooted();
         nodes.setInfo(
                 new NodeInfo(node.id(), boot.name(), boot.zone(), boot.address(), boot.http(), NodeInfo.State.UP));
         panels.booted(node);
