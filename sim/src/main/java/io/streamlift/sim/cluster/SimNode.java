@@ -170,6 +170,12 @@ public final class SimNode implements CopyHolder {
         }
     }
 
+    /** Moves on both the time of day and the monotonic clock, as a timer that runs fast would. */
+    public void gainTime(Duration gain) {
+        clock.gain(gain);
+        skewClock(gain.plusMillis(clock.skewMillis()));
+    }
+
     /** Copies the disk as a power cut would leave it at this moment. */
     public Backup backUp() {
         world.note(this, "has its disk copied");

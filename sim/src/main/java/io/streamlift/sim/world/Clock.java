@@ -7,7 +7,7 @@ public final class Clock {
     private static final long START_WALL_MILLIS = 1_800_000_000_000L;
 
     private final World world;
-    private final long originNanos;
+    private long originNanos;
     private long skewMillis;
 
     public Clock(World world, Dice dice) {
@@ -26,6 +26,11 @@ public final class Clock {
 
     public long skewMillis() {
         return skewMillis;
+    }
+
+    /** Moves the monotonic clock on, as a timer that runs fast would. */
+    public void gain(Duration gain) {
+        originNanos += gain.toNanos();
     }
 
     /** Makes the time of day jump to this far from the truth. */
