@@ -402,7 +402,7 @@ final class Keeper {
     /** A change makes final what the age hides. One wrong clock may hide events for a while, but must not delete them. */
     private boolean wouldDeleteByAnUncertainTime(Retention wanted) {
         long goneAnyway = Math.max(wanted.firstPosition(), goneByAnyTime());
-        return !shard.steadyClock.isSure() && !wanted.deleted() && firstKept() > goneAnyway;
+        return !shard.steadyClock.hasAgreed() && !wanted.deleted() && firstKept() > goneAnyway;
     }
 
     /** A proposal can have made only the epoch after the one that it names. */

@@ -12,8 +12,7 @@ import java.time.Duration;
  *
  * <p>The interval spans all that was agreed within {@link Limits#ID_MEMORY_MILLIS}, so even a step of every clock counts
  * only once it has lasted that long. Until there has been an agreement, it spans every clock that has been heard from,
- * but begins no earlier than the last agreed time that the registry knows of. An early end that was agreed goes back at
- * once only as far as the late end of a new agreement, since one slow clock of three moves the early end by itself.
+ * but begins no earlier than the last agreed time that the registry knows of.
  *
  * <p>Times are kept as offsets: how far they are ahead of the monotonic clock.
  */
@@ -29,15 +28,6 @@ public final class SteadyClock {
 
     /** The longest that nodes are taken to serve on while the registry is down, and so to hide events unknown to it. */
     private static final long MAX_OUTAGE_MILLIS = Duration.ofDays(30).toMillis();
-
-    /** The early end falls behind by at most one part in so many. That is more than a monotonic clock drifts. */
-    private static final long SLOWING = 100;
-
-    /** Votes that were measured before the registry's clock went back can count for so long, and be low by half as much. */
-    private static final long STALE_VOTES_MILLIS = 10_000;
-
-    /** Less than this may be rounding. */
-    private static final long LEAST_STEP_MILLIS = 5;
 
     private static final long NONE = Long.MIN_VALUE;
 
@@ -59,9 +49,6 @@ public final class SteadyClock {
 
     private long earliestOffset = Long.MAX_VALUE;
     private long latestOffset = Long.MIN_VALUE;
-
-    /** The lowest early end that was lately agreed. Events are freed by it, and it is never above {@link #earliestOffset}. */
-    private long surestOffset;
 
     /** The lowest of all clocks that were heard before the first agreement. */
     private long lowestOffset = Long.MAX_VALUE;
@@ -85,11 +72,6 @@ public final class SteadyClock {
 
     /** The system's, when the registry last answered. */
     private long comparedOffset;
-
-    /** The least that the clock of the registry's leader can be, unless it has gone back. */
-    private long registryOffset = NONE;
-
-    private long staleVotesUntilMillis = NONE;
 
     private boolean agreed;
     private boolean corroborated;
@@ -123,15 +105,11 @@ public final class SteadyClock {
         long high = offsetOf(time.latestMillis(), reading, own, reading.askedMillis());
         corroborated |= time.corroborated();
         registryWorkedMillis = Math.max(registryWorkedMillis, time.workedMillis());
-        followRegistryClock(reading);
         if (time.agreed() && reading.isPrompt()) {
             agreedForMillis += agreed ? Math.min(now - agreedAtMillis, MAX_COUNTED_MILLIS) : 0;
-            long atMost = now < staleVotesUntilMillis ? high + STALE_VOTES_MILLIS / 2 : high;
-            long kept = agreed ? Math.min(earliestOffset - Math.ceilDiv(now - agreedAtMillis, SLOWING), atMost) : NONE;
             agreedAtMillis = now;
             agreed = true;
-            surestOffset = earliest.add(low, agreedForMillis);
-            earliestOffset = Math.max(surestOffset, kept);
+            earliestOffset = earliest.add(low, agreedForMillis);
             latestOffset = -negatedLatest.add(-high, agreedForMillis);
             comparedOffset = own;
         } else if (!agreed) {
@@ -139,7 +117,6 @@ public final class SteadyClock {
             lowestOffset = Math.min(lowestOffset, Math.min(own, low));
             takeCarriedTime(reading);
             earliestOffset = Math.max(lowestOffset, carriedOffset);
-            surestOffset = earliestOffset;
             latestOffset = Math.max(Math.max(latestOffset, carriedOffset), Math.max(own, high));
             comparedOffset = own;
         }
@@ -150,15 +127,6 @@ public final class SteadyClock {
         }
         setbacks += earliestOffset < before - CLOSE_MILLIS ? 1 : 0;
         tick();
-    }
-
-    private void followRegistryClock(Reading reading) {
-        long registryMillis = reading.time().registryMillis();
-        if (registryMillis - reading.askedMillis() + LEAST_STEP_MILLIS < registryOffset) {
-            staleVotesUntilMillis = reading.answeredMillis() + STALE_VOTES_MILLIS;
-            registryOffset = NONE;
-        }
-        registryOffset = Math.max(registryOffset, registryMillis - reading.answeredMillis());
     }
 
     private void takeCarriedTime(Reading reading) {
@@ -177,7 +145,7 @@ public final class SteadyClock {
     }
 
     public void tick() {
-        slowestOffset = slowest.add(agreed ? surestOffset : lowestOffset, monotonicMillis(host));
+        slowestOffset = slowest.add(agreed ? earliestOffset : lowestOffset, monotonicMillis(host));
         var _ = stampMillis(); // Notices if earlier stamps have come to lie in the future.
     }
 
@@ -185,7 +153,7 @@ public final class SteadyClock {
     public void heard(long peerStampMillis) {
         long now = monotonicMillis(host);
         long offset = peerStampMillis - now;
-        if (offset < surestOffset - PEER_SLACK_MILLIS) {
+        if (offset < earliestOffset - PEER_SLACK_MILLIS) {
             slowestOffset = slowest.add(offset, now);
         } else if (offset > latestOffset + PEER_SLACK_MILLIS) {
             sawFutureMillis = now;
@@ -256,11 +224,6 @@ public final class SteadyClock {
         return agreed;
     }
 
-    /** Whether the time by which it hides events has been agreed, and is not one that this machine's clock has carried beyond that. */
-    public boolean isSure() {
-        return agreed && earliestOffset - surestOffset <= 10 * LEAST_STEP_MILLIS;
-    }
-
     /** Whether some clock other than this machine's has had a say. Until then nothing may be stamped or judged for an age limit. */
     public boolean isCorroborated() {
         return corroborated;
@@ -274,9 +237,9 @@ public final class SteadyClock {
     /** The time by which they are freed, or 0. Without a lasting agreement it is one that most of the clocks have passed. */
     public long settledMillis() {
         if (agreedForMillis >= Limits.ID_MEMORY_MILLIS) {
-            return read(surestOffset);
+            return earliestMillis();
         }
-        return isSettled() ? read(Math.min(surestOffset, backedOffset)) : 0;
+        return isSettled() ? read(Math.min(earliestOffset, backedOffset)) : 0;
     }
 
     /** How often {@link #earliestMillis} has gone back. What was found to have expired before then may not have. */

@@ -376,18 +376,6 @@ class AgreedTimeTest {
         requireNothingShows();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void norDoesTheSlowestOfThreeClocks(boolean oneIsDown) {
-        if (oneIsDown) {
-            cluster.node("c").stop();
-        } else {
-            use("a", "b");
-        }
-
-        requireStaysHidden(() -> cluster.node("b").skewClock(ofSeconds(-20)));
-    }
-
     @Test
     void aClockInTheRegistryThatRunsFastHidesNoYoungEvent() {
         use("a");

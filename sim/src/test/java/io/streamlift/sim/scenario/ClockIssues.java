@@ -77,47 +77,19 @@ class ClockIssues {
     }
 
     @Test
-    void aNodeWhoseTimerRunsFastHidesNoYoungEvent() {
-        requireAFastTimerToHideNothing(SimulatedCluster.of(1, "a", "b"));
-    }
-
-    /** To that node the registry's clock seems to go back all the time. */
-    @Test
-    void norDoesItAmongManyRightClocks() {
-        requireAFastTimerToHideNothing(SimulatedCluster.of(1, "a", "b", "c", "d", "e"));
-    }
-
-    private static void requireAFastTimerToHideNothing(SimulatedCluster cluster) {
-        SimStream stream = keptFor(cluster, ofMinutes(1));
-        cluster.runFor(ofSeconds(5));
-        stream.appendAndAwaitAck("young");
-
-        for (int i = 0; i < 570; i++) {
-            cluster.node("a").gainTime(ofMillis(10));
-            cluster.runFor(ofMillis(100));
-        }
-
-        assertThat(stream.tryReadAll().orElse(List.of("young")))
-                .as("events that are kept for a minute")
-                .contains("young");
-    }
-
-    @Test
-    void aStepOfTheRegistrysClockWhileTheOnlyNodeRestartsHidesNoYoungEvent() {
-        var cluster = SimulatedCluster.of(1, "a");
-        SimStream stream = keptFor(cluster, ofMinutes(1));
-        cluster.runFor(ofSeconds(5));
-        stream.appendAndAwaitAck("young");
-        cluster.runFor(ofSeconds(55));
-
-        cluster.node("a").kill();
-        cluster.registry().skewClock(ofSeconds(2));
-        cluster.node("a").start();
+    void oneSlowClockOfThreeShowsNoExpiredEventAgain() {
+        var cluster = SimulatedCluster.of(1, "a", "b");
+        SimStream stream = keptFor(cluster, ofSeconds(3));
+        cluster.runFor(ofSeconds(10));
+        stream.appendAndAwaitAck("expired");
         cluster.runFor(ofSeconds(4));
 
-        assertThat(stream.tryReadAll().orElse(List.of("young")))
-                .as("events that are kept for a minute")
-                .contains("young");
+        cluster.node("b").skewClock(ofSeconds(-20));
+        cluster.runFor(ofSeconds(3));
+
+        assertThat(stream.tryReadAll().orElse(List.of()))
+                .as("events that had expired")
+                .isEmpty();
     }
 
     @Test
