@@ -219,9 +219,10 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A recovery chose a node with a full disk, on every run](recovery-picks-a-full-node.md)
 - [An admin request went back and forth between nodes that were cut off from the registry](admin-request-circles-cut-off-nodes.md)
 - [A tighter limit whose leader had died took effect when that node returned](tighter-limit-lands-late.md)
-- [Without the registry, a stream at factor 1 stops though its node reaches other peers (open)](witnesses-are-not-replaced-without-the-registry.md)
+- [Without the registry, a stream at factor 1 stopped though its node reached its peers again](witnesses-are-not-replaced-without-the-registry.md)
 - [After a large import, or a failover, a stream refused even single events for minutes](import-freezes-its-stream.md)
 - [After a power cut that one machine did not survive, no node started and none could be retired](no-node-starts-and-none-can-be-retired.md)
 - [A stream in a move to a single node stopped without the registry, once that node had evicted its replica](evicted-target-waits-for-the-registry.md)
 - [A dead node's late heartbeat let its peer be retired without force](late-heartbeat-vouches-for-the-dead.md)
 - [A retirement takes a node's last heartbeat for the time of its death (open)](retirement-trusts-the-last-heartbeat.md)
+- [A machine that was put back with its memory passed for one that had only paused](machine-put-back-with-its-memory.md)

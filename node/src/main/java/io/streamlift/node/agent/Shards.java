@@ -40,7 +40,7 @@ public final class Shards {
     }
 
     /** The first shard's parts, which the agent may use directly. */
-    ShardContext home() {
+    public ShardContext home() {
         return all.get(0).context();
     }
 

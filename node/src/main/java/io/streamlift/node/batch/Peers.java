@@ -15,8 +15,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 
 /**
  * One shard's links to other nodes: a frame in the making for each, and whether each is alive.
@@ -66,7 +66,7 @@ public final class Peers {
     private final Stats stats;
     private final int shard;
     private final NodeLoad load;
-    private final Supplier<Sender> self;
+    private final IntFunction<Sender> self;
     private final Map<Integer, Peer> byId = new LinkedHashMap<>();
     private final List<Peer> unflushed = new ArrayList<>();
 
@@ -80,7 +80,13 @@ public final class Peers {
     private boolean closed;
 
     public Peers(
-            Host host, Membership membership, Turn turn, Stats stats, int shard, NodeLoad load, Supplier<Sender> self) {
+            Host host,
+            Membership membership,
+            Turn turn,
+            Stats stats,
+            int shard,
+            NodeLoad load,
+            IntFunction<Sender> self) {
         this.load = load;
         this.host = host;
         this.membership = membership;
@@ -333,7 +339,7 @@ public final class Peers {
     private void flush(Peer peer) {
         NodeInfo address = membership.view().node(peer.id);
         if (peer.frame.size() > 0 && address != null && address.state() != NodeInfo.State.RETIRED && !closed) {
-            host.send(address, PeerFrame.finish(self.get(), peer.frame));
+            host.send(address, PeerFrame.finish(self.apply(peer.id), peer.frame));
         }
         peer.frame.clear();
     }

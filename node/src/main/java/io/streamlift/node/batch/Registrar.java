@@ -1,6 +1,7 @@
 package io.streamlift.node.batch;
 
 import io.streamlift.node.host.Host;
+import io.streamlift.node.peer.Continuity;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.NodeRequest;
@@ -49,6 +50,7 @@ public final class Registrar {
 
     private final Host host;
     private final Turn turn;
+    private final Continuity continuity;
     private final Supplier<Witness> disk;
     private final Lane<StreamName> lookups;
     private final Lane<StreamName> freshLookups;
@@ -58,7 +60,8 @@ public final class Registrar {
     private boolean silent;
     private boolean closed;
 
-    public Registrar(Host host, Turn turn, Supplier<Witness> disk) {
+    public Registrar(Host host, Turn turn, Continuity continuity, Supplier<Witness> disk) {
+        this.continuity = continuity;
         this.host = host;
         this.turn = turn;
         this.disk = disk;
@@ -185,7 +188,8 @@ public final class Registrar {
             batchesOut--;
             turn.open();
             silent = !(reply instanceof RegistryReply.Records);
-            if (reply instanceof RegistryReply.Records(var records, var unmade)) {
+            if (reply instanceof RegistryReply.Records(var records, var unmade, var heardBeat)
+                    && continuity.holdsBefore("the registry", heardBeat)) {
                 heard();
                 int index = 0;
                 for (Entry<Q> entry : batch) {

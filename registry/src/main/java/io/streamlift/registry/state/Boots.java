@@ -148,7 +148,7 @@ final class Boots {
             return new Unavailable(obstacle);
         }
         panels.heardAtBoot(node.id(), boot.witnessed());
-        obstacle = isWhole(node, boot) ? null : panels.obstacle(node);
+        obstacle = node.farewell ? null : panels.obstacle(node, isWhole(node, boot));
         if (obstacle != null) {
             return new Unavailable(obstacle);
         }
@@ -251,7 +251,8 @@ final class Boots {
                 beat.health().probe() < node.probe.number() ? node.probe : null,
                 current ? null : nodes.view(),
                 node.panel,
-                panels.inquiriesOf(id));
+                panels.inquiriesOf(id),
+                node.sequence);
     }
 
     /** Whether the statement is about the latest boot of a node that is not retired. */

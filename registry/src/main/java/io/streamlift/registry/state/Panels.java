@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * A member testifies only once it witnesses no more. So a process that a boot displaces can acknowledge nothing afterwards.
  */
 final class Panels {
+    private static final int MAX_WHERE_ONE_WILL_DO = 2;
+
     private final Tables tables;
     private final NodeTable nodes;
 
@@ -34,9 +36,12 @@ final class Panels {
         nodes = tables.nodes;
     }
 
-    /** Closes the node's panel, and says whom its boot must still wait for, or is null if for nobody. */
+    /** Closes the node's panel, and says whom its boot must still wait for, or is null if for nobody.
+     *
+     * @param whole whether its machine vouches for the disk. The machine may have been put back too, so those that run are still heard.
+     */
     @Nullable
-    String obstacle(NodeEntry node) {
+    String obstacle(NodeEntry node, boolean whole) {
         if (tables.census.sum(shape -> shape.quorum().equals(NodeList.of(node.id()))) == 0) {
             return null;
         }
@@ -44,7 +49,9 @@ final class Panels {
             nodes.edit(node.id()).closedPanel = node.panel.version();
             node.testified = NodeList.EMPTY;
         }
-        NodeList awaited = awaited(node, node.panel).union(awaited(node, node.formerPanel));
+        NodeList awaited = awaited(node, node.panel)
+                .union(awaited(node, node.formerPanel))
+                .filter(id -> !whole || nodes.get(id).mayBeRunning(tables.globals.nowMillis));
         return awaited.isEmpty()
                 ? null
                 : "node '" + node.name() + "' has streams at factor 1, and only its witnesses can tell whether this"
@@ -143,8 +150,25 @@ final class Panels {
         }
     }
 
-    /** Keeps the members that are fit. It adds others from as many zones as it can, and else the next by id, which spreads the work. */
+    /**
+     * The fit ones that the node should have, and while they are too few to outlast a fault, members that run but are out of its
+     * reach. It may reach those again when the registry is no longer there to give them back.
+     */
     private NodeList choose(NodeEntry node) {
+        NodeList chosen = chooseFit(node);
+        int room = chosen.isEmpty() ? Panel.MAX_MEMBERS : MAX_WHERE_ONE_WILL_DO;
+        for (int id : node.panel.members().stream().toArray()) {
+            if (chosen.size() < room && nodes.get(id).mayBeRunning(tables.globals.nowMillis)) {
+                chosen = chosen.union(NodeList.of(id));
+            }
+        }
+        return chosen.size() == node.panel.members().size() && chosen.all(node.panel.members()::contains)
+                ? node.panel.members()
+                : chosen;
+    }
+
+    /** Keeps the members that are fit. It adds others from as many zones as it can, and else the next by id, which spreads the work. */
+    private NodeList chooseFit(NodeEntry node) {
         NodeList kept = node.panel.members().filter(id -> isFit(nodes.get(id), node));
         if (kept.size() == Panel.MAX_MEMBERS) {
             return kept;

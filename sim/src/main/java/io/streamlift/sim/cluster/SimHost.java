@@ -78,6 +78,9 @@ final class SimHost implements Host {
     @Override
     public void ask(RegistryRequest request, Consumer<RegistryReply> reply) {
         Narrator.registry(world, machine, request, null);
+        if (request instanceof NodeRequest.Heartbeat beat) {
+            machine.lastHeartbeat = beat;
+        }
         if (request instanceof NodeRequest.Boot boot) {
             machine.directory = boot.token();
         }

@@ -1,6 +1,12 @@
 package io.streamlift.sim.cluster;
 
+import io.streamlift.node.peer.Continuity;
+import io.streamlift.node.peer.PeerFrame;
+import io.streamlift.node.peer.Sender;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.Fitness;
+import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.sim.world.Clock;
 import io.streamlift.sim.world.Dice;
 import io.streamlift.sim.world.Network;
@@ -9,6 +15,7 @@ import io.streamlift.storage.memory.MemoryDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +39,8 @@ public final class SimNode implements CopyHolder {
     /** The token of the data directory that last asked the registry to start. */
     @Nullable
     UUID directory;
+
+    NodeRequest.@Nullable Heartbeat lastHeartbeat;
 
     SimScratchpad scratchpad = new SimScratchpad();
 
@@ -213,6 +222,49 @@ public final class SimNode implements CopyHolder {
             restore(backup);
             scratchpad = memory;
         };
+    }
+
+    /**
+     * As if the running process had gone on for a minute, and its machine had then been put back to this moment with its memory.
+     * A process cannot be copied, so this only leaves the traces of that minute with those who would have heard it.
+     */
+    public void putBackRunning(boolean heardByRegistry, SimNode... heardBy) {
+        world.note(this, "is put back with its memory");
+        NodeRequest.Heartbeat last = Objects.requireNonNull(lastHeartbeat);
+        long beat = last.sequence() + 120;
+        if (heardByRegistry) {
+            cluster.registry()
+                    .ask(new NodeRequest.Heartbeat(
+                            last.disk(),
+                            beat,
+                            last.shunned(),
+                            false,
+                            last.compared(),
+                            last.health(),
+                            last.viewVersion(),
+                            last.registryPosition(),
+                            last.usedBytes(),
+                            last.freeBytes(),
+                            last.traffic(),
+                            last.activity(),
+                            last.panelVersion(),
+                            List.of()));
+        }
+        Sender sender = new Sender(
+                id,
+                last.disk().boot(),
+                last.disk().position(),
+                0,
+                Fitness.FIT,
+                0,
+                false,
+                true,
+                beat,
+                Continuity.Heard.NOTHING);
+        for (SimNode peer : heardBy) {
+            Objects.requireNonNull(peer.life).receive(this, PeerFrame.finish(sender, new WireWriter()));
+        }
+        cluster.excuses().diskLost(id);
     }
 
     /** Cuts the power, and takes from the disk all that it knows of other nodes' journals. */

@@ -11,6 +11,7 @@ import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.known.ExpectedToFail;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -85,16 +86,16 @@ class FrozenStreamIssues {
     }
 
     @Test
-    void aSoleOwnerThatReachesItsPeersAgainServesWithoutTheRegistry() {
-        cluster.runFor(ofSeconds(3));
-        cluster.isolate("a");
-        cluster.runFor(ofSeconds(3));
+    void aSoleOwnerWhoseWitnessesDieWithoutTheRegistryTurnsToOtherPeers() {
+        var six = SimulatedCluster.of(1, "a", "b", "c", "d", "e", "f");
+        SimStream alone = six.createStreamOn("a");
+        six.runFor(ofSeconds(3));
 
-        cluster.registry().stop();
-        cluster.network().heal();
-        cluster.runFor(ofSeconds(10));
+        six.registry().stop();
+        Stream.of("b", "c", "d", "e").forEach(name -> six.node(name).crash());
+        six.runFor(ofSeconds(10));
 
-        assertThat(cluster.await(stream.append("first"))).isEqualTo(SimClient.Outcome.STORED);
+        assertThat(six.await(alone.append("first"))).isEqualTo(SimClient.Outcome.STORED);
     }
 
     @Test

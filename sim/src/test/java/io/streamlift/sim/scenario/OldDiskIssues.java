@@ -40,7 +40,7 @@ class OldDiskIssues {
     }
 
     @Test
-    void norThoughItsMachineIsPutBackTogetherWithItsMemory() {
+    void norThoughItsMachineIsPutBackTogetherWithItsMemoryWhileItsWitnessesAreDown() {
         var cluster = SimulatedCluster.of(1, "a", "b", "c");
         SimNode a = cluster.node("a");
         SimStream stream = cluster.createStreamOn("a");
@@ -51,6 +51,8 @@ class OldDiskIssues {
         stream.appendAndAwaitAck("second");
 
         putBack.run();
+        cluster.node("b").crash();
+        cluster.node("c").crash();
         cluster.registry().start();
         a.start();
         cluster.runFor(ofSeconds(30));

@@ -244,6 +244,33 @@ class WitnessesTest {
         assertThat(stream.readAll()).hasSize(101);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4})
+    void theyGoOnOnceItsPeersAreInReachAgainThoughTheRegistryIsNot(int nodes) {
+        use(nodes);
+        cluster.isolate("a");
+        cluster.runFor(ofSeconds(3));
+
+        cluster.registry().stop();
+        cluster.network().heal();
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(cluster.await(stream.append("next"))).isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    @Test
+    void aPeerThatWasOutOfReachForAMomentStandsInForOneThatDies() {
+        cluster.cut(a.endpoint(), cluster.node("c").endpoint());
+        cluster.runFor(ofSeconds(3));
+
+        cluster.registry().stop();
+        cluster.network().heal();
+        cluster.runFor(ofSeconds(3));
+        cluster.node("b").crash();
+
+        assertThat(cluster.await(stream.append("next"))).isEqualTo(SimClient.Outcome.STORED);
+    }
+
     @Test
     void theyGoOnWithTheRegistryAlone() {
         cluster.node("b").pause();

@@ -1,0 +1,98 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.sim.cluster.SimClient;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** P5 for a virtual machine that is put back together with its memory, which then vouches for an old disk. */
+class PutBackWithMemoryTest {
+    private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c");
+    private final SimNode a = cluster.node("a");
+    private final SimNode b = cluster.node("b");
+    private final SimNode c = cluster.node("c");
+    private final SimStream stream = begin(cluster);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSoleOwnerThatStartsOnItIsFoundOutByItsWitnesses(boolean theyHaveRestarted) {
+        cluster.registry().stop();
+        Runnable putBack = a.snapshotWithMemory();
+        stream.appendAndAwaitAck("second");
+        putBack.run();
+        cluster.registry().start();
+        for (SimNode witness : theyHaveRestarted ? List.of(b, c) : List.<SimNode>of()) {
+            witness.killProcess();
+            witness.start();
+            cluster.runUntil(witness::isServing);
+        }
+
+        a.start();
+
+        requireLost(cluster, stream);
+    }
+
+    @Test
+    void aReplicaThatStartsOnItIsFoundOutByAPeerThatHeardMoreOfIt() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        cluster.runFor(ofSeconds(3));
+        int id = b.id();
+        cluster.registry().stop();
+        Runnable putBack = b.snapshotWithMemory();
+        stream.appendAndAwaitAck("second");
+        cluster.runFor(ofSeconds(1));
+        putBack.run();
+        cluster.registry().start();
+
+        b.start();
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(b.id()).as("its id, once the old disk is set aside").isNotEqualTo(id);
+        assertThat(stream.readAll()).containsExactly("first", "second");
+    }
+
+    @Test
+    void aSoleOwnerThatWakesInItAnswersNothingOnceItHasAskedAWitness() {
+        cluster.registry().stop();
+
+        a.putBackRunning(false, b, c);
+
+        assertThat(cluster.await(stream.append("a fork"))).isNotEqualTo(SimClient.Outcome.STORED);
+        cluster.registry().start();
+        requireLost(cluster, stream);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theOnlyNodeOfAClusterIsFoundOutByTheRegistry(boolean asked) {
+        var one = SimulatedCluster.of(1, "a");
+        SimStream alone = begin(one);
+
+        one.node("a").putBackRunning(true);
+
+        if (asked) {
+            assertThat(one.await(alone.append("a fork"))).isNotEqualTo(SimClient.Outcome.STORED);
+        }
+        requireLost(one, alone);
+    }
+
+    private static SimStream begin(SimulatedCluster cluster) {
+        SimStream created = cluster.createStreamOn("a");
+        created.appendAndAwaitAck("first");
+        cluster.runFor(ofSeconds(3));
+        return created;
+    }
+
+    private static void requireLost(SimulatedCluster cluster, SimStream stream) {
+        cluster.runFor(ofSeconds(30));
+        assertThat(stream.isLost()).as("the stream is lost").isTrue();
+        assertThat(stream.tryReadAll()).isEmpty();
+    }
+}
