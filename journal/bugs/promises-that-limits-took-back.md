@@ -6,7 +6,7 @@ The documents were compared with what they promised at `90fe847`. These are open
 
 | What happens | Why it is open | Test |
 |---|---|---|
-| A stream at factor 1 waits for a dead sync node. | The [fix for a lost move](owner-aborts-without-asking.md) caused it. It now needs a [reboot](restart-beside-a-dead-peer.md). | `FrozenStreamIssues` |
+| A stream at factor 1 waits for a dead sync node. | The [fix for a lost move](owner-aborts-without-asking.md) caused it. It now needs a [reboot of its witnesses too](rebooted-owner-waits-for-a-dead-target.md). | `FrozenStreamIssues` |
 | Appends wait for the registry behind a conditional deletion. | Only the registry knows whether the deletion was made. An append that is taken meanwhile could be [deleted after it was acknowledged](deletion-takes-later-appends.md). The fact would have to move from the record into the stream's log. | `FrozenStreamIssues` |
 | A conditional retry ends "unknown" after its event was freed. | It [used to be told of a conflict](winner-is-told-conflict.md). See [below](#a-retry-of-a-freed-event). | `RetentionIssues` |
 | Expired events keep their space while a clock is slow and there is no agreement. | See [below](#space-under-a-slow-clock). | `RetentionIssues` |
@@ -17,6 +17,11 @@ No fix was attempted for the rows that give their own reason.
 
 Two changes of wording were not weaker. A full disk still stops its node with the data intact, and the table of guarantees says so again; a node now only tries not to get there.
 A tail that is ended to make room for another caller's is ended with an error, which P7 allows, and that is what keeps one caller from locking others out.
+
+## A peer that returns without the registry
+
+A node that has shunned a peer may deal with it again only once its next boot is sure to learn of that. If the peer returns after the third member has died, nobody is left to tell, so no fix is possible for that order of events.
+For the other order, the node could tell its witnesses. But then every reboot beside a long-dead peer would have to wait for those witnesses, where today it waits for none. That would trade one freeze for a likelier one, so it was not built.
 
 ## A retry of a freed event
 

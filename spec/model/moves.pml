@@ -18,6 +18,8 @@ inline abort() {
     if
     :: asksSyncNodes && has(needsOf(OLD), i) && disk[i].epoch == epoch && last(disk[i].log) > last(disk[OLD].log) ->
        printf("> %c takes back the log of %c\n", name(OLD), name(i)); copyLog(disk[OLD].log, disk[i].log)
+    :: asksSyncNodes && has(needsOf(OLD), i) && disk[i].epoch == epoch && last(disk[i].log) > last(disk[OLD].log) && maySkipSyncNode ->
+       printf("> %c does not wait for %c\n", name(OLD), name(i))
     :: else
     fi
   };

@@ -84,6 +84,8 @@ inline carries(b, trusting, skippingOld, skippingNew) {
 #define inherited(n, e) (boot[n].foundPlan == e && quorum[e] == bit(n) && !broken(RESUMES_OLD_PLAN))
 /* Before it does, it adopts the best log of the sync nodes that it needs: see `abort`. Its past boot can ask for nothing more. */
 #define asksSyncNodes (ROLLBACK && isMoving(epoch) && inherited(OLD, epoch) && !broken(ABORTS_UNASKED))
+/* It need not wait for one that is down, if witnesses that cannot have forgotten anything have vouched for its disk. */
+#define maySkipSyncNode WITNESSES
 
 /* Taking over. A node may vote again, with fewer needs, and may promise a ballot that it only heard of in a refusal. */
 #define mayLead(n, e, joint) (has(quorum[e], n) && !(isMoving(e) && inherited(n, e)) && (!joint || !isMoving(e) || planWitnessed(n, e) || hasGoneJoint(e)))

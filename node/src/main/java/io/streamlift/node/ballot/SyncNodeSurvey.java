@@ -34,7 +34,7 @@ public final class SyncNodeSurvey {
 
     /** Asks for what is still unknown, and says whether the log now has all that any sync node has. */
     public boolean advance() {
-        NodeList unsettled = shard.membership.needs(replica.state()).filter(node -> !isCovered(node));
+        NodeList unsettled = awaited().filter(node -> !isCovered(node));
         if (!unsettled.isEmpty() && shard.nowMillis() - askedMillis >= RESEND_MILLIS) {
             askedMillis = shard.nowMillis();
             unsettled.stream()
@@ -73,10 +73,15 @@ public final class SyncNodeSurvey {
         }
     }
 
+    /** One that is down is not waited for if it can hold nothing that was acknowledged and is not here too. */
+    private NodeList awaited() {
+        boolean whole = shard.membership.hasKeptAllSince(replica.state().promised());
+        return shard.membership.needs(replica.state()).filter(node -> !whole || shard.peers.isAlive(node));
+    }
+
     /** Only the best log is fetched, unless its holder has been given up. */
     private boolean isRival(Point other, Point last) {
-        return other.isAfter(last)
-                && shard.membership.needs(replica.state()).count(node -> other.equals(lasts.get(node))) > 0;
+        return other.isAfter(last) && awaited().count(node -> other.equals(lasts.get(node))) > 0;
     }
 
     private boolean isCovered(int node) {

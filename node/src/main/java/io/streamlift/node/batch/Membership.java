@@ -1,5 +1,6 @@
 package io.streamlift.node.batch;
 
+import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
@@ -16,6 +17,7 @@ public final class Membership {
     private final int boot;
     private final NodeList excused;
     private final Panel firstPanel;
+    private final int vouchedSinceBoot;
     private volatile ClusterView view;
     private NodeList toCompare;
 
@@ -24,6 +26,7 @@ public final class Membership {
         this.boot = booted.boot();
         this.excused = booted.shunned();
         this.firstPanel = booted.panel();
+        this.vouchedSinceBoot = booted.vouchedSinceBoot();
         this.view = booted.view();
         this.toCompare = booted.toCompare();
     }
@@ -83,6 +86,11 @@ public final class Membership {
         NodeList others = state.record().nodes().filter(node -> node != self && !view.isRetired(node));
         boolean uncompared = others.count(toCompare::contains) > 0;
         return others.filter(node -> state.waitsFor().contains(node) || (uncompared && !excused.contains(node)));
+    }
+
+    /** Whether its witnesses have shown that this disk has all that the node acknowledged alone, since it took that ballot. */
+    public boolean hasKeptAllSince(Ballot ballot) {
+        return ballot.node() == self && ballot.boot() >= vouchedSinceBoot;
     }
 
     /** The nodes that a replica waits for, once comparing has shown that it may have forgotten something. */

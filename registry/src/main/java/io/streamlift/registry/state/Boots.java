@@ -147,6 +147,9 @@ final class Boots {
         if (obstacle != null) {
             return new Unavailable(obstacle);
         }
+        if (!isWhole(node, boot)) {
+            nodes.edit(node.id()).rebootPosition = tables.globals.position;
+        }
         panels.heardAtBoot(node.id(), boot.witnessed());
         obstacle = node.farewell ? null : panels.obstacle(node, isWhole(node, boot));
         if (obstacle != null) {
@@ -176,6 +179,10 @@ final class Boots {
     private void issueBoot(NodeEntry node, Boot boot) {
         node.bootedCompared = node.compared && (node.farewell || (isWhole(node, boot) && !isAwaited(node)));
         node.witnessedPosition = Math.max(node.witnessedPosition, boot.position());
+        if (!isWhole(node, boot) && !panels.vouchFor(node)) {
+            node.vouchedSinceBoot = node.boot + 1;
+        }
+        node.reportedPosition = tables.globals.position;
         node.boot++;
         node.attempt = boot.attempt();
         node.claims = List.of();
@@ -213,7 +220,8 @@ final class Boots {
                 clocks.time(),
                 clocks.retriesSinceMillis(node.id()),
                 node.panel,
-                panels.closings());
+                panels.closings(),
+                node.vouchedSinceBoot);
     }
 
     RegistryReply heartbeat(Heartbeat beat) {
@@ -230,6 +238,7 @@ final class Boots {
                 node.growth = node.growth.plus(beat.traffic());
             }
             node.sequence = beat.sequence();
+            node.reportedPosition = Math.max(node.reportedPosition, beat.registryPosition());
             node.shunned = beat.shunned();
             node.farewell = beat.farewell();
             node.compared = beat.compared();

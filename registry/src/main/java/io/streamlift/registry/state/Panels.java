@@ -60,6 +60,18 @@ final class Panels {
                         + ". While no node serves, give `streamlift node retire` the option --registry";
     }
 
+    /**
+     * Whether enough members have testified whose machines have run on since the node last reported its journal to the registry.
+     * The word of any other is only as good as its disk, which may be old too.
+     */
+    boolean vouchFor(NodeEntry node) {
+        IntPredicate doubtful =
+                id -> !node.testified.contains(id) || nodes.get(id).rebootPosition > node.reportedPosition;
+        return node.isPanelClosed()
+                && Stream.of(node.panel, node.formerPanel)
+                        .allMatch(panel -> panel.members().count(doubtful) < panel.needed());
+    }
+
     /** What a retired member witnessed is given up with its disk. */
     private NodeList awaited(NodeEntry node, Panel panel) {
         NodeList silent = panel.members().filter(id -> !node.testified.contains(id));

@@ -110,12 +110,11 @@ class FrozenStreamIssues {
     }
 
     @Test
-    void aSoleOwnerThatRebootsServesAgainBesideADeadSyncNode() {
+    void aSoleOwnerServesAgainAfterAPowerCutThatASyncNodeDoesNotSurvive() {
         stream.appendAndAwaitAck(Move.TOO_LONG_TO_SKIP_SYNC);
         new Move(cluster, stream, "a", "b", "c").runTo(Move.Step.SYNC);
-        cluster.node("c").crash();
-        cluster.node("a").crash();
-        cluster.node("a").start();
+        cluster.nodes().forEach(node -> node.crash());
+        Stream.of("a", "b", "d").forEach(name -> cluster.node(name).start());
         cluster.runUntil(cluster.node("a")::isServing);
         cluster.runFor(ofMinutes(5));
         assumeTrue(!stream.quorum().contains("c"), "the dead node is not in the quorum");

@@ -19,6 +19,7 @@ import io.streamlift.sim.world.Wire;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** P5 at factor 1: the owner, a, acknowledges only what others know of, so its old disk never passes for a whole one. */
@@ -188,6 +189,44 @@ class WitnessesTest {
 
         cluster.runUntil(a::isServing);
         stream.appendAndAwaitAck("after");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SYNC", "JOINT"})
+    void norIsADeadSyncNodeOnceWitnessesThatRanOnHaveVouchedForTheDisk(Move.Step step) {
+        beginAMoveAndRebootBesideADeadSyncNode(step);
+        a.start();
+        cluster.runUntil(a::isServing);
+        cluster.runFor(ofSeconds(3));
+
+        assertThat(cluster.await(stream.append("after"))).isEqualTo(SimClient.Outcome.STORED);
+        assertThat(cluster.registry().status().waiting()).isZero();
+        cluster.healAndVerify();
+    }
+
+    /** The second boot has forgotten nothing of the first, which does not make the first any better. */
+    @Test
+    void itIsIfOneOfThemRebootedTooHoweverOftenTheOwnerRebootsAfterwards() {
+        beginAMoveAndRebootBesideADeadSyncNode(Move.Step.JOINT);
+        cluster.node("b").crash();
+        cluster.node("b").start();
+
+        for (int boot = 0; boot < 2; boot++) {
+            a.start();
+            cluster.runUntil(a::isServing);
+            cluster.runFor(ofSeconds(10));
+            assertThat(cluster.await(stream.append("too soon"))).isNotEqualTo(SimClient.Outcome.STORED);
+            a.crash();
+        }
+        cluster.healAndVerify();
+    }
+
+    private void beginAMoveAndRebootBesideADeadSyncNode(Move.Step step) {
+        use(4);
+        stream.appendAndAwaitAck(Move.TOO_LONG_TO_SKIP_SYNC);
+        new Move(cluster, stream, "a", "b", "c").runTo(step);
+        cluster.node("c").crash();
+        a.crash();
     }
 
     /** The registry has already named the next panel, but the node has not heard of it. */
