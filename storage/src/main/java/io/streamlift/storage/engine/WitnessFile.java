@@ -50,7 +50,8 @@ final class WitnessFile {
     WitnessFile(Folder folder, Executor worker) {
         this.folder = folder;
         this.worker = worker;
-        if (folder.list().contains(NAME)) {
+        // One wrong read does not show that anything is lost, and the next save would make it so.
+        for (int reading = 0; reading < 2 && folder.list().contains(NAME); reading++) {
             try {
                 byte[] bytes = folder.read(NAME, Integer.MAX_VALUE);
                 load(bytes, 0, bytes.length / 2);

@@ -61,6 +61,16 @@ class WitnessFileTest {
         assertThat(work).isEmpty();
     }
 
+    @Test
+    void oneWrongReadMakesItForgetNothing() {
+        add(new WitnessFile(folder, work::add), 1, 5);
+        runWork();
+
+        folder.misread("witnessed", 9, 1);
+
+        assertThat(new WitnessFile(folder, work::add).all()).containsExactly(new Witness(1, 1, 5));
+    }
+
     private void add(WitnessFile file, int node, long position) {
         file.add(new Witness(node, 1, position), () -> answered.put(node, position));
     }
