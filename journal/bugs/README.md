@@ -228,3 +228,9 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A machine that was put back with its memory passed for one that had only paused](machine-put-back-with-its-memory.md)
 - [A stream at factor 1 froze in mid-move when its machine rebooted and a target was down](rebooted-owner-waits-for-a-dead-target.md)
 - [A witness forgot all that it knew after one wrong read](witness-forgets-after-one-wrong-read.md)
+- [Events were freed while their age limit was being lifted, and vanished at the next failover](freed-while-its-limit-was-lifted.md)
+- [The registry elected no leader, with all three members up](trial-votes-keep-the-winner-from-standing.md)
+- [A clean stop without the registry was worse than a kill](unheard-farewell-loses-the-proof.md)
+- [A node that had been paused let in a token that was revoked meanwhile](paused-node-honours-a-revoked-token.md)
+- [The registry stops if a suspended member returns while another is down (open)](suspended-member-returns-as-another-dies.md)
+- [A caller that cannot reach a stream's leader is not served by the other members (open)](caller-cut-off-from-the-leader-alone.md)

@@ -73,7 +73,6 @@ public final class NodeServer {
     private final KurrentApi kurrent;
     private final HttpApi http;
     private final Node node;
-    private final Scratchpad scratchpad;
     private final CompletableFuture<Endpoint> serving = new CompletableFuture<>();
     private volatile boolean stopping;
     private @Nullable StreamliftClient ownClient;
@@ -118,7 +117,7 @@ public final class NodeServer {
                 options.advertisedHttp(),
                 heapBytes / 3,
                 options.replacesLostDisk());
-        scratchpad = SharedMemoryScratchpad.open(Path.of("/dev/shm"), options.dataDir());
+        Scratchpad scratchpad = SharedMemoryScratchpad.open(Path.of("/dev/shm"), options.dataDir());
         node = new Node(settings, storage.storage(), scratchpad, hosts, UUID::randomUUID, new Outcome());
 
         Ebb ebb = new Ebb(() -> node.stats().snapshot().getOrDefault("cached_replicas", 0L), Ebb::collectInBackground);
@@ -192,7 +191,6 @@ public final class NodeServer {
         acceptor.close();
         loops.forEach(Loop::close);
         storage.close();
-        scratchpad.discard();
         LOG.info("Stopped");
     }
 

@@ -29,6 +29,6 @@ public interface Scratchpad {
     /** Any loop may call it, before it acts on a flush. */
     void advance(long position);
 
-    /** Gives the memory back, after a clean stop. */
+    /** Gives the memory back, once the registry has heard the farewell. */
     default void discard() {}
 }

@@ -3,22 +3,46 @@ package io.streamlift.node.shard;
 import io.streamlift.node.leader.Leaders;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.log.StreamLog;
+import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.replica.TimeSearch;
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Gives back the space of events that are no longer kept. Every replica does so by itself: the record says what is gone,
  * so there is nothing to agree on. An event stays on disk for as long as a retry of it must be recognised (P6).
  */
 public final class Trimmer {
+    /** A replica whose peers have not answered by then frees nothing by age in this pass. */
+    private static final long ANSWER_MILLIS = 1_000;
+
+    /** A leader that writes down what has expired goes by its own reading of the time, which may be a little behind this one. */
+    private static final long CLOCK_SLACK_MILLIS = 5_000;
+
+    /** Which members have said, since a time was taken, that the stream is not closed. */
+    private static final class Question {
+        final long round;
+        final StreamRecord record;
+        final Consumer<Boolean> answered;
+        NodeList open = NodeList.EMPTY;
+
+        Question(long round, StreamRecord record, Consumer<Boolean> answered) {
+            this.round = round;
+            this.record = record;
+            this.answered = answered;
+        }
+    }
+
+    private final Map<Long, Question> questions = new HashMap<>();
     private final ShardContext shard;
     private final Leaders leaders;
     private boolean news;
@@ -67,6 +91,9 @@ public final class Trimmer {
     /**
      * Time passes for a replica that has not heard that an age limit was lifted. So it goes by age only if the registry,
      * asked after the time was taken, still has its epoch. A count needs no such care: an old epoch commits nothing.
+     *
+     * <p>A change that is on its way to the registry keeps all that had not expired when it closed the stream. So a majority
+     * must also say that it has not closed it.
      */
     public void trim(List<StreamName> streams, Runnable done) {
         long now = shard.steadyClock.settledMillis();
@@ -81,13 +108,66 @@ public final class Trimmer {
                     return;
                 }
                 shard.registrar.lookUpFresh(stream, record -> {
-                    if (record != null) {
-                        confirmed.put(stream, record);
-                        shard.replicas.learn(stream, record);
+                    if (record == null) {
+                        one.run();
+                        return;
                     }
-                    one.run();
+                    shard.replicas.learn(stream, record);
+                    shard.cache.with(
+                            stream,
+                            current -> askIfOpen(current, record, open -> {
+                                if (open) {
+                                    confirmed.put(stream, record);
+                                }
+                                one.run();
+                            }));
                 });
             });
+        }
+    }
+
+    /** Limits are never changed in the epoch of a move, so nobody need be asked then. */
+    private void askIfOpen(Replica replica, StreamRecord record, Consumer<Boolean> answered) {
+        if (record.isMoving() || !record.quorum().majority(shard.peers::isAlive)) {
+            answered.accept(record.isMoving());
+            return;
+        }
+        Question question = new Question(shard.nextRound(), record, answered);
+        questions.put(question.round, question);
+        shard.host.schedule(ANSWER_MILLIS, () -> end(question, false));
+        record.quorum().stream()
+                .filter(node -> node != shard.self() && shard.peers.isAlive(node))
+                .forEach(node -> shard.send(node, replica, new StreamMessage.AskOpen(question.round)));
+        if (isSurelyOpen(replica)) {
+            heardOpen(replica, shard.self(), question.round);
+        }
+    }
+
+    void asked(Replica replica, int from, long round) {
+        if (isSurelyOpen(replica)) {
+            shard.send(from, replica, new StreamMessage.Open(round));
+        }
+    }
+
+    void heardOpen(Replica replica, int from, long round) {
+        Question question = questions.get(round);
+        if (question != null && question.record.equals(replica.record())) {
+            question.open = question.open.union(NodeList.of(from));
+            if (question.record.quorum().majority(question.open::contains)) {
+                end(question, true);
+            }
+        }
+    }
+
+    /** An unproven replica may have forgotten that it closed. */
+    private boolean isSurelyOpen(Replica replica) {
+        return !replica.state().isClosed()
+                && shard.membership.needs(replica.state()).isEmpty();
+    }
+
+    private void end(Question question, boolean open) {
+        if (questions.remove(question.round) != null) {
+            question.answered.accept(open);
         }
     }
 
@@ -122,7 +202,7 @@ public final class Trimmer {
             return;
         }
         boolean byAge = confirmed && retention.maxAgeMillis() != Retention.UNLIMITED;
-        long keptSince = byAge ? now - retention.maxAgeMillis() : 0;
+        long keptSince = byAge ? now - retention.maxAgeMillis() - CLOCK_SLACK_MILLIS : 0;
         TimeSearch.runForRetries(shard, replica, 0, recentSince, recent -> {
             TimeSearch.run(shard, replica, 0, keptSince, unexpired -> {
                 long gone = Math.max(retention.firstKept(end), unexpired.position());

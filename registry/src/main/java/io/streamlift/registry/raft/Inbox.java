@@ -5,6 +5,8 @@ import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.LogEnd;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -14,8 +16,11 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /** Hands the messages of other members to Ratis, as far as this member's {@link Floor} allows. */
@@ -28,9 +33,15 @@ final class Inbox {
 
     private static final long HOLD_MILLIS = 30_000;
 
+    private record Trial(long candidateTerm, TermIndexProto candidateLog, long ownTerm, RequestVoteReplyProto reply) {}
+
     private final RaftServer.Division division;
     private final RatisStateMachine machine;
     private final Transport transport;
+
+    /** The last trial vote that each candidate was granted, since a leader was last heard. Only the one thread uses it. */
+    private final Map<ByteString, Trial> grantedTrials = new HashMap<>();
+
     private final Donor donor;
 
     /** One thread, since Ratis writes to disk in these calls and they must keep their order. */
@@ -91,13 +102,12 @@ final class Inbox {
             case VOTE -> {
                 RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(message.payload());
                 transport.requireVoteAllowed(Logs.end(division), request);
-                // Ratis would ignore a vote from an empty log, which here can only be a founder's.
-                yield CompletableFuture.completedFuture(
-                        server.requestVote(request).toBuilder().clearLastEntry().build());
+                yield CompletableFuture.completedFuture(vote(server, request));
             }
             case APPEND, URGENT_APPEND -> {
                 AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(message.payload());
                 requireLeaderAllowed(request.getLeaderTerm());
+                grantedTrials.clear();
                 int owed = message.kind() == Call.Raft.Kind.APPEND ? 2 * request.getEntriesCount() : 0;
                 long enough = machine.getLastAppliedTermIndex().getIndex() + owed;
                 yield server.appendEntriesAsync(request)
@@ -112,6 +122,31 @@ final class Inbox {
             }
             case READ, COPY, HOLDS, COMMITTED -> throw new IOException("that is not Ratis's to answer");
         };
+    }
+
+    /**
+     * Ratis restarts its election timer for every vote that it grants, trial votes too. A candidate that cannot win, and asks
+     * more often than that timer runs out, would keep this member from ever standing. So it is given the same answer again without
+     * Ratis hearing of it. A trial vote binds nobody.
+     */
+    private RequestVoteReplyProto vote(RaftServer server, RequestVoteRequestProto request) throws IOException {
+        ByteString candidate = request.getServerRequest().getRequestorId();
+        long term = division.getInfo().getCurrentTerm();
+        Trial last = grantedTrials.remove(candidate);
+        boolean repeated = request.getPreVote()
+                && last != null
+                && !division.getInfo().isLeader()
+                && last.equals(
+                        new Trial(request.getCandidateTerm(), request.getCandidateLastEntry(), term, last.reply()));
+        // Ratis would ignore a vote from an empty log, which here can only be a founder's.
+        RequestVoteReplyProto reply = last != null && repeated
+                ? last.reply()
+                : server.requestVote(request).toBuilder().clearLastEntry().build();
+        if (request.getPreVote() && reply.getServerReply().getSuccess()) {
+            grantedTrials.put(
+                    candidate, new Trial(request.getCandidateTerm(), request.getCandidateLastEntry(), term, reply));
+        }
+        return reply;
     }
 
     /**

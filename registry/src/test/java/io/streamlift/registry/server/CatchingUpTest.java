@@ -7,6 +7,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
+import io.streamlift.registry.wire.LogEnd;
 import io.streamlift.registry.wire.Standing;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,6 +86,45 @@ class CatchingUpTest {
         }
     }
 
+    /** As a member does that has stored the entry which adds it, and which the third voter has never heard of. */
+    @Test
+    void aCandidateThatAsksForTrialVotesAndNeverWinsKeepsNobodyFromStanding() throws IOException {
+        try (Members members = new Members(root, "a", "b")) {
+            members.create("s", 1);
+            String leader = members.leader();
+            String follower = members.address(members.followers().getFirst());
+            Standing was = members.standing(leader);
+            Standing candidate = new Standing(
+                    was.peer(),
+                    was.process(),
+                    was.phase(),
+                    was.group(),
+                    was.term(),
+                    new LogEnd(was.term(), was.log().length() + 1_000),
+                    was.voters(),
+                    was.formerVoters(),
+                    was.settledVoters());
+            members.stop(leader);
+            members.await("a trial vote", () -> getsVote(candidate, follower, true));
+
+            AtomicInteger stood = new AtomicInteger();
+            EventLoopGroup played = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+            try (var _ = new Port(candidate.peer().address(), null, played, call -> {
+                if (call instanceof Call.Raft raft && raft.kind() == Call.Raft.Kind.VOTE) {
+                    stood.incrementAndGet();
+                }
+                return CompletableFuture.completedFuture(new Answer.Directions(false, List.of()));
+            })) {
+                members.await("the follower to stand, time and again", () -> {
+                    var _ = getsVote(candidate, follower, true);
+                    return stood.get() >= 5;
+                });
+            } finally {
+                var _ = played.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+            }
+        }
+    }
+
     /** Plays a candidate that says how far its log goes, and sends none of it. */
     private void assertNoVoteWhileTheLogIsWithheld(Members members, Standing was) throws IOException {
         Standing candidate = new Standing(
@@ -116,13 +157,22 @@ class CatchingUpTest {
     }
 
     private boolean getsVote(Standing candidate, String address) {
-        String voter = candidate.voters().getLast().id();
+        return getsVote(candidate, address, false);
+    }
+
+    private boolean getsVote(Standing candidate, String address, boolean trial) {
+        String voter = candidate.voters().stream()
+                .filter(peer -> peer.address().equals(address))
+                .findAny()
+                .orElseThrow()
+                .id();
         RequestVoteRequestProto request = RequestVoteRequestProto.newBuilder()
                 .setServerRequest(RaftRpcRequestProto.newBuilder()
                         .setRequestorId(ByteString.copyFromUtf8(candidate.peer().id()))
                         .setReplyId(ByteString.copyFromUtf8(voter))
                         .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RaftGroupId.valueOf(candidate.group()))))
-                .setCandidateTerm(candidate.term() + 1)
+                .setPreVote(trial)
+                .setCandidateTerm(candidate.term() + (trial ? 0 : 1))
                 .setCandidateLastEntry(TermIndex.valueOf(
                                 candidate.log().term(), candidate.log().length() - 1)
                         .toProto())

@@ -75,7 +75,7 @@ public final class Gate {
         return tls != null;
     }
 
-    /** Fails with {@link Denial}. It is complete on return, unless the token is newer than what this node knows. */
+    /** Fails with {@link Denial}. It is complete on return, unless the token is newer than what this node knows, or the process has just been paused. */
     public CompletableFuture<Caller> identify(String token) {
         if (!isSecured()) {
             return CompletableFuture.completedFuture(Caller.UNLIMITED);

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,11 @@ final class KnownTokens {
 
     /** Three missed heartbeats. */
     private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+
+    private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** After that the registry is taken to be down, and a node must serve through that. */
+    private static final long AFTER_PAUSE_MILLIS = 1_000;
 
     private record Entry(String digest, Caller caller) {}
 
@@ -44,12 +50,27 @@ final class KnownTokens {
     private volatile long heardNanos = System.nanoTime();
     private final AtomicBoolean askingPeers = new AtomicBoolean();
 
+    private final LongSupplier nanoTime;
+
+    /** When this process was last seen to run, once it is being watched. */
+    private @Nullable Long awakeNanos;
+
+    /** The fetch that follows the last pause. */
+    private CompletableFuture<Boolean> afterPause = CompletableFuture.completedFuture(true);
+
     KnownTokens(Function<RegistryRequest, CompletableFuture<RegistryReply>> registry) {
+        this(registry, System::nanoTime);
+    }
+
+    /** Only pauses are measured by that clock. */
+    KnownTokens(Function<RegistryRequest, CompletableFuture<RegistryReply>> registry, LongSupplier nanoTime) {
+        this.nanoTime = nanoTime;
         this.registry = registry;
     }
 
     /** Does nothing while heartbeats are answered, or the last such question is open. */
     void askPeersIfCutOff(Function<AdminRequest, CompletableFuture<RegistryReply.Tokens>> anyNode) {
+        noteAwake();
         if (System.nanoTime() - heardNanos >= SILENCE_NANOS && askingPeers.compareAndSet(false, true)) {
             var _ = anyNode.apply(new AdminRequest.ListTokens(table.version()))
                     .thenAccept(tokens -> adopt(tokens).forEach(Caller::revoke))
@@ -65,9 +86,23 @@ final class KnownTokens {
     }
 
     CompletableFuture<Caller> identify(Token token) {
-        CompletableFuture<Boolean> current =
-                token.id() <= table.version() ? CompletableFuture.completedFuture(true) : fetch();
+        CompletableFuture<Boolean> current = token.id() <= table.version() ? catchUp() : fetch();
         return current.thenApply(answered -> lookUp(token, answered));
+    }
+
+    private synchronized void noteAwake() {
+        var _ = catchUp();
+        awakeNanos = nanoTime.getAsLong();
+    }
+
+    /** A process that was paused has missed the heartbeats that tell of revocations, so it asks before it lets anyone in. */
+    private synchronized CompletableFuture<Boolean> catchUp() {
+        long now = nanoTime.getAsLong();
+        if (awakeNanos != null && now - awakeNanos > PAUSE_NANOS) {
+            awakeNanos = now;
+            afterPause = fetch().copy().completeOnTimeout(false, AFTER_PAUSE_MILLIS, TimeUnit.MILLISECONDS);
+        }
+        return afterPause;
     }
 
     private Caller lookUp(Token token, boolean current) {

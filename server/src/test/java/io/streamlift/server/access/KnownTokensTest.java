@@ -13,7 +13,9 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -23,11 +25,14 @@ class KnownTokensTest {
     private static final RegistryReply SILENCE = new RegistryReply.Unavailable("down");
 
     private final BlockingQueue<CompletableFuture<RegistryReply>> asked = new LinkedBlockingQueue<>();
-    private final KnownTokens tokens = new KnownTokens(_ -> {
-        CompletableFuture<RegistryReply> answer = new CompletableFuture<>();
-        asked.add(answer);
-        return answer;
-    });
+    private final AtomicLong nanos = new AtomicLong();
+    private final KnownTokens tokens = new KnownTokens(
+            _ -> {
+                CompletableFuture<RegistryReply> answer = new CompletableFuture<>();
+                asked.add(answer);
+                return answer;
+            },
+            nanos::get);
     private final Token token = new Token(1, Secret.random());
     private final TokenInfo info = new TokenInfo(
             1, "app", List.of(new Grant(Right.APPEND, "чат/")), token.secret().digest(), 0, false);
@@ -90,6 +95,31 @@ class KnownTokensTest {
         }
         assertThat(fetches).isLessThan(100);
         assertThat(flood).allMatch(caller -> kindOf(caller) == Denial.Kind.UNSURE);
+    }
+
+    @Test
+    void aProcessThatWasPausedAsksBeforeItLetsAnyoneIn() throws Exception {
+        learn();
+        pause();
+
+        CompletableFuture<Caller> caller = tokens.identify(token);
+
+        assertThat(caller).isNotDone();
+        asked.take().complete(new RegistryReply.Tokens(2, List.of(info.asRevoked())));
+        assertThat(kindOf(caller)).isEqualTo(Denial.Kind.UNIDENTIFIED);
+    }
+
+    @Test
+    void itGoesOnWithWhatItKnowsIfTheRegistryDoesNotAnswer() throws Exception {
+        Caller known = learn();
+        pause();
+
+        assertThat(tokens.identify(token).join()).isSameAs(known);
+    }
+
+    private void pause() {
+        tokens.askPeersIfCutOff(_ -> new CompletableFuture<>());
+        nanos.addAndGet(TimeUnit.SECONDS.toNanos(10));
     }
 
     private Caller learn() throws InterruptedException {

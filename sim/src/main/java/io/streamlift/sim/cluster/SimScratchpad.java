@@ -31,6 +31,11 @@ final class SimScratchpad implements Scratchpad {
     }
 
     @Override
+    public void discard() {
+        directory = null;
+    }
+
+    @Override
     public void advance(long position) {
         this.position = Math.max(this.position, position);
     }

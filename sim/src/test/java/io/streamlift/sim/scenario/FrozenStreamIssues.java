@@ -153,6 +153,15 @@ class FrozenStreamIssues {
                 .isEqualTo(SimClient.Outcome.STORED);
     }
 
+    @Test
+    void aClientThatReachesAllButTheLeaderIsServed() {
+        replicate();
+
+        cluster.cut(cluster.client().endpoint(), cluster.node("a").endpoint());
+
+        assertThat(cluster.await(stream.append("second"))).isEqualTo(SimClient.Outcome.STORED);
+    }
+
     private void replicate() {
         stream.moveAndAwaitSettled("a", "b", "c");
         stream.appendAndAwaitAck("first");

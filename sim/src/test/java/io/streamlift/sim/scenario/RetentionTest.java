@@ -312,6 +312,28 @@ class RetentionTest {
     }
 
     @Test
+    void noReplicaFreesWhatComesOfAgeWhileTheLimitIsBeingLifted() {
+        cluster.registry()
+                .administer(new AdminRequest.SetGracePeriod(ofMinutes(60).toMillis()));
+        writeAndGrow("kept");
+        stream.retainAndAwait(limits(300_000, Retention.UNLIMITED));
+        cluster.runFor(ofSeconds(280));
+        // The change is held up on its way, while lookups are answered.
+        cluster.registry().slowBy(ofSeconds(90));
+        var _ = stream.retain(Request.ANY_POSITION, limits(Retention.UNLIMITED, Retention.UNLIMITED));
+        cluster.runFor(ofSeconds(91));
+        cluster.registry().slowBy(Duration.ZERO);
+        cluster.runFor(ofSeconds(5));
+        assertThat(stream.record().retention().maxAgeMillis()).as("the limit").isEqualTo(Retention.UNLIMITED);
+        assertThat(stream.readAll()).containsExactly("kept");
+
+        a.crash();
+        cluster.runFor(ofSeconds(2));
+
+        assertThat(stream.readAll()).containsExactly("kept");
+    }
+
+    @Test
     void anIdleStreamGivesBackTheSpaceOfWhatExpires() {
         writeAndGrow("x".repeat(20_000), "small");
         stream.retainAndAwait(limits(10_000, Retention.UNLIMITED));

@@ -48,6 +48,19 @@ class SameMachineTest {
     }
 
     @Test
+    void aCleanStopThatTheRegistryDidNotHearOfIsNoWorseThanAKill() {
+        cluster.registry().stop();
+        cluster.nodes().forEach(SimNode::stop);
+        cluster.runUntil(() -> cluster.nodes().stream().noneMatch(SimNode::isRunning));
+
+        cluster.registry().start();
+        start(a);
+        start(b);
+
+        assertThat(cluster.await(stream.append("second"))).isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    @Test
     void anOldDiskOnThatMachineStillWaits() {
         cluster.registry().stop();
         Backup old = b.backUp();
