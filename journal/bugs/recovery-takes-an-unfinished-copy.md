@@ -9,9 +9,11 @@ A later run with the node's intact directory did nothing, since they were no lon
 
 **Fix.** If the only copies are those of sync nodes that lack the move's joint mark, the stream stays lost, and the command says how much they hold. With `--empty-on` it goes on with them (`RecoveryPlan.restsOnUnfinishedCopies`).
 
-A tester of that fix found the same with a member that had been down since the stream was created. Empty copies now count only if they are those of exactly half the quorum, which shows that nothing was acknowledged.
-The next tester showed that more than half do not, since such a stream needs a recovery only because a member is unproven. That case was checked with real processes, and has no test.
+A tester of that fix found the same with a member that had been down since the stream was created. Empty copies then counted only if they were those of half the quorum or more, which seemed to show that nothing was acknowledged.
+The next tester showed that more than half do not, since such a stream needs a recovery only because a member is unproven.
+A third showed that exactly half do not either: at factor 2, the survivor had come back on a disk from before the first event, and the only node that could have shown that was retired.
+Empty copies now never count, however many there are. Asking whether the survivor is proven would not do, since a member stops waiting for a peer once that is retired.
 
 **Tests.** `EmptySyncNodeTest`, and `RecoveryPlanTest.theCopyOfASyncNodeIsUnfinishedUntilItHasTheJointMark`.
 
-**Cost.** Such a stream needs the option even if its sync node happens to hold everything.
+**Cost.** Such a stream needs the option even if its sync node happens to hold everything. So does a lost stream that never had an event.

@@ -12,5 +12,3 @@ or by a start on an empty directory. If the peer returns on an older disk, the e
 **Left to try.** Count only a heartbeat that echoes something which the registry issued after the request, as the restart check and `Claims` do. No fix has been tried yet.
 
 **Test.** `RetirementIssues`, which is expected to fail. It does not cover the late heartbeats.
-
-The same tester found that a [recovery still takes an empty copy unasked](recovery-takes-an-unfinished-copy.md) at factor 2, if that member is unproven. That is open too, and in the same class of tests.

@@ -213,17 +213,12 @@ public final class RecoveryPlan<T> {
     }
 
     /**
-     * Whether all there is are the copies of sync nodes that had not been seen to catch up, or empty ones that do not show
-     * that nothing was acknowledged. Half the members do, but more need a recovery only if some are unproven. They may lack any part of the stream, or all.
+     * Whether all there is are the copies of sync nodes that had not been seen to catch up, or empty ones. They may lack any
+     * part of the stream, or all. Not even half the members show that nothing was acknowledged, since their disks may be old.
      */
     public boolean restsOnUnfinishedCopies(Predicate<T> isSyncNode) {
-        long members = copies.stream()
-                .filter(copy ->
-                        copy.source instanceof LiveCopy live && record.quorum().contains(live.node()))
-                .count();
         return !record.retention().deleted()
                 && !copies.isEmpty()
-                && 2 * members != record.factor()
                 && copies.stream()
                         .allMatch(copy -> !isOfThisJointBallot(copy.last)
                                 && (isSyncNode.test(copy.holder) || (copy.isLive() && copy.last.position() == 0)));

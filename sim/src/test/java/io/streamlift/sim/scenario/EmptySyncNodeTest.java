@@ -46,4 +46,48 @@ class EmptySyncNodeTest {
         assertThat(stream.planRecovery(List.of()).restsOnUnfinishedCopies(_ -> false))
                 .isTrue();
     }
+
+    @Test
+    void norThatOfAMemberWhoseDiskIsOldThoughItIsHalfTheQuorum() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = loseTheOnlyEventFromBWhileCDies(cluster, "b", "c");
+        cluster.node("c").retire();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        var plan = stream.planRecovery(List.of());
+
+        assertThat(plan.keepsEvents()).isFalse();
+        assertThat(plan.restsOnUnfinishedCopies(_ -> false)).isTrue();
+    }
+
+    @Test
+    void norThoseOfAMajorityThatIsUnproven() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = loseTheOnlyEventFromBWhileCDies(cluster, "b", "c", "a");
+        cluster.node("c").retireKeepingDisk();
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(stream.needsRecovery() && !stream.isLost()).isTrue();
+
+        var plan = stream.planRecovery(List.of());
+
+        assertThat(plan.keepsEvents()).isFalse();
+        assertThat(plan.restsOnUnfinishedCopies(_ -> false)).isTrue();
+    }
+
+    private static SimStream loseTheOnlyEventFromBWhileCDies(SimulatedCluster cluster, String... quorum) {
+        SimStream stream = cluster.createStreamOn("b");
+        stream.moveAndAwaitSettled(quorum);
+        cluster.runFor(Duration.ofSeconds(3));
+        cluster.registry().stop();
+        cluster.isolate("a");
+        var old = cluster.node("b").backUp();
+        stream.appendAndAwaitAck("only on c");
+        cluster.node("c").crash();
+        cluster.node("b").restore(old);
+        cluster.network().heal();
+        cluster.registry().start();
+        cluster.node("b").start();
+        cluster.runFor(Duration.ofSeconds(10));
+        return stream;
+    }
 }

@@ -32,26 +32,4 @@ class RetirementIssues {
         assertThatCode(() -> cluster.registry().administer(new AdminRequest.Retire("c", false)))
                 .doesNotThrowAnyException();
     }
-
-    @Test
-    void theEmptyCopyOfAMemberWhoseDiskIsOldIsNotRecoveredUnaskedAtFactorTwo() {
-        stream.moveAndAwaitSettled("b", "c");
-        cluster.runFor(ofSeconds(3));
-        cluster.registry().stop();
-        var old = cluster.node("b").backUp();
-        stream.appendAndAwaitAck("only on c");
-        cluster.node("c").crash();
-        cluster.node("b").restore(old);
-        cluster.registry().start();
-        cluster.node("b").start();
-        cluster.runFor(ofSeconds(10));
-        cluster.node("c").retire();
-        cluster.runFor(ofSeconds(10));
-
-        var plan = stream.planRecovery(List.of());
-
-        assertThat(plan.keepsEvents() || plan.restsOnUnfinishedCopies(_ -> false))
-                .as("the recovery keeps the event, or asks")
-                .isTrue();
-    }
 }
