@@ -224,4 +224,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [After a power cut that one machine did not survive, no node started and none could be retired](no-node-starts-and-none-can-be-retired.md)
 - [A stream in a move to a single node stopped without the registry, once that node had evicted its replica](evicted-target-waits-for-the-registry.md)
 - [A dead node's late heartbeat let its peer be retired without force](late-heartbeat-vouches-for-the-dead.md)
-- [A retirement takes a node's last heartbeat for the time of its death (open)](retirement-trusts-the-last-heartbeat.md)
+- [A retirement took a node's last heartbeat for the time of its death](retirement-trusts-the-last-heartbeat.md)

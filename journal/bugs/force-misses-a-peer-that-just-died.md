@@ -7,7 +7,7 @@ The command also said how many streams it had given up only once that could not 
 
 **Cause.** While the node had been heard within 2 s it passed for running, and so did a peer that had died with it.
 
-**Fix.** A peer counts as alive only if it has been heard 2 s after the node's last heartbeat or, if the node runs on, 2 s after the request got its ticket. A retirement also carries the number of streams that the operator has agreed to.
+**Fix.** A peer counts as alive only if it has been heard 2 s after the node's last heartbeat or, if the node runs on, 2 s after the request got its ticket. ([A probe](retirement-trusts-the-last-heartbeat.md) has since replaced those times.) A retirement also carries the number of streams that the operator has agreed to.
 The command line first sends 0, prints the count that comes back, asks on a terminal whether to go on, and then sends that number. If the count has grown meanwhile, nothing changes. The model does not cover the operator's commands.
 
 **Tests.** In `RetirementTest`, `forceWaitsForAPeerThatHasJustDiedTogetherWithTheNode` and the two after it; `OperatorTest`; `CommandLineTest`.

@@ -34,7 +34,9 @@ public record RegistrySession(RegistryLink link, Duration deadline) implements A
                     problem = reason;
                     LockSupport.parkNanos(PAUSE.toNanos());
                 }
-                case RegistryReply.Rejected(var reason) -> throw failure(reason, inDoubt);
+                // Had an earlier attempt of a retirement taken effect, its ticket would bring that answer again.
+                case RegistryReply.Rejected(var reason) ->
+                    throw failure(reason, inDoubt && !(change instanceof AdminRequest.Retire));
                 case RegistryReply.NotFound(var reason) -> throw failure(reason, inDoubt);
                 default -> {
                     return reply;

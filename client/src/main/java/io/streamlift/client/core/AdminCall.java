@@ -43,6 +43,11 @@ final class AdminCall extends NodeCall {
         return PATIENCE_MILLIS;
     }
 
+    /** Had an earlier attempt of a retirement taken effect, its ticket would bring that answer again. It is often told to wait first. */
+    private boolean isRemembered() {
+        return request instanceof AdminRequest.Retire;
+    }
+
     @Override
     void answered(Response response, Link link, Dispatcher dispatcher) {
         if (!(response instanceof Response.Administered administered)) {
@@ -59,7 +64,7 @@ final class AdminCall extends NodeCall {
                 inDoubt = false;
             }
             dispatcher.dispatch(this);
-        } else if (inDoubt && administered.reply() instanceof RegistryReply.Rejected rejected) {
+        } else if (inDoubt && !isRemembered() && administered.reply() instanceof RegistryReply.Rejected rejected) {
             fail(ErrorCode.UNKNOWN, rejected.reason() + "; but an earlier attempt may have taken effect");
         } else {
             finish(response);

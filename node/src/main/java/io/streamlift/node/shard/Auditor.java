@@ -94,9 +94,10 @@ public final class Auditor {
     public void probe(RegistryReply.Probe probe) {
         if (probe.number() > shard.peers.probeNumber()) {
             shard.peers.probe(probe);
-            shard.storage.witness(
+            // The registry counts on the heartbeat's position to cover all that was written before the probe.
+            shard.journal.afterAllDurable(() -> shard.storage.witness(
                     new Witness(NodeList.NOBODY, 0, probe.number()),
-                    () -> flushedProbe = Math.max(flushedProbe, probe.number()));
+                    () -> flushedProbe = Math.max(flushedProbe, probe.number())));
         }
     }
 

@@ -28,7 +28,7 @@ final class MemberDirectory implements AutoCloseable {
      * Rises whenever the state machine's rules change, as well as its bytes: a log that is replayed under other rules gives other
      * results than were answered. A note without it has format 1.
      */
-    private static final String FORMAT = "4";
+    private static final String FORMAT = "5";
 
     private static final String MARK = "committed.mark";
     private static final String UNFIT = "unfit.txt";

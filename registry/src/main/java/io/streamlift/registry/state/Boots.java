@@ -34,6 +34,7 @@ final class Boots {
     private final JobBoard jobs;
     private final Claims claims;
     private final Panels panels;
+    private final Departures departures;
     private final Clocks clocks;
 
     Boots(Tables tables, Roster roster, JobBoard jobs, Clocks clocks) {
@@ -44,6 +45,7 @@ final class Boots {
         nodes = tables.nodes;
         claims = new Claims(tables);
         panels = new Panels(tables);
+        departures = new Departures(tables);
     }
 
     RegistryReply boot(Boot boot) {
@@ -68,12 +70,16 @@ final class Boots {
             return new Unavailable(obstacle);
         }
         if (predecessor != null && !predecessor.isRetired()) {
-            Dependents dependents = new Dependents(tables, predecessor, tables.globals.nowMillis);
+            String asker = boot.attempt().toString();
+            Dependents dependents = new Dependents(tables, predecessor, departures.probeFor(predecessor, asker));
             requireDispensable(predecessor, dependents, boot.replacesLostDisk());
             if (dependents.pending
-                    || (!boot.replacesLostDisk() && (dependents.witnessPending || !isOutlived(predecessor)))) {
+                    || dependents.unfenced > 0
+                    || (!boot.replacesLostDisk()
+                            && (dependents.witnessPending || !isOutlived(predecessor, dependents)))) {
+                departures.await(predecessor, asker);
                 return new Unavailable("the peers of node '" + boot.name()
-                        + "' may have stopped with it, and have yet to show that they have not");
+                        + "' have yet to show that they run on, and have no more dealings with it");
             }
         }
         NodeEntry node = nodes.add(boot.token(), boot.name());
@@ -111,11 +117,12 @@ final class Boots {
                         + " is gone for good, see what `streamlift node retire " + old.name() + "` says");
     }
 
-    /** Nodes that fail together all look up and proven for some seconds, so only later heartbeats count. */
-    private boolean isOutlived(NodeEntry old) {
-        IntPredicate survivor = id -> nodes.isUp(id)
+    /** Nodes that fail together all look up and proven for some seconds, so only reports on the probe count. */
+    private boolean isOutlived(NodeEntry old, Dependents dependents) {
+        IntPredicate survivor = id -> id != old.id()
+                && nodes.isUp(id)
                 && nodes.get(id).health.isProven()
-                && nodes.get(id).hasOutlived(old.heardMillis);
+                && dependents.hasReported(nodes.get(id));
         return tables.census.sum(shape ->
                         shape.quorum().contains(old.id()) && !shape.quorum().majority(survivor))
                 == 0;
@@ -174,6 +181,7 @@ final class Boots {
     }
 
     private void issueBoot(NodeEntry node, Boot boot) {
+        departures.booted(node, isWhole(node, boot));
         node.bootedCompared = node.compared && (node.farewell || (isWhole(node, boot) && !isAwaited(node)));
         node.witnessedPosition = Math.max(node.witnessedPosition, boot.position());
         node.boot++;
@@ -185,7 +193,6 @@ final class Boots {
         nodes.setHealth(node.id(), NodeHealth.UNKNOWN);
         node.sequence = 0;
         roster.heardFrom(node.id());
-        node.noteBooted();
         nodes.setInfo(
                 new NodeInfo(node.id(), boot.name(), boot.zone(), boot.address(), boot.http(), NodeInfo.State.UP));
         panels.booted(node);
@@ -237,6 +244,8 @@ final class Boots {
             node.traffic = beat.traffic();
             nodes.setDiskUse(id, beat.usedBytes(), beat.freeBytes());
             panels.heard(beat);
+            departures.heard(node);
+            node.knownViewVersion = beat.viewVersion();
             if (beat.farewell()) {
                 roster.markDown(id);
             } else {

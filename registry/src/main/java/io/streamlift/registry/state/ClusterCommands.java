@@ -26,12 +26,14 @@ final class ClusterCommands {
     private final NodeTable nodes;
     private final Roster roster;
     private final RecordChanges changes;
+    private final Departures departures;
 
     ClusterCommands(Tables tables, Roster roster, RecordChanges changes) {
         this.tables = tables;
         this.roster = roster;
         this.changes = changes;
         nodes = tables.nodes;
+        departures = new Departures(tables);
     }
 
     Done setDefaultFactor(int factor) {
@@ -46,20 +48,23 @@ final class ClusterCommands {
         return new Done("a node's streams are repaired once it has been down for " + millis + " ms");
     }
 
-    RegistryReply retire(Retire request, long askedMillis) {
+    /** All attempts of one call have the same first ticket. */
+    RegistryReply retire(Retire request, long firstTicket) {
         NodeEntry node = Rejection.requireNode(nodes, request.node());
         String retired = "node '" + node.name() + "' is retired; its files are untouched";
         require(request.force() || !request.acceptDataLoss(), "only a retirement by force can accept a loss of data");
         if (node.isRetired()) {
             return new Done(retired);
         }
-        Dependents dependents = new Dependents(tables, node, askedMillis);
+        String asker = "ticket " + firstTicket;
+        Dependents dependents = new Dependents(tables, node, departures.probeFor(node, asker));
         if (!request.force()) {
             requireHarmless(node, dependents);
         }
         // One who accepts any loss at all needs no exact count.
-        if ((dependents.pending || dependents.witnessPending)
+        if ((dependents.pending || dependents.witnessPending || (!request.force() && dependents.unfenced > 0))
                 && !(request.acceptDataLoss() && request.maxStreams() == Long.MAX_VALUE)) {
+            departures.await(node, asker);
             return new RegistryReply.Unavailable("the peers of node '" + node.name()
                     + "' have yet to report whether they need it to vouch for them");
         }
@@ -68,6 +73,7 @@ final class ClusterCommands {
         }
         if (!request.acceptDataLoss()) {
             nodes.setUnvouched(node.id(), dependents.unvouched());
+            departures.part(node, dependents.partners());
         }
         roster.retire(node.id());
         return new Done(retired + consequences(dependents, request.acceptDataLoss()));
@@ -96,6 +102,10 @@ final class ClusterCommands {
                 "node '" + node.name() + "' is up and holds " + held + " streams; drain it first, or retire it by force"
                         + (dependents.total() == 0 ? "" : ". " + dependents.describe()));
         require(
+                dependents.unfenced == 0 || !dependents.isReached(),
+                "node '" + node.name() + "' is cut off from the registry, but still answers its peers, and holds "
+                        + held + " streams; stop it first, or retire it by force");
+        require(
                 dependents.total() == 0,
                 dependents.describe() + ". Bring it back and drain it, or retire it by force"
                         + (dependents.unproven == 0
@@ -110,7 +120,7 @@ final class ClusterCommands {
                                         + " at factor 1 go on without its word, and may lack acknowledged events"));
     }
 
-    Records recover(Recover request) {
+    RegistryReply recover(Recover request) {
         NodeEntry node = Rejection.requireUnretiredNode(nodes, request.node());
         Row row = tables.records.current(request.stream());
         StreamRecord record = row.record();
@@ -137,6 +147,11 @@ final class ClusterCommands {
                                     && !nodes.get(id).mayBeRunning(tables.globals.nowMillis)),
                     "a majority of the nodes of stream '" + request.stream() + "' is out of touch with the registry,"
                             + " and may still serve it; start them or retire them first");
+            // That its heartbeats arrive does not show that the answers do.
+            if (record.quorum().majority(id -> !nodes.get(id).isRetired() && !hasHeardOfLoss(id, record.quorum()))) {
+                return new RegistryReply.Unavailable("a majority of the nodes of stream '" + request.stream()
+                        + "' has yet to report that it has stopped serving it");
+            }
             // In another boot it may have lost the copy, or been given another.
             require(
                     request.boot() == 0
@@ -145,6 +160,10 @@ final class ClusterCommands {
             changes.install(request.stream(), row, recovered, 0);
         }
         return new Records(List.of(recovered));
+    }
+
+    private boolean hasHeardOfLoss(int member, NodeList quorum) {
+        return quorum.all(id -> nodes.get(member).knownViewVersion >= nodes.get(id).unvouchedViewVersion);
     }
 
     /** A lost stream stores nothing, so every append that can be retried is older than the last retirement in its quorum. */

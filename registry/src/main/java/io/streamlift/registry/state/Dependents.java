@@ -42,25 +42,29 @@ final class Dependents {
     /** Lost streams that it still has a copy of, from before they left it. */
     long leftOver;
 
-    /** Whether that number cannot be told until the peers have reported again. */
+    /** Whether {@link #unproven} and {@link #unasked} cannot be told until the peers have reported on the probe. */
     boolean pending;
 
-    /** The same for {@link #witnessed}. */
+    /** Streams that the node may still be acknowledging events of, since too few of their other members have shunned it. */
+    long unfenced;
+
+    /** Whether a node that looks up still relies on it as a witness. If it has died meanwhile, {@link #witnessed} will grow. */
     boolean witnessPending;
 
     private final NodeTable nodes;
     private final NodeEntry node;
-    private final long lastAliveMillis;
+    private final long probe;
     private final Set<Integer> unvouched = new TreeSet<>();
+    private final Set<Integer> partners = new TreeSet<>();
 
     /** The quorums that need a recovery and do not list the node. */
     private final Set<NodeList> lostElsewhere = new HashSet<>();
 
-    /** The request was first made at that time, by the registry's clock. */
-    Dependents(Tables tables, NodeEntry node, long askedMillis) {
+    /** That probe was begun after the request was first made: see {@link Departures}. */
+    Dependents(Tables tables, NodeEntry node, long probe) {
         this.node = node;
         nodes = tables.nodes;
-        lastAliveMillis = Math.min(node.heardMillis, askedMillis);
+        this.probe = probe;
         tables.census.forEach(this::add);
         // The counts by shape cannot tell whose copies the node has, but they nearly always spare the reading.
         if (node.toDrop > 0 && !lostElsewhere.isEmpty()) {
@@ -75,6 +79,18 @@ final class Dependents {
     /** The members of the {@link #unproven} streams that need the node's word. */
     NodeList unvouched() {
         return NodeList.of(unvouched.stream().mapToInt(Integer::intValue).toArray());
+    }
+
+    /** The members of its quorums that are up, and may still have dealings with it. */
+    NodeList partners() {
+        return NodeList.of(partners.stream().mapToInt(Integer::intValue).toArray());
+    }
+
+    /** Whether the node has answered one of those since the request. */
+    boolean isReached() {
+        return partners.stream()
+                .map(id -> nodes.get(id).health)
+                .anyMatch(health -> health.probe() >= probe && health.reached().contains(node.id()));
     }
 
     String describe() {
@@ -121,6 +137,10 @@ final class Dependents {
             addIfWitnessed(quorum, streams);
             return;
         }
+        if (quorum.contains(node.id())) {
+            quorum.filter(id -> id != node.id() && isPartner(nodes.get(id))).stream()
+                    .forEach(partners::add);
+        }
         if (nodes.isLost(quorum)) {
             lost += streams;
         } else if (nodes.wouldBeLostWith(quorum, node.id())) {
@@ -134,23 +154,27 @@ final class Dependents {
             NodeList independent = others.filter(id -> !needsWordOf(node.id(), nodes.get(id)));
             if (quorum.majority(independent::contains)) {
                 pending |= !quorum.majority(id -> independent.contains(id) && hasReported(nodes.get(id)));
+                unfenced += quorum.majority(id -> independent.contains(id) && !isPartner(nodes.get(id))) ? 0 : streams;
             } else {
                 unproven += streams;
                 others.filter(id -> !independent.contains(id)).stream().forEach(unvouched::add);
             }
         } else if (quorum.size() == 1 && needsWordOf(node.id(), nodes.get(quorum.get(0)))) {
             unasked += streams;
-        } else {
+        } else if (quorum.size() == 1) {
+            NodeEntry owner = nodes.get(quorum.get(0));
+            pending |= !hasReported(owner);
+            unfenced += isPartner(owner) ? streams : 0;
             addIfWitnessed(quorum, streams);
         }
     }
 
-    /** An owner that looks up may have stopped together with the node. */
+    /** An owner that runs replaces a witness that is leaving, and its heartbeat shows when it has changed over. */
     private void addIfWitnessed(NodeList quorum, long streams) {
         NodeEntry owner = nodes.get(quorum.get(0));
         if (quorum.size() == 1 && Panels.hingesOn(nodes, owner, node.id())) {
             witnessed += owner.isUp() ? 0 : streams;
-            witnessPending |= owner.isUp() && !owner.hasOutlived(lastAliveMillis);
+            witnessPending |= owner.isUp();
         }
     }
 
@@ -165,15 +189,16 @@ final class Dependents {
         return !peer.isUp() && !(health.audited() && (stoppedCleanly || peer.shunned.contains(node)));
     }
 
-    /**
-     * Nodes that fail together all look up and proven for some seconds, so only later heartbeats count: later than the node's last,
-     * or, if it runs on, later than the request.
-     */
-    private boolean hasReported(NodeEntry peer) {
-        boolean outlived = peer.hasOutlived(lastAliveMillis);
+    /** A peer that has shunned the node has had all their dealings witnessed, and resumes them only with the registry's knowledge. */
+    private boolean isPartner(NodeEntry peer) {
+        return peer.isUp() && !peer.shunned.contains(node.id());
+    }
+
+    /** Nodes that fail together all look up and proven for some seconds, and longer if their heartbeats are late. */
+    boolean hasReported(NodeEntry peer) {
         // The audit lags behind the comparison, and finds the replicas that it has left in doubt.
         return !peer.isUp()
-                || (outlived
+                || (peer.health.probe() >= probe
                         && peer.health.audited()
                         && !peer.health.uncompared().contains(node.id()));
     }

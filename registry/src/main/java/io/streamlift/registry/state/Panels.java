@@ -169,9 +169,10 @@ final class Panels {
         return NodeList.of(chosen.stream().mapToInt(NodeEntry::id).toArray());
     }
 
-    private static boolean isFit(NodeEntry peer, NodeEntry node) {
+    private boolean isFit(NodeEntry peer, NodeEntry node) {
         return peer.id() != node.id()
                 && peer.isUp()
+                && !peer.isLeaving(tables.globals.nowMillis)
                 && !node.health.unreachable().contains(peer.id());
     }
 

@@ -51,7 +51,7 @@ final class Roster {
     }
 
     void heardFrom(int id) {
-        nodes.edit(id).noteHeard(tables.globals.nowMillis);
+        nodes.edit(id).heardMillis = tables.globals.nowMillis;
         if (!nodes.isUp(id)) {
             // If all were down, the fault was hardly theirs, and the first back must not start repairing the rest.
             if (nodes.all().stream().noneMatch(NodeEntry::isUp)) {

@@ -9,7 +9,7 @@ import java.util.UUID;
 
 /** The single row of settings, clocks and counters, written with every command. */
 public final class Globals {
-    private static final int FORMAT = 4;
+    private static final int FORMAT = 5;
 
     /** Named by the first command. */
     public UUID cluster = new UUID(0, 0);

@@ -131,6 +131,7 @@ public final class NodeTable {
     public void setUnvouched(int id, NodeList peers) {
         edit(id).unvouched = peers;
         viewChanged();
+        edit(id).unvouchedViewVersion = globals.viewVersion;
     }
 
     public void setDraining(int id, boolean draining) {

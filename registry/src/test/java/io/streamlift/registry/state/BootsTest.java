@@ -135,7 +135,7 @@ class BootsTest {
 
         scene.start(scene.node(2));
 
-        assertThat(scene.ask(blank)).isInstanceOf(Booted.class);
+        assertThat(scene.askUntilAnswered(blank)).isInstanceOf(Booted.class);
         assertThat(stateOf(1)).isEqualTo(NodeInfo.State.RETIRED);
     }
 

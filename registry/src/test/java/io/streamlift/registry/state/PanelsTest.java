@@ -89,10 +89,22 @@ class PanelsTest {
     }
 
     @Test
+    void theRefusalSaysThatForceLetsSuchStreamsGoOnAndForceSaysSoToo() {
+        owner.running = false;
+        scene.kill(3);
+
+        assertThat(scene.rejection(new Retire("n3", false)))
+                .contains("With --force alone, 1 at factor 1 go on without its word, and may lack acknowledged events")
+                .doesNotContain("recovered");
+        assertThat(((Done) scene.ask(new Retire("n3", true))).message())
+                .endsWith("1 streams go on without its word, and may lack acknowledged events");
+    }
+
+    @Test
     void oneThatTheOwnerHasOutlivedNeedsNone() {
         scene.kill(3);
 
-        assertThat(scene.ask(new Retire("n3", false))).isInstanceOf(Done.class);
+        assertThat(scene.askUntilAnswered(new Retire("n3", false))).isInstanceOf(Done.class);
     }
 
     @Test

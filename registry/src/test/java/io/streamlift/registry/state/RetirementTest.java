@@ -47,7 +47,7 @@ class RetirementTest {
     @Test
     void aDeadNodeWhosePeersAreProvenNeedsNoForce() {
         scene.kill(3);
-        assertThat(scene.ask(new Retire("n3", false))).isInstanceOf(Done.class);
+        assertThat(scene.askUntilAnswered(new Retire("n3", false))).isInstanceOf(Done.class);
         assertThat(scene.status().lost()).isZero();
     }
 
@@ -88,6 +88,29 @@ class RetirementTest {
         var _ = scene.beat(scene.node(1));
 
         assertThat(scene.ask(ticketed(new Retire("n3", false)))).isNotInstanceOf(Done.class);
+    }
+
+    @Test
+    void whatThePeersReportedForAnEarlierRequestDoesNotCount() {
+        scene.kill(3);
+        assertThat(scene.ask(ticketed(new Retire("n3", false)))).isInstanceOf(Unavailable.class);
+        scene.pass(1_500);
+        scene.node(1).running = false;
+
+        Ordered later = ticketed(new Retire("n3", false));
+
+        assertThat(scene.askUntilAnswered(later)).isInstanceOf(Unavailable.class);
+    }
+
+    @Test
+    void aNodeWhoseRetirementWasGivenUpIsAWitnessAgain() {
+        assertThat(scene.ask(new Retire("n3", true))).isInstanceOf(Unavailable.class);
+        scene.pass(2_000);
+        assertThat(scene.node(1).panel.members().contains(3)).isFalse();
+
+        scene.pass(5_000);
+
+        assertThat(scene.node(1).panel.members().contains(3)).isTrue();
     }
 
     @Test
@@ -149,7 +172,7 @@ class RetirementTest {
         assertThat(scene.wave(wave).obstacle()).contains("stream recover");
         assertThat(scene.rejection(new Retire("n2", false))).contains("1 streams would be lost");
 
-        scene.ask(new Recover(STREAM, scene.record(STREAM).epoch(), "n2", 0, 0));
+        scene.askUntilAnswered(new Recover(STREAM, scene.record(STREAM).epoch(), "n2", 0, 0));
         scene.settle();
         assertThat(scene.wave(wave).hasEnded()).isTrue();
     }
@@ -163,7 +186,20 @@ class RetirementTest {
 
         scene.start(scene.node(1));
 
-        assertThat(scene.ask(recover)).isInstanceOf(Records.class);
+        assertThat(scene.askUntilAnswered(recover)).isInstanceOf(Records.class);
+    }
+
+    @Test
+    void norWhileTheirHeartbeatsArriveButTheAnswersDoNot() {
+        scene.kill(1);
+        scene.kill(3);
+        assertThat(scene.askUntilAnswered(new Retire("n3", true))).isInstanceOf(Done.class);
+        Recover recover = new Recover(STREAM, scene.record(STREAM).epoch(), "n4", 0, 0);
+
+        scene.ask(scene.heartbeatOf(scene.node(2), NodeList.EMPTY, false, true));
+
+        assertThat(scene.ask(recover)).isInstanceOf(Unavailable.class);
+        assertThat(scene.askUntilAnswered(recover)).isInstanceOf(Records.class);
     }
 
     @Test

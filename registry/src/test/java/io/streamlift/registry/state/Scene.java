@@ -66,6 +66,8 @@ final class Scene {
         long position;
         long sequence;
         long registryPosition;
+        long probe;
+        long viewVersion;
         long freeBytes = 1000;
         Traffic traffic = Traffic.NONE;
         NodeHealth health = NodeHealth.FINE;
@@ -117,7 +119,7 @@ final class Scene {
     Node add(String name, String zone) {
         Node node = new Node(token(), name, zone);
         nodes.add(node);
-        RegistryReply reply = ask(bootOf(node));
+        RegistryReply reply = askUntilAnswered(bootOf(node));
         if (reply instanceof RegistryReply.Rejected(String reason) && reason.contains("node retire")) {
             // As the refusal tells an operator whose disk is gone for good.
             ask(new Retire(name, true, true));
@@ -190,7 +192,7 @@ final class Scene {
                 farewell,
                 compared,
                 healthOf(node),
-                0,
+                node.viewVersion,
                 node.registryPosition,
                 1000,
                 node.freeBytes,
@@ -202,13 +204,16 @@ final class Scene {
                         .toList());
     }
 
-    /** A real node looks for each that is down, and reports those that do not answer. */
-    private NodeHealth healthOf(Node node) {
-        NodeList dead = NodeList.of(nodes.stream()
+    /** A real node looks for each that is down, and reports and shuns those that do not answer. */
+    private NodeList deadPeersOf(Node node) {
+        return NodeList.of(nodes.stream()
                 .filter(other -> other.id > 0 && other.id != node.id && !other.running && !other.answersPeers)
                 .mapToInt(other -> other.id)
                 .filter(id -> registry.view().nodes().get(id - 1).state() == NodeInfo.State.DOWN)
                 .toArray());
+    }
+
+    private NodeHealth healthOf(Node node) {
         NodeHealth own = node.health;
         return new NodeHealth(
                 own.audited(),
@@ -216,15 +221,18 @@ final class Scene {
                 own.unprovenReplicas(),
                 own.witnesses(),
                 own.lagging(),
-                own.unreachable().union(dead),
+                own.unreachable().union(deadPeersOf(node)),
                 own.fitness(),
                 own.full(),
-                own.probe(),
+                Math.max(own.probe(), node.probe),
                 own.reached());
     }
 
     Pulse beat(Node node) {
-        Pulse pulse = (Pulse) ask(heartbeatOf(node, NodeList.EMPTY, false, true));
+        Pulse pulse = (Pulse) ask(heartbeatOf(node, deadPeersOf(node), false, true));
+        node.probe = pulse.probe() == null ? node.probe : pulse.probe().number();
+        node.viewVersion =
+                pulse.view() == null ? node.viewVersion : pulse.view().version();
         node.registryPosition = pulse.registryPosition();
         node.panel = pulse.panel();
         node.inquiries = pulse.inquiries();
@@ -232,6 +240,7 @@ final class Scene {
     }
 
     ClusterView view() {
+        running().getFirst().viewVersion = 0;
         return requireNonNull(beat(running().getFirst()).view());
     }
 
@@ -243,6 +252,16 @@ final class Scene {
         return Registry.isQuery(request)
                 ? registry.query(request)
                 : apply(List.of(request)).getFirst();
+    }
+
+    /** Repeats a request that waits for the reports of nodes, as its caller would. */
+    RegistryReply askUntilAnswered(RegistryRequest request) {
+        RegistryReply reply = ask(request);
+        for (int tries = 0; tries < 6 && reply instanceof RegistryReply.Unavailable; tries++) {
+            pass(500);
+            reply = ask(request);
+        }
+        return reply;
     }
 
     String rejection(RegistryRequest request) {

@@ -1,6 +1,7 @@
 package io.streamlift.sim.cluster;
 
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.sim.world.Clock;
 import io.streamlift.sim.world.Dice;
 import io.streamlift.sim.world.Network;
@@ -298,8 +299,15 @@ public final class SimNode implements CopyHolder {
 
     /** As {@link #retire}, but the operator has the disk, and wants the streams that need it kept for a recovery. */
     public void retireKeepingDisk() {
+        for (int tries = 0; tries < 100 && askToRetire(true) instanceof RegistryReply.Unavailable; tries++) {
+            cluster.runFor(Duration.ofMillis(250));
+        }
+    }
+
+    /** One attempt of {@code node retire}, which accepts no loss of data. */
+    public RegistryReply askToRetire(boolean force) {
         cluster.excuses().diskLost(id);
-        cluster.registry().administer(new AdminRequest.Retire(name, true));
+        return cluster.registry().administer(new AdminRequest.Retire(name, force));
     }
 
     /** The node's counters and gauges in its present life. */
