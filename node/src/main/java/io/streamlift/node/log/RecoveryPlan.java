@@ -32,6 +32,11 @@ public final class RecoveryPlan<T> {
          */
         Run read(long from);
 
+        /** Whether the copy itself shows that it was no member's, and had not been seen to catch up. */
+        default boolean isUnfinished() {
+            return false;
+        }
+
         /** Reads all of a log that ends at that point, and says which parts could be read. */
         default List<Stretch> stretches(long floor, Point last) {
             List<Stretch> readable = new ArrayList<>();
@@ -213,19 +218,27 @@ public final class RecoveryPlan<T> {
     }
 
     /**
-     * Whether all there is are the copies of sync nodes that had not been seen to catch up, or empty ones. They may lack any
+     * Whether all there is are empty copies, or those of nodes outside the quorum that had not been seen to catch up. They may lack any
      * part of the stream, or all. Not even half the members show that nothing was acknowledged, since their disks may be old.
      */
     public boolean restsOnUnfinishedCopies(Predicate<T> isSyncNode) {
         return !record.retention().deleted()
                 && !copies.isEmpty()
-                && copies.stream()
-                        .allMatch(copy -> !isOfThisJointBallot(copy.last)
-                                && (isSyncNode.test(copy.holder) || (copy.isLive() && copy.last.position() == 0)));
+                && copies.stream().allMatch(copy -> copy.last.position() == 0 || isUnfinished(copy, isSyncNode));
     }
 
-    private boolean isOfThisJointBallot(Point point) {
-        return point.ballot().joint() && point.ballot().epoch() == record.epoch();
+    private boolean isUnfinished(Copy<T> copy, Predicate<T> isSyncNode) {
+        if (isSyncNode.test(copy.holder)) {
+            return !endsInJointBallot(copy.last, record.epoch());
+        }
+        return copy.source instanceof LiveCopy live
+                ? !record.quorum().contains(live.node()) && !endsInJointBallot(copy.last, copy.epoch)
+                : copy.source.isUnfinished();
+    }
+
+    /** A log with the joint mark of a move has all that was acknowledged before that. */
+    static boolean endsInJointBallot(Point last, int epoch) {
+        return last.ballot().joint() && last.ballot().epoch() == epoch;
     }
 
     /** The copy that the stream's last events come from, or null if there is none. */

@@ -44,6 +44,18 @@ public final class Salvage {
      */
     private record Remnant(int epoch, StreamLog log, boolean hasHistory, boolean isCertain) {}
 
+    private record Unfinished(RecoveryPlan.Source source) implements RecoveryPlan.Source {
+        @Override
+        public Run read(long from) {
+            return source.read(from);
+        }
+
+        @Override
+        public boolean isUnfinished() {
+            return true;
+        }
+    }
+
     private final Function<StreamName, byte @Nullable []> sealed;
     private final Function<StreamName, byte @Nullable []> older;
     private final History history;
@@ -102,7 +114,7 @@ public final class Salvage {
                         remnant.isCertain ? log.committed() : Point.START,
                         source.stretches(log.floor(), log.last()),
                         hidden,
-                        source));
+                        trail.isUnfinished() ? new Unfinished(source) : source));
             }
         }
         return copies;
@@ -152,6 +164,14 @@ public final class Salvage {
 
         List<Remnant> remnants() {
             return state == null ? remnants : List.of(remnantOf(state));
+        }
+
+        /** A directory does not name its node. But one that follows the only member of a quorum is a sync node. */
+        boolean isUnfinished() {
+            if (state == null || RecoveryPlan.endsInJointBallot(state.log().last(), state.copyEpoch())) {
+                return false;
+            }
+            return state.hasLeft() || state.isSyncNodeOfSoleMember();
         }
 
         Hidden hidden() {

@@ -335,7 +335,7 @@ public final class SimNode implements CopyHolder {
     }
 
     /** What its present disk has set aside, oldest first. */
-    List<OldDisk> oldDisks() {
+    public List<OldDisk> oldDisks() {
         return disk.setAside().stream().map(old -> new OldDisk(old, hardware)).toList();
     }
 

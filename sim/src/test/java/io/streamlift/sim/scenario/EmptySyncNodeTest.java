@@ -1,8 +1,14 @@
 package io.streamlift.sim.scenario;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.node.log.Salvage;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.sim.cluster.OldDisk;
+import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.time.Duration;
@@ -11,6 +17,8 @@ import org.junit.jupiter.api.Test;
 
 /** A sync node that has been sent nothing says nothing about its stream. */
 class EmptySyncNodeTest {
+    private static final int EVENTS = 50;
+
     @Test
     void aRecoveryDoesNotTakeItForACopy() {
         var cluster = SimulatedCluster.of(1, "a", "b", "c");
@@ -72,6 +80,74 @@ class EmptySyncNodeTest {
 
         assertThat(plan.keepsEvents()).isFalse();
         assertThat(plan.restsOnUnfinishedCopies(_ -> false)).isTrue();
+    }
+
+    @Test
+    void norThePartThatAnAbortedMoveHasLeft() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = cluster.createStreamOn("a");
+        cluster.registry().administer(new AdminRequest.CancelWave(copyPartOf(cluster, stream)));
+        cluster.isolate("b");
+        cluster.runUntil(() -> !stream.isMoving());
+        assertThat(stream.quorum()).containsExactly("a");
+        cluster.node("a").crash();
+        cluster.node("a").retire();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        var plan = stream.planRecovery(List.of());
+
+        assertThat(plan.end()).isBetween(1L, EVENTS - 1L);
+        assertThat(plan.restsOnUnfinishedCopies(_ -> false)).isTrue();
+    }
+
+    @Test
+    void norThePartInTheDirectoryOfASyncNode() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = cluster.createStreamOn("a");
+        var _ = copyPartOf(cluster, stream);
+        List.of("a", "b").forEach(node -> cluster.node(node).crash());
+        List.of("a", "b").forEach(node -> cluster.node(node).retire());
+        List.of("a", "b").forEach(node -> cluster.node(node).start());
+        cluster.runFor(Duration.ofSeconds(10));
+
+        var fromSyncNode = stream.planRecovery(List.of(setAsideBy(cluster.node("b"), stream)));
+        var fromOwner = stream.planRecovery(List.of(setAsideBy(cluster.node("a"), stream)));
+
+        assertThat(fromSyncNode.end()).isBetween(1L, EVENTS - 1L);
+        assertThat(fromSyncNode.restsOnUnfinishedCopies(_ -> false)).isTrue();
+        assertThat(fromOwner.restsOnUnfinishedCopies(_ -> false)).isFalse();
+    }
+
+    @Test
+    void butTheCopyThatAFinishedMoveHasLeftIsOne() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = cluster.createStreamOn("a");
+        stream.appendAndAwaitAck("first");
+        stream.moveAndAwaitSettled("b");
+        cluster.node("b").crash();
+        cluster.node("b").retire();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        var plan = stream.planRecovery(List.of());
+
+        assertThat(plan.end()).isEqualTo(1);
+        assertThat(plan.restsOnUnfinishedCopies(_ -> false)).isFalse();
+    }
+
+    private static OldDisk.Copy setAsideBy(SimNode node, SimStream stream) {
+        return requireNonNull(node.oldDisks().getLast().copyOf(stream, Salvage.PART_BYTES));
+    }
+
+    /** Returns the wave, which is too slow to have finished. */
+    private static long copyPartOf(SimulatedCluster cluster, SimStream stream) {
+        for (int i = 0; i < EVENTS; i++) {
+            stream.appendAndAwaitAck("x".repeat(40_000));
+        }
+        long wave = cluster.startWave(
+                WaveSpec.of(Selection.EVERYTHING, 2).withOnto(List.of("a", "b")).withCap(100_000));
+        cluster.runUntil(() -> stream.isMoving() && stream.inspectOn("b").end() > 0);
+        cluster.runFor(Duration.ofMillis(200));
+        return wave;
     }
 
     private static SimStream loseTheOnlyEventFromBWhileCDies(SimulatedCluster cluster, String... quorum) {
