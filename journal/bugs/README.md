@@ -225,3 +225,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A stream in a move to a single node stopped without the registry, once that node had evicted its replica](evicted-target-waits-for-the-registry.md)
 - [A dead node's late heartbeat let its peer be retired without force](late-heartbeat-vouches-for-the-dead.md)
 - [A retirement took a node's last heartbeat for the time of its death](retirement-trusts-the-last-heartbeat.md)
+- [`stream recover --all` skipped the streams that wait for a retired disk, and reported success](recovery-trusts-a-stale-view.md)

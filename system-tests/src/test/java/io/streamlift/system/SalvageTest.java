@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.Events;
+import io.streamlift.client.Kept;
 import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
@@ -146,12 +148,12 @@ class SalvageTest {
             assertThat(cluster.blocking.read("hidden", 0, 10)).isEmpty();
             assertThat(cluster.blocking.append("hidden", 3, TestCluster.oneEvent()))
                     .isEqualTo(new AppendResult.WrongPosition(2));
-            assertThat(cluster.client
-                            .withDeadline(Duration.ofSeconds(2))
-                            .append("hidden", 2, TestCluster.oneEvent())
-                            .join())
-                    .as("an append that may be the retry of a hidden event")
-                    .isNotInstanceOf(AppendResult.Appended.class);
+            // It may be the retry of a hidden event. The simulator's RetentionTest waits the four minutes until it is
+            // taken.
+            eventually("an append is refused for that reason", () -> isHeldOff(cluster, "hidden", 2));
+            assertThat(cluster.client.retention("hidden").get().join())
+                    .extracting(Kept::firstPosition, Kept::nextPosition)
+                    .containsExactly(2L, 2L);
             assertThat(cluster.blocking.read("hidden", 0, 10)).isEmpty();
             assertThat(cluster.blocking.append("shown", 2, TestCluster.oneEvent()))
                     .isInstanceOf(AppendResult.Appended.class);
@@ -217,6 +219,40 @@ class SalvageTest {
 
             assertThat(contents(cluster, List.of("whole"))).hasSize(2).isEqualTo(whole);
         }
+    }
+
+    /** Nodes hear of a retirement only with their next heartbeat, and not at all while they are cut off. */
+    @Test
+    void streamsThatWaitForARetiredDiskAreFoundBeforeAnyNodeHasHeardOfThat() throws Exception {
+        try (TestCluster cluster = new TestCluster("salvage-stale-view", 3)) {
+            cluster.appendToEach(List.of("s"));
+            cluster.wave("", 3);
+            cluster.local.kill(List.of(cluster.local.process("node-2"), cluster.local.process("node-3")));
+            eventually(
+                    "both are down",
+                    () -> cluster.status().nodes().stream()
+                                    .filter(node -> node.info().state() == NodeInfo.State.DOWN)
+                                    .count()
+                            == 2);
+            // So that nothing but the command itself lies between the retirement and the question.
+            cluster.cli("stream recover s").failedSaying("s is not lost");
+
+            cluster.cli("node retire node-3 --force").succeeded();
+
+            cluster.cli("stream recover --all").failedSaying("s stays lost: node-2 is");
+            cluster.cli("stream recover s").failedSaying("s stays lost: node-2 is");
+        }
+    }
+
+    /** Fails on any other answer, but for that of an attempt which the deadline has caught on its way. */
+    private static boolean isHeldOff(TestCluster cluster, String stream, long expected) {
+        AppendResult result = cluster.client
+                .withDeadline(Duration.ofSeconds(2))
+                .append(stream, expected, TestCluster.oneEvent())
+                .join();
+        assertThat(result).isInstanceOfAny(AppendResult.Refused.class, AppendResult.Unknown.class);
+        return result instanceof AppendResult.Refused(String reason)
+                && reason.contains("retry four minutes after the loss");
     }
 
     private static void replaceInFiles(Path directory, String text, String replacement) throws IOException {

@@ -11,7 +11,6 @@ import io.streamlift.node.log.RecoveryPlan;
 import io.streamlift.node.log.RecoveryPlan.Copy;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
-import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -165,8 +164,7 @@ final class RecoverCommand implements Callable<Integer> {
 
     private boolean recoverOne(Session session, ClusterStatus status, String stream) {
         StreamRecord record = session.client().blocking().describe(stream).record();
-        if (record.quorum().majority(id -> ReplicaReport.infoOf(status, id).state() != NodeInfo.State.RETIRED)
-                && !session.client().view().join().needsRecovery(record)) {
+        if (!status.needsRecovery(record.quorum())) {
             throw new IllegalStateException(stream + " is not lost: a majority of its quorum is not retired");
         }
         Recovery recovery = recover(session, status, new StreamEntry(StreamName.of(stream), record));
@@ -179,9 +177,10 @@ final class RecoverCommand implements Callable<Integer> {
 
     private boolean recoverAll(Session session, ClusterStatus status) {
         boolean lost = recoverAll(session, status, StreamCondition.LOST, _ -> true);
-        ClusterView view = session.client().view().join();
-        boolean waiting = view.unvouched().isEmpty()
-                || recoverAll(session, status, StreamCondition.WAITING, view::needsRetiredDisk);
+        boolean waiting = status.nodes().stream()
+                        .allMatch(node -> node.unvouched().isEmpty())
+                || recoverAll(
+                        session, status, StreamCondition.WAITING, record -> status.needsRecovery(record.quorum()));
         return lost && waiting;
     }
 

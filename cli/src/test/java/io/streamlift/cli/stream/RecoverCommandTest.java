@@ -30,6 +30,15 @@ class RecoverCommandTest {
 
     private static NodeStatus node(int id, String name, NodeInfo.State state, Readiness readiness) {
         return new NodeStatus(
-                new NodeInfo(id, name, "zone", "", "", state), false, readiness, NodeList.EMPTY, 0, 0, 0, 0, 0);
+                new NodeInfo(id, name, "zone", "", "", state),
+                false,
+                readiness,
+                NodeList.EMPTY,
+                NodeList.EMPTY,
+                0,
+                0,
+                0,
+                0,
+                0);
     }
 }

@@ -2,6 +2,7 @@ package io.streamlift.protocol.registry;
 
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Quorums;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.List;
@@ -33,6 +34,7 @@ public record ClusterStatus(
      *
      * @param readiness means something only while the node is up
      * @param unreachable the peers that it has lost touch with
+     * @param unvouched once it is retired, the peers that still needed it to vouch for them
      * @param replicas how many records list it
      * @param leads how many of those have it as their preferred leader
      * @param toDrop how many copies it has yet to drop
@@ -42,6 +44,7 @@ public record ClusterStatus(
             boolean draining,
             Readiness readiness,
             NodeList unreachable,
+            NodeList unvouched,
             long replicas,
             long leads,
             long toDrop,
@@ -63,6 +66,7 @@ public record ClusterStatus(
                     in.bool(),
                     in.oneOf(Readiness.values()),
                     NodeList.read(in),
+                    NodeList.read(in),
                     in.varlong(),
                     in.varlong(),
                     in.varlong(),
@@ -75,6 +79,7 @@ public record ClusterStatus(
             out.bool(draining);
             out.u8(readiness.ordinal());
             unreachable.write(out);
+            unvouched.write(out);
             out.varint(replicas);
             out.varint(leads);
             out.varint(toDrop);
@@ -104,6 +109,18 @@ public record ClusterStatus(
 
     public long streams() {
         return streamsByFactor.stream().mapToLong(Long::longValue).sum();
+    }
+
+    /** Whether a stream with that quorum is lost, or waits for a retired node's disk. A node's view may not show that yet. */
+    public boolean needsRecovery(NodeList quorum) {
+        return Quorums.needsRecovery(
+                quorum,
+                this::isRetired,
+                id -> id <= nodes.size() ? nodes.get(id - 1).unvouched() : NodeList.EMPTY);
+    }
+
+    private boolean isRetired(int id) {
+        return id <= nodes.size() && nodes.get(id - 1).info().state() == NodeInfo.State.RETIRED;
     }
 
     /** Whether every stream serves, and any one process could fail now at no more cost than a failover. */

@@ -58,6 +58,7 @@ final class ClusterReports {
                                 ? Readiness.WRONG_CLOCK
                                 : availability.of(node.id()),
                         node.health.unreachable(),
+                        node.unvouched,
                         replicas[node.id()],
                         leads[node.id()],
                         node.toDrop,
