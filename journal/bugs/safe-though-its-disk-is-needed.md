@@ -14,7 +14,12 @@ so the owner must have reported since the check began, and if the node has left 
 
 **Tests.** `SafeToWipeTest`.
 
-**Cost.** While a node has left copies, its check probes every node that holds streams. If some stream is lost or waiting, the check reads the list of those copies once, which takes seconds for a million.
+**Cost.** While a node has left copies, its check probes every node that holds streams.
 
 **Holes in the first fix**, found by a tester who attacked it. The check missed streams that await a recovery from a `set-aside-N` of the same machine, and now counts those that list an earlier id of its name, whether or not that directory exists.
 It also missed a witness that a crashed owner needs because another witness is down, and now probes the whole panel. `SafeToWipeTest` has both.
+
+**A third hole**, which a tester suspected and its developer then showed. A stream at factor 1 had moved, and its new owner's copy was damaged. The stream counted as neither lost nor waiting, so the node with the only sound copy was called safe.
+The registry cannot know of such damage, so every left copy of a stream at factor 1 now counts as unreplicated until it is freed, which is after its new owner has read the stream back.
+A drained node that had such streams is therefore safe to wipe some 30 s later than before. `SafeToWipeTest` has the case. Its two older tests of left copies now use factor 2, since at factor 1 they could no longer fail.
+`node retire` does not wait for this: it deletes nothing, and a drained node is meant to be retired at once. Damage to the only disk of a stream at factor 1 is then a loss like any other at that factor.

@@ -66,10 +66,7 @@ final class Dependents {
         nodes = tables.nodes;
         this.probe = probe;
         tables.census.forEach(this::add);
-        // The counts by shape cannot tell whose copies the node has, but they nearly always spare the reading.
-        if (node.toDrop > 0 && !lostElsewhere.isEmpty()) {
-            leftOver = tables.drops.count(node.id(), lostElsewhere);
-        }
+        leftOver = tables.drops.count(node.id(), lostElsewhere::contains);
     }
 
     long total() {

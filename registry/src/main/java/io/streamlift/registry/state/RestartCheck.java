@@ -45,6 +45,7 @@ final class RestartCheck {
 
     private boolean pending;
     private long lastCopies;
+    private long unconfirmedCopies;
     private long setAside;
     private long unreplicated;
     private long atRisk;
@@ -98,7 +99,7 @@ final class RestartCheck {
         String inflow = check.inflow(tables, waves);
         return new RestartSafety(
                 check.pending,
-                check.unreplicated + check.lastCopies + check.setAside,
+                check.unreplicated + check.lastCopies + check.unconfirmedCopies + check.setAside,
                 check.atRisk,
                 !inflow.isEmpty(),
                 check.explain() + inflow);
@@ -194,8 +195,10 @@ final class RestartCheck {
         pending |= othersPending;
         if (othersPending) {
             lastCopies = nodes.get(node).toDrop;
-        } else if (!endangered.isEmpty()) {
-            lastCopies = tables.drops.count(node, endangered);
+        } else {
+            lastCopies = tables.drops.count(node, endangered::contains);
+            // Nobody may have met the damage in the only other copy. It is read back before this one is freed.
+            unconfirmedCopies = tables.drops.count(node, quorum -> quorum.size() == 1 && !endangered.contains(quorum));
         }
     }
 
@@ -294,6 +297,10 @@ final class RestartCheck {
                 ? ""
                 : " " + name + " may have the last copy of up to " + lastCopies
                         + " streams that have left it, and that are lost or whose nodes do not answer; keep its disk.";
+        if (unconfirmedCopies > 0) {
+            left += " " + name + " still has copies of " + unconfirmedCopies
+                    + " streams at factor 1 that have left it, and whose new nodes have yet to read theirs back; keep its disk for a minute.";
+        }
         if (setAside > 0) {
             left += " " + setAside
                     + " streams await `streamlift stream recover`, which may need a set-aside-N on the disk of " + name

@@ -1,6 +1,7 @@
 package io.streamlift.registry.table;
 
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.protocol.wire.WireReader;
@@ -11,8 +12,7 @@ import io.streamlift.registry.kv.KeyValueStore;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -55,29 +55,48 @@ public final class DropTable {
         }
     }
 
-    /** How many of a node's notes are of streams with one of these quorums. */
-    private record Count(Set<NodeList> quorums, long notes) {}
-
     private final KeyValueStore store;
     private final Writes writes;
+    private final Meta meta;
     private final NodeTable nodes;
     private final Map<Copy, Note> unwritten = new HashMap<>();
-    private final RecordTable records;
 
-    /** The last for each node. It is not stored, so it must be forgotten whenever a new count could differ. Queries fill it in too. */
-    private final Map<Integer, Count> counts = new ConcurrentHashMap<>();
+    /** For each node, its notes by the present quorum of their streams. Reading a million notes would stop the registry for seconds. */
+    private final Map<Integer, Tally> tallies = new TreeMap<>();
 
-    DropTable(KeyValueStore store, Writes writes, NodeTable nodes, RecordTable records) {
-        this.records = records;
+    DropTable(KeyValueStore store, Writes writes, Meta meta, NodeTable nodes) {
         this.store = store;
         this.writes = writes;
+        this.meta = meta;
         this.nodes = nodes;
+        nodes.all().stream().filter(node -> node.toDrop > 0).forEach(node -> tallies.put(node.id(), load(node.id())));
     }
 
-    /** Notes that this epoch left the node out. The epoch before listed it, so there is no such note yet. */
-    public void add(int node, StreamName stream, int epoch, long nowMillis) {
-        put(new Copy(node, stream), new Note(epoch, nowMillis, false));
-        nodes.edit(node).toDrop++;
+    /** Must be told of every change to a record that exists. Returns the new {@link Row#leftOn}. */
+    public NodeList recordChanged(StreamName stream, Row before, StreamRecord record, long nowMillis) {
+        StreamRecord old = before.record();
+        NodeList leftOn = NodeList.EMPTY;
+        for (int i = 0; i < before.leftOn().size(); i++) {
+            int node = before.leftOn().get(i);
+            if (record.lists(node)) {
+                remove(node, stream, record.epoch(), old.quorum());
+            } else if (!noteOf(new Copy(node, stream), record.epoch()).equals(Note.NONE)) {
+                tally(node, old.quorum(), -1);
+                tally(node, record.quorum(), 1);
+                leftOn = leftOn.union(NodeList.of(node));
+            }
+        }
+        NodeList listed = old.nodes();
+        for (int i = 0; i < listed.size(); i++) {
+            int node = listed.get(i);
+            if (!record.lists(node) && !nodes.get(node).isRetired()) {
+                put(new Copy(node, stream), new Note(record.epoch(), nowMillis, false));
+                nodes.edit(node).toDrop++;
+                tally(node, record.quorum(), 1);
+                leftOn = leftOn.union(NodeList.of(node));
+            }
+        }
+        return leftOn;
     }
 
     /** Notes that the node knows of this epoch, and so need not be told again until its copy may be freed. */
@@ -90,28 +109,22 @@ public final class DropTable {
     }
 
     /** Removes the note unless it is from after this epoch: the node may have been given a new copy meanwhile. */
-    public void remove(int node, StreamName stream, int asOfEpoch) {
+    public void remove(int node, StreamName stream, int asOfEpoch, NodeList quorum) {
         Copy copy = new Copy(node, stream);
         if (!noteOf(copy, asOfEpoch).equals(Note.NONE)) {
             writes.batch().delete(DROPS, copy.key());
             unwritten.put(copy, Note.NONE);
             nodes.edit(node).toDrop--;
-            counts.computeIfPresent(node, (_, count) -> count.quorums().contains(quorumOf(stream)) ? null : count);
+            tally(node, quorum, -1);
         }
     }
 
     public void removeAll(int node) {
         writes.batch().deleteRange(DROPS, Keys.ofNode(node, Keys.LOWEST), Keys.ofNode(node, Keys.HIGHEST));
         nodes.edit(node).toDrop = 0;
-        counts.remove(node);
-    }
-
-    /** Must be told of every change to a record that exists. */
-    public void recordChanged(NodeList oldQuorum, NodeList newQuorum) {
-        if (!counts.isEmpty()) {
-            counts.values()
-                    .removeIf(count -> count.quorums().contains(oldQuorum)
-                            || count.quorums().contains(newQuorum));
+        Tally tally = tallies.remove(node);
+        if (tally != null) {
+            tally.clear();
         }
     }
 
@@ -132,35 +145,22 @@ public final class DropTable {
         }
     }
 
-    /**
-     * Counts the node's notes of streams with one of these quorums, with those of the command being applied. That takes seconds for
-     * a million notes, longer than a caller waits before it asks again, so the result is remembered.
-     */
-    public long count(int node, Set<NodeList> quorums) {
-        Count count = counts.get(node);
-        if (count == null || !count.quorums().equals(quorums)) {
-            count = new Count(quorums, readAndCount(node, stream -> quorums.contains(quorumOf(stream))));
-            counts.put(node, count);
-        }
-        return count.notes();
+    /** Counts the node's notes of streams with such a quorum. */
+    public long count(int node, Predicate<NodeList> quorum) {
+        Tally tally = tallies.get(node);
+        return tally == null ? 0 : tally.sum(shape -> quorum.test(shape.quorum()));
     }
 
-    private NodeList quorumOf(StreamName stream) {
-        return records.current(stream).record().quorum();
+    private void tally(int node, NodeList quorum, int delta) {
+        tallies.computeIfAbsent(node, this::load).add(new Shape(quorum, NodeList.EMPTY, 0, 0), delta);
     }
 
-    private long readAndCount(int node, Predicate<StreamName> test) {
-        long count = unwritten.entrySet().stream()
-                .filter(each -> each.getKey().node() == node && !each.getValue().equals(Note.NONE))
-                .filter(each -> test.test(each.getKey().stream()))
-                .count();
-        try (Cursor cursor = store.forward(DROPS, Keys.ofNode(node, Keys.LOWEST), Keys.ofNode(node, Keys.HIGHEST))) {
-            while (cursor.next()) {
-                StreamName stream = StreamName.decode(Keys.withoutNode(cursor.key()));
-                count += !unwritten.containsKey(new Copy(node, stream)) && test.test(stream) ? 1 : 0;
-            }
-        }
-        return count;
+    private Tally load(int node) {
+        return new Tally(meta, Meta.key(Meta.Kind.DROP_TALLY, node));
+    }
+
+    void save() {
+        tallies.values().forEach(Tally::save);
     }
 
     private void put(Copy copy, Note note) {

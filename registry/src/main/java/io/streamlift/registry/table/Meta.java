@@ -27,7 +27,8 @@ public final class Meta {
         ADMIN_CHANGE,
         WAVE_OVERRULED,
         WAVE_REACHED,
-        AUTHOR
+        AUTHOR,
+        DROP_TALLY
     }
 
     private final KeyValueStore store;

@@ -1,5 +1,6 @@
 package io.streamlift.registry.table;
 
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
@@ -13,16 +14,18 @@ import java.util.List;
  * @param overruled the active waves that had selected it by a node before that one took it over. They go on counting it wherever it moves
  * @param chosen if two members share a zone because a wave was told to move it onto them, the number of that wave's list of nodes; or 0
  * @param mover the wave that began the move that is under way, or 0
+ * @param leftOn the nodes that the record has left out, and that had not dropped their copies when it last changed
  */
-public record Row(StreamRecord record, long born, long wave, List<Long> overruled, long chosen, long mover) {
+public record Row(
+        StreamRecord record, long born, long wave, List<Long> overruled, long chosen, long mover, NodeList leftOn) {
     public static final Row NONE = new Row(StreamRecord.NONE, 0, 0);
 
     public Row(StreamRecord record, long born, long wave) {
-        this(record, born, wave, List.of(), 0, 0);
+        this(record, born, wave, List.of(), 0, 0, NodeList.EMPTY);
     }
 
     public Row withChosen(long number) {
-        return new Row(record, born, wave, overruled, number, mover);
+        return new Row(record, born, wave, overruled, number, mover, leftOn);
     }
 
     static Row decode(byte[] bytes) {
@@ -36,7 +39,8 @@ public record Row(StreamRecord record, long born, long wave, List<Long> overrule
                 in.varlong(),
                 in.list(WireReader::varlong),
                 in.varlong(),
-                in.varlong());
+                in.varlong(),
+                NodeList.read(in));
     }
 
     byte[] encode() {
@@ -52,5 +56,6 @@ public record Row(StreamRecord record, long born, long wave, List<Long> overrule
         out.list(overruled, (id, to) -> to.varint(id));
         out.varint(chosen);
         out.varint(mover);
+        leftOn.write(out);
     }
 }

@@ -32,7 +32,7 @@ public final class Tables {
         census = new Tally(meta, Meta.key(Meta.Kind.CENSUS, 0));
         records = new RecordTable(store, writes, meta, MovingRows.LIMIT);
         census.forEach((shape, _) -> records.noteQuorum(shape.quorum()));
-        drops = new DropTable(store, writes, nodes, records);
+        drops = new DropTable(store, writes, meta, nodes);
         tokens = new TokenTable(meta);
         tickets = new TicketTable(meta);
     }
@@ -42,6 +42,7 @@ public final class Tables {
         records.save();
         nodes.save();
         census.save();
+        drops.save();
         globals.save();
         writes.commit();
         records.committed();

@@ -3,6 +3,7 @@ package io.streamlift.registry.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest.CancelWave;
 import io.streamlift.protocol.registry.AdminRequest.Drain;
@@ -23,8 +24,11 @@ import io.streamlift.registry.kv.Cursor;
 import io.streamlift.registry.kv.Family;
 import io.streamlift.registry.kv.KeyValueStore;
 import io.streamlift.registry.kv.MemoryStore;
+import io.streamlift.registry.table.NodeEntry;
+import io.streamlift.registry.table.Tables;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -52,6 +56,7 @@ class RandomHistoriesTest {
         for (int step = 0; step < 250; step++) {
             step(scene, random, streams);
         }
+        requireExactCountsOfLeftCopies(new Tables(scene.store));
         ClusterView view = scene.view();
         scene.startTogether(scene.nodes.stream()
                 .filter(node -> !node.running && !view.isRetired(node.id))
@@ -75,6 +80,22 @@ class RandomHistoriesTest {
         Registry replayed = new Registry(twin);
         scene.log.forEach(command -> replayed.apply(replayed.position() + 1, command));
         assertThat(contents(scene.store)).isEqualTo(contents(twin));
+    }
+
+    private static void requireExactCountsOfLeftCopies(Tables tables) {
+        for (NodeEntry node : tables.nodes.all()) {
+            List<NodeList> quorums = new ArrayList<>();
+            var _ = tables.drops.scan(
+                    node.id(),
+                    null,
+                    (stream, _) ->
+                            quorums.add(tables.records.stored(stream).record().quorum()));
+            assertThat(tables.drops.count(node.id(), _ -> true)).isEqualTo(quorums.size());
+            for (NodeList quorum : quorums) {
+                assertThat(tables.drops.count(node.id(), quorum::equals))
+                        .isEqualTo(Collections.frequency(quorums, quorum));
+            }
+        }
     }
 
     private static void step(Scene scene, SplittableRandom random, Set<StreamName> streams) {

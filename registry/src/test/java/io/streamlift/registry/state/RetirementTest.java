@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.AdminRequest.CheckRestart;
 import io.streamlift.protocol.registry.AdminRequest.Ordered;
+import io.streamlift.protocol.registry.AdminRequest.ProbePeers;
 import io.streamlift.protocol.registry.AdminRequest.Recover;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
 import io.streamlift.protocol.registry.NodeRequest.Change;
@@ -234,9 +236,9 @@ class RetirementTest {
                 .contains("the last copy of 1 lost streams");
     }
 
-    /** With a million copies each reading takes longer than the node waits for its answer, so its retries would stop the registry. */
+    /** A reading of a million copies would stop the registry for seconds. */
     @Test
-    void aReplacementThatAsksAgainDoesNotHaveTheCopiesReadAgain() {
+    void theCopiesAreCountedWithoutBeingRead() {
         leaveOnThreeAndLose("left");
         AtomicInteger readings = new AtomicInteger();
         scene.registry = new Registry(new KeyValueStore() {
@@ -276,7 +278,11 @@ class RetirementTest {
             scene.pass(1_000);
         }
 
-        assertThat(readings).hasValue(1);
+        var probe = (RegistryReply.Probe) scene.ask(new ProbePeers("n3"));
+        scene.pass(1_000);
+        assertThat(((RegistryReply.RestartSafety) scene.ask(new CheckRestart("n3", probe.number()))).reason())
+                .contains("the last copy of up to 1 streams");
+        assertThat(readings).hasValue(0);
     }
 
     @Test
@@ -291,6 +297,25 @@ class RetirementTest {
         StreamName second = StreamName.of("second");
         assertThat(scene.ask(new Recover(second, scene.record(second).epoch(), "n1", 0, 0)))
                 .isInstanceOf(Records.class);
+        assertThat(scene.rejection(new Retire("n3", false))).contains("the last copy of 1 lost streams");
+    }
+
+    @Test
+    void aCopyIsCountedWhereverItsStreamHasMovedSinceUnlessThatBroughtItBack() {
+        StreamName onward = StreamName.of("onward");
+        StreamName back = StreamName.of("back");
+        scene.move(STREAM, 1, 2);
+        for (StreamName stream : List.of(onward, back)) {
+            scene.create(3, stream.toString());
+            scene.move(stream, 1);
+        }
+        scene.move(onward, 4);
+        scene.move(back, 3);
+        scene.move(back, 4);
+        scene.change(3, new Dropped(back, scene.record(back).epoch()));
+        scene.retire(4);
+        scene.registry = new Registry(scene.store);
+
         assertThat(scene.rejection(new Retire("n3", false))).contains("the last copy of 1 lost streams");
     }
 

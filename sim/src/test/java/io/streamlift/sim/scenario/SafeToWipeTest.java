@@ -28,7 +28,7 @@ class SafeToWipeTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 8})
     void aNodeWithTheLeftCopyOfAStreamWhoseNewOwnerHasDied(int seconds) {
-        moveToB();
+        moveToBAndC();
 
         cluster.node("b").crash();
         cluster.runFor(ofSeconds(seconds));
@@ -37,15 +37,31 @@ class SafeToWipeTest {
     }
 
     @Test
+    void aNodeWithTheLeftCopyOfAStreamWhoseOnlyOtherCopyIsDamaged() {
+        stream.moveAndAwaitSettled("b");
+        cluster.runFor(ofSeconds(25));
+        for (int flips = 0; flips < 5; flips++) {
+            cluster.node("b").rotHistory();
+        }
+        assertThat(cluster.node("b").canReadAllOf(stream)).isFalse();
+
+        assertThat(isSafe("a")).isFalse();
+
+        cluster.runFor(ofSeconds(60));
+        assertThat(cluster.node("b").canReadAllOf(stream)).isTrue();
+        assertThat(isSafe("a")).isTrue();
+    }
+
+    @Test
     void aNodeWithTheLeftCopyOfALostStream() {
-        moveToB();
+        moveToBAndC();
 
         cluster.node("b").crash();
         cluster.node("b").retire();
         cluster.runFor(ofSeconds(8));
 
         assertThat(isSafe("a")).isFalse();
-        assertThat(isSafe("c")).isTrue();
+        assertThat(isSafe("d")).isTrue();
     }
 
     @ParameterizedTest
@@ -131,8 +147,8 @@ class SafeToWipeTest {
         assertThat(isSafe("a")).isTrue();
     }
 
-    private void moveToB() {
-        stream.moveAndAwaitSettled("b");
+    private void moveToBAndC() {
+        stream.moveAndAwaitSettled("b", "c");
         cluster.runFor(ofSeconds(5));
         assertThat(isSafe("a")).isTrue();
     }
