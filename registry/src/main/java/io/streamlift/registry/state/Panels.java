@@ -170,7 +170,9 @@ final class Panels {
         NodeList chosen = chooseFit(node);
         int room = chosen.isEmpty() ? Panel.MAX_MEMBERS : MAX_WHERE_ONE_WILL_DO;
         for (int id : node.panel.members().stream().toArray()) {
-            if (chosen.size() < room && nodes.get(id).mayBeRunning(tables.globals.nowMillis)) {
+            if (chosen.size() < room
+                    && nodes.get(id).mayBeRunning(tables.globals.nowMillis)
+                    && !nodes.get(id).isLeaving(tables.globals.nowMillis)) {
                 chosen = chosen.union(NodeList.of(id));
             }
         }
@@ -205,9 +207,10 @@ final class Panels {
         return NodeList.of(chosen.stream().mapToInt(NodeEntry::id).toArray());
     }
 
-    private static boolean isFit(NodeEntry peer, NodeEntry node) {
+    private boolean isFit(NodeEntry peer, NodeEntry node) {
         return peer.id() != node.id()
                 && peer.isUp()
+                && !peer.isLeaving(tables.globals.nowMillis)
                 && !node.health.unreachable().contains(peer.id());
     }
 
