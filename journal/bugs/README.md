@@ -215,7 +215,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A recovery brought a stream back empty, unasked, from the copy that a move had just begun](recovery-takes-an-unfinished-copy.md)
 - [A change of retention has no deadline while its leader's disk stalls](change-waits-for-a-stalled-disk.md)
 - [The client's backlog starved itself after a long outage, and held up later calls](backlog-starves-itself.md)
-- [A stream waits for a leader that loses packets (open)](leader-that-loses-packets.md)
+- [A stream waited for a leader that lost packets](leader-that-loses-packets.md)
 - [A recovery chose a node with a full disk, on every run](recovery-picks-a-full-node.md)
 - [An admin request went back and forth between nodes that were cut off from the registry](admin-request-circles-cut-off-nodes.md)
 - [A tighter limit whose leader had died took effect when that node returned](tighter-limit-lands-late.md)

@@ -1,5 +1,6 @@
 package io.streamlift.node.batch;
 
+import io.streamlift.node.peer.Connectivity;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.Fitness;
 
@@ -59,6 +60,9 @@ public final class LoadMonitor {
     /** Rises with the time for which the shard is late, and falls half as fast. */
     private volatile long lateMillis;
 
+    /** The verdict of the shard's {@link Peers}, kept here for the other loops to read. */
+    volatile Connectivity connectivity = Connectivity.UNKNOWN;
+
     private long limitedMillis;
     private long calmMillis;
     private long promptMillis;
@@ -101,6 +105,10 @@ public final class LoadMonitor {
     /** Whether it is slow at this moment, and not only waiting to be trusted again. */
     boolean isStruggling() {
         return lateMillis >= SLOW_MILLIS;
+    }
+
+    boolean isLate() {
+        return lateMillis > 0;
     }
 
     private void becomeSlow() {

@@ -1,5 +1,6 @@
 package io.streamlift.node.batch;
 
+import io.streamlift.node.peer.Connectivity;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.Fitness;
 import java.util.List;
@@ -13,6 +14,7 @@ public final class NodeLoad {
     private Response.Window window = Response.Window.FIRST;
     private int subscribers;
     private Fitness fitness = Fitness.BUSY;
+    private Connectivity connectivity = Connectivity.UNKNOWN;
 
     public NodeLoad(List<LoadMonitor> shards) {
         this.shards = shards;
@@ -25,6 +27,24 @@ public final class NodeLoad {
                 shards.stream().mapToInt(LoadMonitor::window).min().orElseThrow(),
                 subscriptionWindow(),
                 shards.stream().anyMatch(LoadMonitor::isStruggling));
+    }
+
+    void judgeLinks(int shard, Connectivity verdict) {
+        shards.get(shard).connectivity = verdict;
+        connectivity = verdict;
+        for (LoadMonitor other : shards) {
+            Connectivity theirs = other.connectivity;
+            connectivity = theirs.compareTo(connectivity) > 0 ? theirs : connectivity;
+        }
+    }
+
+    public Connectivity connectivity() {
+        return connectivity;
+    }
+
+    /** Whether some loop or disk of the node has just been late. */
+    boolean isLate() {
+        return shards.stream().anyMatch(LoadMonitor::isLate);
     }
 
     /** Counts the connections that have subscriptions on this shard. A crowd arrives between two ticks, so it acts at once. */
@@ -49,6 +69,6 @@ public final class NodeLoad {
 
     /** Whether the node should give away the streams that it leads. */
     public boolean isStruggling() {
-        return window.slow();
+        return window.slow() || connectivity == Connectivity.LOSSY;
     }
 }

@@ -1,6 +1,7 @@
 package io.streamlift.node.batch;
 
 import io.streamlift.node.host.Host;
+import io.streamlift.node.peer.Connectivity;
 import io.streamlift.node.peer.PeerFrame;
 import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.peer.Sender;
@@ -23,6 +24,8 @@ import java.util.function.Supplier;
  *
  * <p>Failure is detected per node, never per stream. A peer is pinged only while the shard has dealings with it, and is
  * down from a broken connection or unanswered pings until the next pong. A pong proves both directions of the link.
+ *
+ * <p>A node that loses packets is seldom down for long. It finds that out from the {@link Stalls} of its links, and says so.
  */
 public final class Peers {
     private static final long PING_MILLIS = 150;
@@ -31,6 +34,9 @@ public final class Peers {
 
     /** A peer whose link has just come back is not trusted with streams, however fit it says that it is. */
     private static final long STEADY_MILLIS = 2_000;
+
+    /** How many other links are tried when one stalls, to learn which end is at fault. */
+    private static final int LINKS_TO_COMPARE = 3;
 
     private static final int FRAME_BYTES = 512 << 10;
     private static final long CONGESTED_BYTES = 8 << 20;
@@ -45,7 +51,10 @@ public final class Peers {
         boolean full;
         boolean reachesRegistry;
         Fitness fitness = Fitness.FIT;
+        Connectivity connectivity = Connectivity.UNKNOWN;
+        final Stalls stalls = new Stalls();
         long watchedUntil;
+        long heardAt;
         long pingedAt = -PING_MILLIS;
         long unansweredSince = -1;
         long echoedMillis = Long.MIN_VALUE;
@@ -78,6 +87,7 @@ public final class Peers {
     private Probe probe = Probe.NONE;
     private long probedMillis;
     private boolean closed;
+    private boolean lossy;
 
     public Peers(
             Host host, Membership membership, Turn turn, Stats stats, int shard, NodeLoad load, Supplier<Sender> self) {
@@ -111,6 +121,7 @@ public final class Peers {
         Peer peer = peer(sender.node());
         peer.boot = Math.max(peer.boot, sender.boot());
         peer.fitness = sender.fitness();
+        peer.connectivity = sender.connectivity();
         peer.reachesRegistry = sender.reachesRegistry();
         if (peer.full != sender.full()) {
             peer.full = sender.full();
@@ -135,12 +146,22 @@ public final class Peers {
 
     /** Whether the node, which may be this one, should be given streams to lead. */
     public boolean isFit(int node) {
-        return fitnessOf(node) == Fitness.FIT && (node == membership.self() || isSteady(node, STEADY_MILLIS));
+        return fitnessOf(node) == Fitness.FIT
+                && !isLossy(node)
+                && (node == membership.self() || isSteady(node, STEADY_MILLIS));
     }
 
-    /** Whether the node, which may be this one, has been slow for a while. */
-    public boolean isSlow(int node) {
-        return fitnessOf(node) == Fitness.SLOW;
+    /**
+     * Whether the leader is slow or loses packets, and its streams would be better off with the other node. Either may be
+     * this one. A lossy node sees no peer as steady, and even a busy peer serves better than it does.
+     */
+    public boolean shouldRelieve(int leader, int other) {
+        return (fitnessOf(leader) == Fitness.SLOW && isFit(other))
+                || (isLossy(leader) && !isLossy(other) && fitnessOf(other) != Fitness.SLOW && isAlive(other));
+    }
+
+    private boolean isLossy(int node) {
+        return (node == membership.self() ? load.connectivity() : peer(node).connectivity) == Connectivity.LOSSY;
     }
 
     /** Whether peers whose disks are full keep the quorum from having a majority that could take a new event. */
@@ -257,7 +278,9 @@ public final class Peers {
     public void pong(int node, long pingedMillis) {
         Peer peer = peer(node);
         peer.echoedMillis = pingedMillis;
+        peer.heardAt = awakeMillis;
         peer.everAnswered = true;
+        peer.stalls.answered();
         peer.unansweredSince = -1;
         if (peer.down && !membership.view().isRetired(node)) {
             peer.down = false;
@@ -290,11 +313,46 @@ public final class Peers {
                 ping(peer);
             } else {
                 peer.unansweredSince = -1;
+                peer.stalls.unwatched();
             }
+        }
+        judgeLinks();
+    }
+
+    /**
+     * A link has two ends, so its stalls count against this node only if the peer has a clean link elsewhere. Neither one
+     * bad link nor a network that is bad for all makes a node lossy.
+     */
+    private void judgeLinks() {
+        boolean late = load.isLate();
+        boolean inDoubt = false;
+        int clean = 0;
+        int bad = 0;
+        for (Peer peer : byId.values()) {
+            if (late) {
+                peer.stalls.excuse(awakeMillis);
+            }
+            boolean repeated = peer.stalls.areRepeated(awakeMillis);
+            boolean stillBad = lossy && peer.stalls.areRecent(awakeMillis) && awakeMillis - peer.heardAt < WATCH_MILLIS;
+            inDoubt |= !peer.down && peer.stalls.areRecent(awakeMillis);
+            clean += peer.stalls.isClean(awakeMillis) ? 1 : 0;
+            bad += (repeated || stillBad) && peer.connectivity == Connectivity.SOUND ? 1 : 0;
+        }
+        lossy = bad >= 2 && bad > clean;
+        load.judgeLinks(shard, lossy ? Connectivity.LOSSY : clean > 0 ? Connectivity.SOUND : Connectivity.UNKNOWN);
+        if (inDoubt) {
+            // Two followers of one leader have no dealings with each other.
+            membership.view().nodes().stream()
+                    .filter(node -> node.id() != membership.self() && node.state() == NodeInfo.State.UP)
+                    .limit(LINKS_TO_COMPARE)
+                    .forEach(node -> watch(node.id()));
         }
     }
 
     private void ping(Peer peer) {
+        if (peer.down || (peer.unansweredSince >= 0 && awakeMillis - peer.unansweredSince >= Stalls.LEAST_MILLIS)) {
+            peer.stalls.stalled(awakeMillis);
+        }
         if (!peer.down && peer.unansweredSince >= 0 && awakeMillis - peer.unansweredSince >= DOWN_AFTER_MILLIS) {
             lose(peer);
         }

@@ -67,10 +67,13 @@ public final class Leaders {
         int standIn = isNew || shard.peers.isFit(likely)
                 ? NodeList.NOBODY
                 : replica.record().quorum().first(shard.peers::isFit);
+        if (standIn == NodeList.NOBODY && !isNew) {
+            standIn = replica.record().quorum().first(node -> shard.peers.shouldRelieve(likely, node));
+        }
         return standIn == NodeList.NOBODY ? likely : standIn;
     }
 
-    /** A slow node gives each stream that is asked for to a fit member, as fast as those can be expected to take them. */
+    /** A slow or lossy node gives each stream that is asked for to a fit member, as fast as those can be expected to take them. */
     public void handOverIfSlow(Leader leader) {
         if (shard.load.isStruggling() && handoversLeft > 0 && leader.handOverToFitMember()) {
             handoversLeft--;
@@ -135,7 +138,7 @@ public final class Leaders {
                 && last != candidate
                 && replica.record().quorum().contains(last)
                 && shard.peers.isInBoot(last, replica.state().promised().boot())
-                && !(shard.peers.isSlow(last) && shard.peers.isFit(candidate))) {
+                && !shard.peers.shouldRelieve(last, candidate)) {
             // A slow leader may take seconds just to load the replica, so a fit candidate need not hear from it.
             live = last;
         }

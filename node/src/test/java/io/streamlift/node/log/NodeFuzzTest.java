@@ -4,6 +4,7 @@ import static io.streamlift.node.log.Logs.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.streamlift.node.peer.Connectivity;
 import io.streamlift.node.peer.PeerFrame;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.protocol.registry.Fitness;
@@ -18,8 +19,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class NodeFuzzTest {
     static List<byte[]> frames() {
         return DecodersTest.messages().stream()
-                .map(message -> DecodersTest.encode(
-                        new PeerFrame(List.of(message), new Sender(1, 2, 3, 4, Fitness.BUSY, 5, true, true))))
+                .map(message -> DecodersTest.encode(new PeerFrame(
+                        List.of(message), new Sender(1, 2, 3, 4, Fitness.BUSY, 5, true, true, Connectivity.LOSSY))))
                 .toList();
     }
 

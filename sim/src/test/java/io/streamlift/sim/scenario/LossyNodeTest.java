@@ -7,15 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
-import io.streamlift.sim.known.ExpectedToFail;
 import io.streamlift.sim.world.Wire;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
 
 /** Nothing waits for a minority, also if that minority is neither up nor down. */
-@ExtendWith(ExpectedToFail.class)
-class LossyNodeIssues {
+class LossyNodeTest {
     private static final double LOSS = 0.3;
     private static final long RETRANSMISSION_MILLIS = 200;
     private static final long PACKET_MILLIS = 20;
@@ -39,6 +36,58 @@ class LossyNodeIssues {
 
         traffic.finishWithNothingLost();
         assertThat(traffic.slowest()).isLessThan(ofSeconds(2));
+    }
+
+    @Test
+    void itIsHandedTheStreamBackOnceItsLinksAreSound() {
+        SimStream stream = writtenStream();
+        cluster.network()
+                .endpoints()
+                .forEach(other -> losePackets(other.to(cluster.node("a").endpoint())));
+        cluster.runFor(ofSeconds(30));
+        assertThat(stream.inspectOn("a").leading()).isFalse();
+
+        losing = false;
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(stream.inspectOn("a").leading()).isTrue();
+    }
+
+    @Test
+    void oneLossyLinkDeposesNobody() {
+        writtenStream();
+        long elections = cluster.counters().getOrDefault("elections_won_total", 0L);
+
+        losePackets(cluster.node("a").endpoint().to(cluster.node("b").endpoint()));
+        losePackets(cluster.node("b").endpoint().to(cluster.node("a").endpoint()));
+        cluster.runFor(ofMinutes(1));
+
+        assertThat(cluster.counters()).containsEntry("elections_won_total", elections);
+    }
+
+    @Test
+    void norDoesANetworkThatStallsForEveryone() {
+        writtenStream();
+        long elections = cluster.counters().getOrDefault("elections_won_total", 0L);
+
+        for (int second = 0; second < 60; second++) {
+            for (var from : cluster.nodes()) {
+                cluster.nodes().forEach(to -> from.endpoint().to(to.endpoint()).cut(Wire.Cut.HOLDS));
+            }
+            cluster.runFor(ofMillis(400));
+            cluster.network().heal();
+            cluster.runFor(ofMillis(600));
+        }
+
+        assertThat(cluster.counters()).containsEntry("elections_won_total", elections);
+    }
+
+    private SimStream writtenStream() {
+        SimStream stream = cluster.createStreamOn("a");
+        stream.moveAndAwaitSettled("a", "b", "c");
+        cluster.runFor(ofSeconds(3));
+        var _ = new Traffic(cluster, stream, ofMillis(20));
+        return stream;
     }
 
     /** TCP turns a loss into a stall, which doubles each time that the packet is lost again. */
