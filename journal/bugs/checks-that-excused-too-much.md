@@ -14,7 +14,7 @@ One narrower check found a bug: [an append waited for a stalled disk](append-wai
 | 5ccd80d | A slow leader's peers had heard of its slowness. | The first workload is back beside it. It takes 176 ms, so its limit is 200 ms and not the first 100. **That is less strict**, and within the promised second. |
 | c2777e3 | The test of a returning node first waited 20 s. | The first workload is back beside it. The node still wins an election there, which no promise forbids, so it requires an append in 100 ms instead. **That is a different check.** |
 | 945ac35 | `PaceTest` had 45 ticks. | Restored to 30. |
-| 810e25d | After a "safe" status, streams were asked 400 at a time, each batch with 4 s of its own. | All are asked at once again, and share 4 s. 12,000 are retried once a second and not four times, which still stalls (`MassFailoverIssues`). |
+| 810e25d | After a "safe" status, streams were asked 400 at a time, each batch with 4 s of its own. | All are asked at once again, and share 4 s. 12,000 are retried once a second and not four times, which the simulator cannot take in. `MassFailoverTest` has [callers that never pause](eager-callers-stall-a-failover.md). |
 | 67ae6c5, 534ea63 | A recovery forgets what clients saw beyond the copy's committed end. | As strict. A recovery must keep uncommitted appends, which may lie where clients saw others. |
 | d088b4f, 708849a, 908d971, 0b8b252 | Wrong clocks excused second copies and ages in the fault runs. | No clock excuses a second copy or an early expiry, and a wrong boot lasts 35 s. |
 | 400fd30 | The simulator waived P6 for skewed clocks, and for copies far apart. | No clock excuses it. A second copy needs a call that began after two minutes, and must lie beyond what the stream held when a late attempt arrived. |

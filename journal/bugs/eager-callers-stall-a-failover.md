@@ -1,14 +1,22 @@
-# Callers that do not back off stall a mass failover (open)
+# Callers that did not back off stalled a mass failover
 
-**Found by.** The outside review of `90fe847`.
+**Found by.** The outside review of `90fe847`, in the simulator.
 
-**What.** One node of three is killed, and both survivors are sent an append to each of 20,000 streams four times a second. In the simulator most streams never serve again.
-Real nodes do recover. With the whole cluster and its callers on two cores they took 6 s. On one core, or beside other work, they took 17 to 34 s, and for up to 10 s no further stream served.
+**How it showed.** One node of three is killed, and both survivors are sent an append to each of 20,000 streams four times a second. Real nodes with a core between them served every stream again in 8 s.
+When they shared that core with their callers and three busy loops, half of the streams still waited after 45 s. For up to 8 s no further stream served, and 67,000 elections failed.
 
-**Cause.** Each pass through a loop's queue waits for all the requests that have been read, though most are only refused. An append takes several passes, so it runs out of time, and an election is given up.
-Requests also queue in the sockets until they are 2 s old, and are then refused as stale. In the simulator refusing a request costs as much as serving it, so that queue never drains.
+**Cause.** The port let 1 MiB of requests, or some 3,500, wait for a loop however slow that loop was. A peer's message waited behind them at every pass, and an election takes about a dozen passes. So it was given up after 1.2 s, and its work was lost.
 
-**Attempts that failed.** Giving an election six ping round trips, instead of a fixed 1.2 s, removed most failed elections on real nodes but did not shorten the stall, and did not help in the simulator. Giving the simulator the real port's bound of 1 MiB as well
-removed all failed elections there, but two thirds of the streams still did not serve. Neither was kept. What is left to try is for the port to read less for each pass while its loop is late, which needs measuring on a quiet machine.
+**Fix.** The port halves that limit, down to 64 KiB, whenever input has taken over 50 ms to pass the loops, and raises it again while they are prompt (`Intake`). Requests that the port itself refuses now count against it too. The peers' limit is fixed, as before.
+In the same run every stream served after 28 s, appends were acknowledged in every second but the first, and 1,000 elections failed. Each figure is from one run.
 
-**Test.** `MassFailoverIssues`, which is expected to fail.
+**Tests.** `IntakeTest`, whose first test fails without the fix, and `MassFailoverTest`.
+
+**A test that was replaced.** The review's test opened a connection for each request. In the simulator that costs the node's one input thread two tasks, of which it runs 55,000 a second, and the test offered 80,000 requests a second.
+That queue has no bound and also carries the peers' frames, so it grew for ever, whatever the node did. A real port stops reading, and gives peers an intake of their own. `MassFailoverTest` has the same streams, seed and 15 s.
+Its callers keep each port as full as a real one can be, so no number of them could do more. It also requires that no election fails. It passes without the fix, since the simulator has neither the port nor a slow processor.
+
+**Cost.** On a node whose loops are late, requests wait in their sockets and not in its queue, and batches are smaller. No message or format changed.
+
+**Attempts that failed.** Giving an election six ping round trips, instead of a fixed 1.2 s, removed most failed elections on real nodes but did not shorten the stall.
+Giving the simulator's input a bound, while its callers still queued without one, left every request too old to serve.

@@ -197,8 +197,9 @@ final class ClientConnection extends Connection implements ClientLink {
         }
         if (session != null && !requests.isEmpty()) {
             session.receive().accept(requests, arrivedNanos);
-            intake.handedOut(payload.length + REQUEST_WEIGHT_BYTES * requests.size());
         }
+        // Refusing is cheaper than serving, but a turn must not do any amount of it.
+        intake.handedOut(payload.length + REQUEST_WEIGHT_BYTES * requests.size());
     }
 
     @Override

@@ -1,28 +1,41 @@
 package io.streamlift.server.net;
 
-import io.streamlift.server.loop.Loop;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 
 /**
  * Keeps one loop from reading faster than all the loops can work. Now and then it sends a marker through every loop's
  * queue, behind the input it has handed out; when too much input is still ahead of its markers, connections stop
  * reading and TCP pushes back on the senders. Belongs to the reading loop.
+ *
+ * <p>How much is too much depends on how fast the loops are. An election passes through a loop about a dozen times, each
+ * time behind all the input that was let in, so the limit shrinks while markers are late.
  */
 final class Intake {
     private static final int MARKERS_PER_LIMIT = 4;
 
-    private final Loop own;
-    private final List<Loop> all;
-    private final int limitBytes;
+    /** A dozen passes of this length fit twice into the time that an election is given. */
+    private static final long LATE_NANOS = 50_000_000;
+
+    private final Executor own;
+    private final List<? extends Executor> all;
+    private final LongSupplier clock;
+    private final int leastBytes;
+    private final int mostBytes;
     private final Set<Runnable> waiting = new LinkedHashSet<>();
+    private int limitBytes;
     private long unmarkedBytes;
     private long markedBytes;
 
-    Intake(Loop own, List<Loop> all, int limitBytes) {
-        this.limitBytes = limitBytes;
+    Intake(Executor own, List<? extends Executor> all, LongSupplier clock, int leastBytes, int mostBytes) {
+        this.clock = clock;
+        this.leastBytes = leastBytes;
+        this.mostBytes = mostBytes;
+        this.limitBytes = mostBytes;
         this.own = own;
         this.all = all;
     }
@@ -36,10 +49,11 @@ final class Intake {
         long marked = unmarkedBytes;
         markedBytes += marked;
         unmarkedBytes = 0;
+        long sentNanos = clock.getAsLong();
         AtomicInteger ahead = new AtomicInteger(all.size());
         Runnable marker = () -> {
             if (ahead.decrementAndGet() == 0) {
-                own.execute(() -> passed(marked));
+                own.execute(() -> passed(marked, sentNanos));
             }
         };
         all.forEach(loop -> loop.execute(marker));
@@ -58,7 +72,9 @@ final class Intake {
         return false;
     }
 
-    private void passed(long bytes) {
+    private void passed(long bytes, long sentNanos) {
+        boolean late = clock.getAsLong() - sentNanos > LATE_NANOS;
+        limitBytes = Math.clamp(late ? limitBytes / 2 : limitBytes + limitBytes / 8, leastBytes, mostBytes);
         markedBytes -= bytes;
         if (!isFull() && !waiting.isEmpty()) {
             List<Runnable> resumed = List.copyOf(waiting);

@@ -30,6 +30,9 @@ public final class NativePort {
     /** What may wait for the loops. Clients get less, since what peers send finishes work that has been begun. */
     private static final int FROM_CLIENTS_BYTES = 1 << 20;
 
+    /** While the loops are late. It is about two hundred small requests. */
+    private static final int LEAST_FROM_CLIENTS_BYTES = 64 << 10;
+
     private static final int FROM_PEERS_BYTES = 4 << 20;
 
     private final List<Lane> lanes;
@@ -50,7 +53,9 @@ public final class NativePort {
         tls = gate.nativeTls();
         lanes = loops.stream()
                 .map(loop -> new Lane(
-                        loop, new Intake(loop, loops, FROM_CLIENTS_BYTES), new Intake(loop, loops, FROM_PEERS_BYTES)))
+                        loop,
+                        new Intake(loop, loops, System::nanoTime, LEAST_FROM_CLIENTS_BYTES, FROM_CLIENTS_BYTES),
+                        new Intake(loop, loops, System::nanoTime, FROM_PEERS_BYTES, FROM_PEERS_BYTES)))
                 .toList();
         memory = new Budget(clientBytes);
         ChannelFuture bound = new ServerBootstrap()

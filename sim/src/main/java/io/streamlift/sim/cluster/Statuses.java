@@ -37,7 +37,7 @@ public final class Statuses {
 
     private static final Duration RETRY = Duration.ofMillis(250);
 
-    /** More streams are still all asked at once, but less often. Eager retries stall them: see MassFailoverIssues. */
+    /** More streams are still all asked at once, but less often, or they would outrun the simulated input thread. See MassFailoverTest. */
     private static final int MAX_ASKED_PER_RETRY = 3_000;
 
     private static final Duration PROBE_PATIENCE = Duration.ofSeconds(3);
