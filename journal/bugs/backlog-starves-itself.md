@@ -15,10 +15,14 @@ Those of one outage keep their order, and the outages take turns, both for token
 
 **Tests.** In `OverloadTest`, `theBacklogOfAnOutageAsLongAsTheDeadlineIsServed` and `aNewCallThatIsRefusedOnceDoesNotWaitForTheBacklogOfAnOutage`. Both fail without the fix.
 
-**What remains.** [The workload's next run](../../docs/results/fault-runs.md) killed a node with three times the traffic, and its slowest append still took 25 s. That run was not logged, so its cause is not known, and the delay stays a known issue.
-A call that is made before the client has found the node again still belongs to the outage's backlog, which gets a quarter of the node's window.
-In a short, logged run that killed the owner of a hot stream, the backlog began to drain 5 s after the node's return, against 16 s before the fix, and was gone after 15 s. Calls went on expiring until then.
-An earlier short run had killed a node with no streams, and showed nothing.
+**What remains.** [The workload's next run](../../docs/results/fault-runs.md) killed a node with three times the traffic, and its slowest append still took 25 s. Two logged runs have since shown why.
+Each sent 5,000 appends a second to one node's streams at factor 1, killed it for 30 s, and brought it back on a core that it shared with busy loops.
+
+- With two such loops, the cold node needed five seconds to keep up with new calls. It then served 11,000 to 26,000 old calls a second beside them, oldest first, and was done 14 s after its return.
+  A call that was made just before that return is last in line, and waited for 14 s (`BacklogIssues`, which is expected to fail).
+- With six, it served less than the new calls alone. The client takes a queue for overload only 30 s after a node's return, so until then new calls queued too, and most old ones ran out of time.
+
+The node was busy throughout, and under 200 attempts a second were wasted. Another order would only move the wait to other calls, and refusing sooner would fail calls that a node which is warming up goes on to serve. So nothing was changed, and the delay stays a known issue.
 
 **Cost.** While a backlog is being worked off, a call in its last second is passed over, and so fails where it might just have been served. Later retries take up to half of the room from an older backlog.
 No message or format changed.
