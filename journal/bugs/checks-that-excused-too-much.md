@@ -36,6 +36,9 @@ One narrower check found a bug: [an append waited for a stalled disk](append-wai
 | The stamps of two copies were not compared once any clock had been wrong. | It was looser. Only a clock that was wrong between the two skips that, and the check of positions above needs no clock. |
 | The registry's test scene reports dead peers. | As strict. A real node pings each node that is down (`Shunning`), and `ClaimsTest` covers one that answers. |
 | Two tests of excuses were deleted. | `StreamHistoryTest` has a stricter one. The two assertions of `DoctoredDeletionsTest` that still apply are back. |
+| After the faults, a stream that the registry said needs a recovery could refuse appends. | It was looser, since the system excused itself. The operator must now have retired one member by force and kept its disk, and another member must have restarted. |
+| A tail that started beyond the known end of a recovered stream could be told "lost", and was then dropped. | It was looser. The answer must name an end that is possible and lies before the start, and the tail is opened again and owed its events. The "lost" itself is [the cost of a fix](resumed-tail-skips-new-events.md). |
+| Two tests in `RegistryOffThePathTest` gave their lone node a witness. | One has lost it again. The other needs it, since a lone node's appends wait for the registry. That is a known issue, and the first workload is back in `FrozenStreamIssues`. |
 
 ## Other excuses that were narrowed
 

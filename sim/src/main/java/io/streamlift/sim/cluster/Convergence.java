@@ -235,6 +235,9 @@ final class Convergence {
                     left--) {
                 outcome = cluster.await(stream.append("healed"));
             }
+            if (stream.needsRecovery() && !stream.isLost() && !excuses.mayWaitForARetiredDisk(stream)) {
+                throw new Violation("progress", stream + ": it waits for a recovery, though a majority has its disks");
+            }
             SimClient.Outcome due = stream.isLost()
                     ? SimClient.Outcome.LOST
                     : stream.needsRecovery() ? SimClient.Outcome.REFUSED : SimClient.Outcome.STORED;

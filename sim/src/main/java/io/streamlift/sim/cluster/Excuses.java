@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 
 /**
  * Every exception that the checks make, in one place. Each is earned by a fault that was really injected, and reaches
@@ -40,6 +41,12 @@ final class Excuses {
     /** The ids for which one of those can no longer speak. */
     private final Set<Integer> bereft = new HashSet<>();
 
+    /** The ids that the operator has retired by force without giving up what only their disks may hold. */
+    private final Set<Integer> keptDisks = new HashSet<>();
+
+    private final Set<Integer> booted = new HashSet<>();
+    private final Set<Integer> restarted = new HashSet<>();
+
     private long lastHarmNanos = Long.MIN_VALUE;
 
     Excuses(SimulatedCluster cluster) {
@@ -55,6 +62,21 @@ final class Excuses {
         cluster.streams().stream()
                 .filter(stream -> stream.record().lists(node))
                 .forEach(stream -> heldWhenHarmed.add(new Replica(node, stream.name())));
+    }
+
+    void diskKept(int node) {
+        keptDisks.add(node);
+    }
+
+    /**
+     * Whether a stream that is not lost may wait for a recovery. The registry's word for that is not enough: one member must
+     * have been retired with its disk kept, and another must have restarted, and so may need that disk's word.
+     */
+    boolean mayWaitForARetiredDisk(SimStream stream) {
+        NodeList quorum = stream.record().quorum();
+        IntPredicate retired = cluster.registry().view()::isRetired;
+        return quorum.count(id -> retired.test(id) && keptDisks.contains(id)) > 0
+                && quorum.count(id -> !retired.test(id) && restarted.contains(id)) > 0;
     }
 
     void witnessed(int node, int witness) {
@@ -102,6 +124,9 @@ final class Excuses {
 
     /** At factor 1, an old disk passes for good only if a disk that witnessed for it has been harmed as well. */
     void booted(int node) {
+        if (!booted.add(node)) {
+            restarted.add(node);
+        }
         boolean witnessIsHarmed = bereft.remove(node);
         witnesses.remove(node);
         shortened.forEach((replica, ownEnd) -> {

@@ -11,10 +11,13 @@ import io.streamlift.sim.world.Dice;
 import io.streamlift.sim.world.World;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A subscriber. It is sometimes slow to consume, and when its tail ends with an error it opens another where it was. */
 public final class SimTail {
+    private static final Pattern NAMED_END = Pattern.compile("it ends at (\\d+)");
     private static final Duration REOPEN_DELAY = Duration.ofMillis(300);
 
     private final SimClient client;
@@ -109,12 +112,9 @@ public final class SimTail {
             // An old disk has lost events that it had passed, as was permitted.
             case Response.Failure failure
             when failure.code() == ErrorCode.LOST && !stream.history().isChecked(next - 1) -> close();
-            // Nothing tells this start from a position that was stored before the recovery.
-            case Response.Failure failure
-            when failure.code() == ErrorCode.LOST
-                    && next > endAtOpening
-                    && next == openedFrom
-                    && !stream.record().recovery().equals(ForcedRecovery.NONE) -> close();
+            // Nothing tells this start from a position that was stored before the recovery. It is owed what comes
+            // later.
+            case Response.Failure failure when startsBeyondARecoveredEnd(failure) -> toldLost = true;
             default -> {
                 ErrorCode code = client.requireExcusable(stream, response);
                 if (code == ErrorCode.DELETED) {
@@ -126,6 +126,19 @@ public final class SimTail {
                 }
             }
         }
+    }
+
+    /** The answer must name an end that the stream can have had since the tail was opened, and that lies before its start. */
+    private boolean startsBeyondARecoveredEnd(Response.Failure failure) {
+        Matcher named = NAMED_END.matcher(failure.message());
+        if (failure.code() != ErrorCode.LOST || !named.find()) {
+            return false;
+        }
+        long end = Long.parseLong(named.group(1));
+        return end >= endAtOpening
+                && end < next
+                && next == openedFrom
+                && !stream.record().recovery().equals(ForcedRecovery.NONE);
     }
 
     private void consume(Tail from, int bytes) {

@@ -98,6 +98,11 @@ class FrozenStreamIssues {
     }
 
     @Test
+    void aClusterOfOneNodeServesALightLoadPromptlyWhileTheRegistryIsSlow() {
+        RegistryOffThePathTest.requireALightLoadServedBesideCreations(_ -> {});
+    }
+
+    @Test
     void aClusterOfOneNodeIsReadWithoutTheRegistry() {
         var one = SimulatedCluster.of(1, "a");
         SimStream alone = one.createStreamOn("a");

@@ -18,6 +18,7 @@ import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -140,7 +141,6 @@ class RegistryOffThePathTest {
         SimNode node = cluster.addNode("a", new Hardware("zone", 1, 256 << 20, false));
         cluster.startAll();
         SimStream stream = cluster.createStreamOn("a");
-        addAWitness(cluster);
         cluster.registry().slowBy(ofMillis(900));
         EventBlock event = EventBlock.of(stream.prepare(0, "x").events());
         List<Response> interim = new ArrayList<>();
@@ -188,10 +188,14 @@ class RegistryOffThePathTest {
     /** A real client and node, under the load and the bound of the client's own test of this. */
     @Test
     void norDoTheyHoldUpALightLoadUnderTheLeastWindow() {
+        requireALightLoadServedBesideCreations(RegistryOffThePathTest::addAWitness);
+    }
+
+    static void requireALightLoadServedBesideCreations(Consumer<SimulatedCluster> prepare) {
         var cluster = SimulatedCluster.of(1, "a");
         cluster.client().keepToTheLeastWindow();
         SimStream settled = cluster.createStreamOn("a");
-        addAWitness(cluster);
+        prepare.accept(cluster);
         cluster.registry().slowBy(ofSeconds(1));
 
         for (int round = 0; round < 200; round++) {
