@@ -10,6 +10,6 @@ When the first node returned, all those events went.
 **Fix.** Every deletion for good now closes the stream first, so whoever takes over settles the record before it takes an append (`Keeper.mustClose`). That is the rule in the model's "closing" runs, with a condition that always holds.
 A closed stream can still be read, so the description says "deleted" only once the stream's leader does.
 
-**Tests.** `ChangeInDoubtTest.soItIsIfItsLeaderDiesToo`, for `DELETE_FOR_GOOD`. The change to the description has no test of its own.
+**Tests.** `ChangeInDoubtTest.soItIsIfItsLeaderDiesToo`, for `DELETE_FOR_GOOD`. `DescribeDeletedTest` covers the description.
 
 **Cost.** A deletion for good takes one more election, and holds appends if the registry stops in its midst, as a conditional one does. Describing a deleted stream needs its quorum.

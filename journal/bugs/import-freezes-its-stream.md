@@ -8,6 +8,6 @@
 
 **Fix.** Only appends of more than eight events are refused, since only they add to what must be searched. A leader that loads ids while memory is short makes filters of half the size from the reserve.
 
-**Test.** `EventIdsTest.anImportThatIsRefusedLeavesItsStreamTakingSingleEvents`. The smaller filters have no test of their own, and were checked with the tester's script.
+**Test.** `EventIdsTest.anImportThatIsRefusedLeavesItsStreamTakingSingleEvents`. `BulkIdsTest` covers the smaller filters.
 
 **Cost.** Until those ids expire, each small append to such a stream reads about a million of them. The import itself is still refused, and a second one beside it after about a million ids.

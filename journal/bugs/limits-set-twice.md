@@ -11,6 +11,6 @@ The first call then woke, set its count again, deleted nine events, and was answ
 A leader that has proposed the change answers "unknown" in the same case, which puts the attempt in doubt (`Keeper.mayHaveBeenReplaced`). Truncations only ever rise, so repeating them was always safe.
 
 **Tests.** `RetainTest.limitsThatMayHaveBeenInForceAreNotSetAgainOverLaterOnes`, and `ChangeInDoubtTest.limitsWhoseAnswerIsLostAreNotSetAgainOverLaterOnes`.
-The leader's half was found by reading, and no test reaches it: 400 racing calls in the simulator did not.
+The leader's half was found by reading, and 400 racing calls in the simulator did not reach it. `ChangeInDoubtTest.aLeaderSaysUnknownOfLimitsThatWereReplacedBeforeItCouldAnswer` does, by holding up an answer and a round.
 
 **Cost.** Some changes of limits that lose an answer during a move end "unknown", where they used to succeed.

@@ -222,6 +222,39 @@ class ChangeInDoubtTest {
         assertThat(stream.record().retention().maxCount()).isEqualTo(5);
     }
 
+    /** Told of the present record, the first caller would take its change for unmade, and make it again. */
+    @Test
+    void aLeaderSaysUnknownOfLimitsThatWereReplacedBeforeItCouldAnswer() {
+        int epoch = stream.record().epoch();
+        cluster.registry().answerNextChangeAfter(ofMillis(500));
+        var first = askTheLeaderForACount(epoch, 7);
+        cluster.runUntil(() -> stream.record().retention().maxCount() == 7);
+        var _ = askTheLeaderForACount(epoch + 1, 5);
+        cluster.runFor(ofMillis(400));
+
+        // The second change leaves when the first is answered, and overtakes the round that the first then waits for.
+        List.of("b", "c").forEach(follower -> a.endpoint().to(cluster.node(follower).endpoint()).cut(Wire.Cut.HOLDS));
+        cluster.runUntil(() -> stream.record().retention().maxCount() == 5);
+        cluster.runFor(ofMillis(20));
+        cluster.network().heal();
+
+        assertThat(cluster.await(first)).isInstanceOfSatisfying(Response.Failure.class, failure -> {
+            assertThat(failure.code()).isEqualTo(ErrorCode.UNKNOWN);
+            assertThat(failure.message()).contains("the limits have been changed");
+        });
+    }
+
+    private CompletableFuture<Response> askTheLeaderForACount(int epoch, long count) {
+        var answer = new CompletableFuture<Response>();
+        var _ = stream.history().keeping().called(count(count), Request.ANY_POSITION);
+        var wanted = new Retention(0, Retention.UNLIMITED, count, false);
+        a.door()
+                .connect(answer::complete)
+                .accept(List.of(
+                        new Request.Retain(1, stream.name(), epoch, false, epoch, Request.ANY_POSITION, wanted)));
+        return answer;
+    }
+
     /** The simulator's checks of each answer fail this. */
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "CONDITIONAL_DELETE.*")
