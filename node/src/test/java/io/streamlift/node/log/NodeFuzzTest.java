@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.streamlift.node.peer.Connectivity;
+import io.streamlift.node.peer.Continuity;
 import io.streamlift.node.peer.PeerFrame;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.protocol.registry.Fitness;
@@ -20,7 +21,19 @@ class NodeFuzzTest {
     static List<byte[]> frames() {
         return DecodersTest.messages().stream()
                 .map(message -> DecodersTest.encode(new PeerFrame(
-                        List.of(message), new Sender(1, 2, 3, 4, Fitness.BUSY, 5, true, true, Connectivity.LOSSY))))
+                        List.of(message),
+                        new Sender(
+                                1,
+                                2,
+                                3,
+                                4,
+                                Fitness.BUSY,
+                                5,
+                                true,
+                                true,
+                                Connectivity.LOSSY,
+                                6,
+                                new Continuity.Heard(7, 8, 9, 10)))))
                 .toList();
     }
 

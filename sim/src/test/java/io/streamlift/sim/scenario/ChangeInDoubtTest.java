@@ -233,7 +233,9 @@ class ChangeInDoubtTest {
         cluster.runFor(ofMillis(400));
 
         // The second change leaves when the first is answered, and overtakes the round that the first then waits for.
-        List.of("b", "c").forEach(follower -> a.endpoint().to(cluster.node(follower).endpoint()).cut(Wire.Cut.HOLDS));
+        List.of("b", "c")
+                .forEach(follower ->
+                        a.endpoint().to(cluster.node(follower).endpoint()).cut(Wire.Cut.HOLDS));
         cluster.runUntil(() -> stream.record().retention().maxCount() == 5);
         cluster.runFor(ofMillis(20));
         cluster.network().heal();
