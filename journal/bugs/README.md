@@ -191,7 +191,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Two deletions that expected the stream to exist both succeeded](two-deletions-both-succeed.md)
 - [An event that expired while its age limit was being lifted showed again](lifted-age-brings-back.md)
 - [HTTP answered late on a node that had just started](http-deadline-starts-late.md)
-- [Callers that do not back off stall a mass failover (open)](eager-callers-stall-a-failover.md)
+- [Callers that did not back off stalled a mass failover](eager-callers-stall-a-failover.md)
 - [At factor 1, a slightly old disk passed for a good one](old-disk-passes-for-good.md)
 - [A sound witness was given up without force, and an old disk then passed for a good one](retirement-throws-away-a-testimony.md)
 - [A process that a copy of its disk had displaced could still answer, or keep a tail silent](displaced-process-slips-past-its-fence.md)
@@ -215,7 +215,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A recovery brought a stream back empty, unasked, from the copy that a move had just begun](recovery-takes-an-unfinished-copy.md)
 - [A change of retention has no deadline while its leader's disk stalls](change-waits-for-a-stalled-disk.md)
 - [The client's backlog starved itself after a long outage, and held up later calls](backlog-starves-itself.md)
-- [A stream waits for a leader that loses packets (open)](leader-that-loses-packets.md)
+- [A stream waited for a leader that lost packets](leader-that-loses-packets.md)
 - [A recovery chose a node with a full disk, on every run](recovery-picks-a-full-node.md)
 - [An admin request went back and forth between nodes that were cut off from the registry](admin-request-circles-cut-off-nodes.md)
 - [A tighter limit whose leader had died took effect when that node returned](tighter-limit-lands-late.md)
