@@ -236,3 +236,6 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A node that had been paused let in a token that was revoked meanwhile](paused-node-honours-a-revoked-token.md)
 - [The registry stops if a suspended member returns while another is down (open)](suspended-member-returns-as-another-dies.md)
 - [A caller that cannot reach a stream's leader is not served by the other members (open)](caller-cut-off-from-the-leader-alone.md)
+- [A start that was killed before it heard of its boot made the next one count as a reboot](killed-start-counts-as-a-reboot.md)
+- [Two builds with different messages both called their protocol version 6](messages-changed-under-one-version.md)
+- [`streamlift append` exited with 0 and stored nothing, if an event began with "-h"](event-taken-for-a-plea-for-help.md)

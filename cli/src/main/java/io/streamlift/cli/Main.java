@@ -94,6 +94,8 @@ public final class Main {
         commands.forEach(root::addSubcommand);
         return root.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                // Or an event that begins with "-h" would ask for help, and exit with 0.
+                .setPosixClusteredShortOptionsAllowed(false)
                 .setUsageHelpWidth(110)
                 .setExecutionStrategy(Main::executeIfDecoded)
                 .setExecutionExceptionHandler(Main::explain);

@@ -30,7 +30,9 @@ final class SharedMemoryScratchpad implements Scratchpad {
 
     private static final int OWNER = 0;
     private static final int POSITION = Long.BYTES;
-    private static final int BYTES = 2 * Long.BYTES;
+    private static final int START = 2 * Long.BYTES;
+    private static final int ATTEMPT = 3 * Long.BYTES;
+    private static final int BYTES = 5 * Long.BYTES;
 
     private final Path path;
     private final FileChannel file;
@@ -43,7 +45,7 @@ final class SharedMemoryScratchpad implements Scratchpad {
         this.kernelBoot = kernelBoot;
         if (file.size() < BYTES) {
             // A store to a page that a full tmpfs cannot supply would kill the process.
-            file.write(ByteBuffer.allocate(BYTES), 0);
+            file.write(ByteBuffer.allocate(BYTES - (int) file.size()), file.size());
         }
         note = file.map(FileChannel.MapMode.READ_WRITE, 0, BYTES);
     }
@@ -86,11 +88,24 @@ final class SharedMemoryScratchpad implements Scratchpad {
         return note.getLong(OWNER) == ownerOf(directory, boot) && position >= note.getLong(POSITION);
     }
 
+    @Override
+    public synchronized UUID attemptAt(String start, UUID fresh) {
+        long key = digest(kernelBoot + start).getLeastSignificantBits();
+        if (note.getLong(START) != key) {
+            note.putLong(START, 0);
+            note.putLong(ATTEMPT, fresh.getMostSignificantBits());
+            note.putLong(ATTEMPT + Long.BYTES, fresh.getLeastSignificantBits());
+            note.putLong(START, key);
+        }
+        return new UUID(note.getLong(ATTEMPT), note.getLong(ATTEMPT + Long.BYTES));
+    }
+
     /** The process may die between the two stores. The note then names a boot that is no longer the last. */
     @Override
     public synchronized void begin(UUID directory, int boot, long position) {
         note.putLong(POSITION, position);
         note.putLong(OWNER, ownerOf(directory, boot));
+        note.putLong(START, 0);
     }
 
     @Override

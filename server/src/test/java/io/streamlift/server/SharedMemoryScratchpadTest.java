@@ -59,6 +59,16 @@ class SharedMemoryScratchpadTest {
     }
 
     @Test
+    void anAttemptIsTakenUpOnlyByTheSameStartAndUntilOneBegins() {
+        UUID first = running.attemptAt("a start", new UUID(1, 1));
+
+        assertThat(running.attemptAt("a start", new UUID(2, 2))).isEqualTo(first);
+        running.begin(DIRECTORY, 4, 300);
+        assertThat(running.attemptAt("a start", new UUID(3, 3))).isEqualTo(new UUID(3, 3));
+        assertThat(running.attemptAt("another", new UUID(4, 4))).isEqualTo(new UUID(4, 4));
+    }
+
+    @Test
     void itVouchesForNobodyWhileItsWriterRuns() {
         assertThat(SharedMemoryScratchpad.open(folder, DATA).vouchesFor(DIRECTORY, 3, 300))
                 .isFalse();

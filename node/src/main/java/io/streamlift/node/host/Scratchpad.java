@@ -24,6 +24,14 @@ public interface Scratchpad {
     /** Whether the process of that boot ran on this machine, has ended, and relied on nothing beyond the position. */
     boolean vouchesFor(UUID directory, int boot, long position);
 
+    /**
+     * The name under which to ask the registry for a boot. If a process on this machine asked for that same start, and ended before it
+     * began, this is its name: the registry may have issued a boot to it, of which this note would know nothing. Otherwise it is the new one.
+     */
+    default UUID attemptAt(String start, UUID fresh) {
+        return fresh;
+    }
+
     void begin(UUID directory, int boot, long position);
 
     /** Any loop may call it, before it acts on a flush. */

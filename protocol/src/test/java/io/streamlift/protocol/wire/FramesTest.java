@@ -72,4 +72,15 @@ class FramesTest {
                         .refusal())
                 .contains("version");
     }
+
+    /** Its messages changed while it kept its number, so a program that names it may mean either. */
+    @Test
+    void versionSixIsRefused() {
+        UUID ours = new UUID(1, 1);
+
+        assertThat(new Hello(6, Hello.Role.CLIENT, ours, 0, 3, "")
+                        .answer(ours, 3)
+                        .refusal())
+                .contains("version");
+    }
 }

@@ -1,5 +1,6 @@
 package io.streamlift.sim.cluster;
 
+import io.streamlift.node.peer.Connectivity;
 import io.streamlift.node.peer.Continuity;
 import io.streamlift.node.peer.PeerFrame;
 import io.streamlift.node.peer.Sender;
@@ -260,6 +261,7 @@ public final class SimNode implements CopyHolder {
                 0,
                 false,
                 true,
+                Connectivity.UNKNOWN,
                 beat,
                 Continuity.Heard.NOTHING);
         for (SimNode peer : heardBy) {

@@ -9,12 +9,16 @@ final class SimScratchpad implements Scratchpad {
     private @Nullable UUID directory;
     private int boot;
     private long position;
+    private String start = "";
+    private UUID attempt = new UUID(0, 0);
 
     SimScratchpad copy() {
         SimScratchpad copy = new SimScratchpad();
         copy.directory = directory;
         copy.boot = boot;
         copy.position = position;
+        copy.start = start;
+        copy.attempt = attempt;
         return copy;
     }
 
@@ -24,9 +28,17 @@ final class SimScratchpad implements Scratchpad {
     }
 
     @Override
+    public UUID attemptAt(String start, UUID fresh) {
+        attempt = start.equals(this.start) ? attempt : fresh;
+        this.start = start;
+        return attempt;
+    }
+
+    @Override
     public void begin(UUID directory, int boot, long position) {
         this.directory = directory;
         this.boot = boot;
+        start = "";
         this.position = position;
     }
 

@@ -8,7 +8,10 @@ import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import io.streamlift.sim.world.Wire;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A process that restarts on a machine that did not reboot has its disk proven by that machine. */
 class SameMachineTest {
@@ -55,6 +58,27 @@ class SameMachineTest {
 
         cluster.registry().start();
         start(a);
+        start(b);
+
+        assertThat(cluster.await(stream.append("second"))).isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStartThatIsKilledBeforeItHearsOfItsBootIsNoReboot(boolean afterACleanStop) {
+        c.crash();
+        if (afterACleanStop) {
+            b.stop();
+        } else {
+            b.killProcess();
+        }
+        cluster.runFor(ofSeconds(3));
+        cluster.registry().endpoint().to(b.endpoint()).cut(Wire.Cut.DROPS);
+        b.start();
+        cluster.runFor(ofSeconds(1));
+        b.killProcess();
+        cluster.network().heal();
+
         start(b);
 
         assertThat(cluster.await(stream.append("second"))).isEqualTo(SimClient.Outcome.STORED);

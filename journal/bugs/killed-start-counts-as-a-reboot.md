@@ -1,0 +1,14 @@
+# A start that was killed before it heard of its boot made the next one count as a reboot
+
+**Found by.** A tester who attacked the operator's tools.
+
+**How it showed.** One node of three was dead. The process of another was restarted while the registry was slow, was killed as it waited, and was started again. Their streams then waited for the dead node, though no machine had rebooted.
+
+**Cause.** The registry had issued a boot to the start that never heard of it. The [note in shared memory](restart-beside-a-dead-peer.md) spoke of the boot before that, and so proved nothing. A clean stop was forgotten in the same way.
+
+**Fix.** The note also keeps the name under which the machine asks for a boot, until that boot begins. The next process asks under the same name if its directory, its journal's position and its addresses are the same.
+The registry already answers a repeated request with the same boot, so it sees what it would see of one slow process, and none of its rules changes.
+
+**Tests.** `SameMachineTest.aStartThatIsKilledBeforeItHearsOfItsBootIsNoReboot` and `SharedMemoryScratchpadTest`.
+
+**Cost.** 24 more bytes in the note.
