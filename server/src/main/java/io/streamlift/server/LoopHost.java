@@ -8,6 +8,7 @@ import io.streamlift.registry.link.RegistryLink;
 import io.streamlift.server.access.Gate;
 import io.streamlift.server.loop.Loop;
 import io.streamlift.server.net.PeerLinks;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** One shard's world, for real. */
@@ -49,9 +50,12 @@ record LoopHost(Loop loop, PeerLinks peers, RegistryLink registry, Gate gate) im
 
     @Override
     public void ask(RegistryRequest request, Consumer<RegistryReply> reply) {
-        var _ = registry.ask(request).thenAccept(answer -> {
-            gate.overhear(answer);
-            loop.execute(() -> reply.accept(answer));
-        });
+        var _ = gate.answerFromMemory(request)
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> registry.ask(request))
+                .thenAccept(answer -> {
+                    gate.overhear(answer);
+                    loop.execute(() -> reply.accept(answer));
+                });
     }
 }

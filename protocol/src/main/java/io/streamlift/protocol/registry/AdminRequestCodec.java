@@ -208,11 +208,10 @@ final class AdminRequestCodec {
                 });
         codec.add(
                 97, RevokeToken.class, in -> new RevokeToken(in.fixed64()), (revoke, out) -> out.fixed64(revoke.id()));
-        codec.add(
-                98,
-                ListTokens.class,
-                in -> new ListTokens(in.fixed64()),
-                (list, out) -> out.fixed64(list.knownVersion()));
+        codec.add(98, ListTokens.class, in -> new ListTokens(in.fixed64(), in.bool()), (list, out) -> {
+            out.fixed64(list.knownVersion());
+            out.bool(list.anyNewer());
+        });
     }
 
     private static Recover readRecover(WireReader in) {

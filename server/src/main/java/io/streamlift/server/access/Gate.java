@@ -94,6 +94,13 @@ public final class Gate {
         }
     }
 
+    /** Answers a peer that has lost the registry, and lacks a change of the tokens that this node has. */
+    public Optional<RegistryReply> answerFromMemory(RegistryRequest request) {
+        return request instanceof AdminRequest.ListTokens list && list.anyNewer()
+                ? tokens.newerThan(list.knownVersion())
+                : Optional.empty();
+    }
+
     /** To be called every so often while the node serves, with a way to ask the registry through any node of the cluster. */
     public void askPeersIfCutOff(Function<AdminRequest, CompletableFuture<RegistryReply.Tokens>> anyNode) {
         if (isSecured()) {

@@ -8,6 +8,7 @@ import io.streamlift.protocol.registry.RegistryRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This node's copy of the registry's tokens. It is fetched again when a heartbeat's answer shows a newer version, or a
- * client shows a newer token; and kept, however old, while the registry is silent. A node that has lost the registry asks through its peers.
+ * client shows a newer token; and kept, however old, while the registry is silent. A node that has lost the registry asks through its peers, and takes their copies if those are newer.
  */
 final class KnownTokens {
     /** Anyone can claim to have a newer token, so fetches are spaced, and those who wait share one. */
@@ -34,13 +35,16 @@ final class KnownTokens {
     /** After that the registry is taken to be down, and a node must serve through that. */
     private static final long AFTER_PAUSE_MILLIS = 1_000;
 
+    /** How long a caller waits for a fetch. A request about a stream must be answered within two seconds. */
+    private static final long PATIENCE_MILLIS = 1_500;
+
     private record Entry(String digest, Caller caller) {}
 
-    /** Without the revoked. */
-    private record Table(long version, Map<Long, Entry> byId) {}
+    /** {@code byId} is without the revoked. */
+    private record Table(long version, Map<Long, Entry> byId, List<TokenInfo> all) {}
 
     private final Function<RegistryRequest, CompletableFuture<RegistryReply>> registry;
-    private volatile Table table = new Table(0, Map.of());
+    private volatile Table table = new Table(0, Map.of(), List.of());
 
     /** The fetch that has not been sent yet, and so will show all that the registry has now. True if answered. */
     private @Nullable CompletableFuture<Boolean> nextFetch;
@@ -51,6 +55,7 @@ final class KnownTokens {
     private final AtomicBoolean askingPeers = new AtomicBoolean();
 
     private final LongSupplier nanoTime;
+    private final long patienceMillis;
 
     /** When this process was last seen to run, once it is being watched. */
     private @Nullable Long awakeNanos;
@@ -59,11 +64,15 @@ final class KnownTokens {
     private CompletableFuture<Boolean> afterPause = CompletableFuture.completedFuture(true);
 
     KnownTokens(Function<RegistryRequest, CompletableFuture<RegistryReply>> registry) {
-        this(registry, System::nanoTime);
+        this(registry, System::nanoTime, PATIENCE_MILLIS);
     }
 
     /** Only pauses are measured by that clock. */
-    KnownTokens(Function<RegistryRequest, CompletableFuture<RegistryReply>> registry, LongSupplier nanoTime) {
+    KnownTokens(
+            Function<RegistryRequest, CompletableFuture<RegistryReply>> registry,
+            LongSupplier nanoTime,
+            long patienceMillis) {
+        this.patienceMillis = patienceMillis;
         this.nanoTime = nanoTime;
         this.registry = registry;
     }
@@ -72,10 +81,17 @@ final class KnownTokens {
     void askPeersIfCutOff(Function<AdminRequest, CompletableFuture<RegistryReply.Tokens>> anyNode) {
         noteAwake();
         if (System.nanoTime() - heardNanos >= SILENCE_NANOS && askingPeers.compareAndSet(false, true)) {
-            var _ = anyNode.apply(new AdminRequest.ListTokens(table.version()))
+            var _ = anyNode.apply(new AdminRequest.ListTokens(table.version(), true))
                     .thenAccept(tokens -> adopt(tokens).forEach(Caller::revoke))
                     .whenComplete((_, _) -> askingPeers.set(false));
         }
+    }
+
+    Optional<RegistryReply> newerThan(long version) {
+        Table known = table;
+        return known.version() > version
+                ? Optional.of(new RegistryReply.Tokens(known.version(), known.all()))
+                : Optional.empty();
     }
 
     void heardOf(long version) {
@@ -118,7 +134,8 @@ final class KnownTokens {
 
     private synchronized CompletableFuture<Boolean> fetch() {
         if (nextFetch == null) {
-            CompletableFuture<Boolean> answered = new CompletableFuture<>();
+            CompletableFuture<Boolean> answered =
+                    new CompletableFuture<Boolean>().completeOnTimeout(false, patienceMillis, TimeUnit.MILLISECONDS);
             nextFetch = answered;
             waiting = 0;
             long waitNanos = lastFetchNanos + TimeUnit.MILLISECONDS.toNanos(FETCH_GAP_MILLIS) - System.nanoTime();
@@ -157,7 +174,7 @@ final class KnownTokens {
                         kept != null ? kept : new Entry(token.digest(), new Caller(token.id(), name, token.grants())));
             }
         }
-        table = new Table(newer.version(), byId);
+        table = new Table(newer.version(), byId, newer.tokens());
         return left.values().stream().map(Entry::caller).toList();
     }
 }

@@ -7,6 +7,7 @@ import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.access.Secret;
 import io.streamlift.protocol.access.Token;
 import io.streamlift.protocol.access.TokenInfo;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
@@ -32,7 +33,8 @@ class KnownTokensTest {
                 asked.add(answer);
                 return answer;
             },
-            nanos::get);
+            nanos::get,
+            60_000);
     private final Token token = new Token(1, Secret.random());
     private final TokenInfo info = new TokenInfo(
             1, "app", List.of(new Grant(Right.APPEND, "чат/")), token.secret().digest(), 0, false);
@@ -115,6 +117,29 @@ class KnownTokensTest {
         pause();
 
         assertThat(tokens.identify(token).join()).isSameAs(known);
+    }
+
+    @Test
+    void aNodeThatHasLostTheRegistryTakesANewerCopyFromAPeer() throws Exception {
+        Gate peer = new Gate(null, _ -> new CompletableFuture<>());
+        assertThat(peer.answerFromMemory(new AdminRequest.ListTokens(0, true)))
+                .as("from a peer with no more")
+                .isEmpty();
+        learn();
+        KnownTokens lacking = new KnownTokens(_ -> new CompletableFuture<>());
+        assertThat(kindOf(lacking.identify(token)))
+                .as("while the registry hangs")
+                .isEqualTo(Denial.Kind.UNSURE);
+
+        // That wait was as long as the silence after which a node asks its peers.
+        lacking.askPeersIfCutOff(request -> {
+            var list = (AdminRequest.ListTokens) request;
+            assertThat(list.anyNewer()).isTrue();
+            return CompletableFuture.completedFuture(
+                    (RegistryReply.Tokens) tokens.newerThan(list.knownVersion()).orElseThrow());
+        });
+
+        assertThat(lacking.identify(token).join().may(Right.APPEND, "чат/1")).isTrue();
     }
 
     private void pause() {
