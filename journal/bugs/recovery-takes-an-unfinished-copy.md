@@ -14,9 +14,10 @@ The next tester showed that more than half do not, since such a stream needs a r
 A third showed that exactly half do not either: at factor 2, the survivor had come back on a disk from before the first event, and the only node that could have shown that was retired.
 Empty copies now never count, however many there are. Asking whether the survivor is proven would not do, since a member stops waiting for a peer once that is retired.
 
-A tester also suspected the copies that an aborted move leaves, and its developer showed that they were taken unasked, as was the directory of a sync node. A copy that a record has left out now counts only if it ends in that move's joint ballot.
-A directory does not name its node, so it is known for a sync node's only if it follows the sole member of a stream at factor 1. At a higher factor it looks like that of a member which lags, and is used like one.
+A tester who attacked the operator's tools then showed that the part which an aborted move leaves was taken unasked, and so was the directory of a sync node. 216 of 240 events were lost, though the owner's directory was intact.
+A copy that a record has left out now counts only if it ends in that move's joint ballot. A directory is known for a sync node's by its identity, of which the registry's status gives a fingerprint, or because it follows the sole member of a stream at factor 1.
+At a higher factor, a sync node's directory whose identity is damaged holds nothing that a lagging member's would not, and is used like one.
 
-**Tests.** `EmptySyncNodeTest`, and `RecoveryPlanTest.theCopyOfASyncNodeIsUnfinishedUntilItHasTheJointMark`.
+**Tests.** `EmptySyncNodeTest`, `SalvageTest.theDirectoryOfASyncNodeIsNotTakenForAMembersAtFactorTwo` among the system tests, and `RecoveryPlanTest.theCopyOfASyncNodeIsUnfinishedUntilItHasTheJointMark`.
 
 **Cost.** Such a stream needs the option even if its sync node happens to hold everything. So does a lost stream that never had an event.

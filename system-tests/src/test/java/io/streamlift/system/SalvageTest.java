@@ -10,6 +10,8 @@ import io.streamlift.client.Kept;
 import io.streamlift.local.LocalProcess;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.io.IOException;
@@ -218,6 +220,38 @@ class SalvageTest {
                     .succeeded();
 
             assertThat(contents(cluster, List.of("whole"))).hasSize(2).isEqualTo(whole);
+        }
+    }
+
+    @Test
+    void theDirectoryOfASyncNodeIsNotTakenForAMembersAtFactorTwo() throws Exception {
+        try (TestCluster cluster = new TestCluster("salvage-sync-node", 4)) {
+            for (int i = 0; i < 100; i++) {
+                cluster.blocking.append("s", List.of(Events.json("big", '"' + "x".repeat(50_000) + '"')));
+            }
+            // The first owner stays a member, or it would keep a whole copy that has left.
+            LocalProcess owner = cluster.homeOf("s");
+            List<LocalProcess> dead = Stream.concat(Stream.of(owner), cluster.local.nodes().stream())
+                    .distinct()
+                    .limit(3)
+                    .toList();
+            List<String> names = dead.stream().map(LocalProcess::name).toList();
+            cluster.wave("", 2, names.get(0), names.get(1));
+            WaveSpec slowly =
+                    WaveSpec.of(Selection.EVERYTHING, 3).withOnto(names).withCap(50_000);
+            var _ = cluster.client.admin().startWave(slowly).join();
+            eventually(
+                    "a part has been copied",
+                    () -> cluster.client.inspect(names.getLast(), "s").join().end() > 0);
+            cluster.local.kill(dead);
+            dead.forEach(node -> cluster.cli("node retire " + node.name() + " --force --accept-data-loss")
+                    .succeeded());
+            String from = "stream recover s --accept-data-loss --from-dir ";
+
+            cluster.cli(from + dead.getLast().dataDir().resolve("node")).failedSaying("s stays lost: no copy survives");
+
+            cluster.cli(from + dead.getFirst().dataDir().resolve("node")).succeeded();
+            assertThat(cluster.readAll("s")).hasSize(100);
         }
     }
 

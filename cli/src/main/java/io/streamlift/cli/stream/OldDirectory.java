@@ -2,6 +2,7 @@ package io.streamlift.cli.stream;
 
 import io.streamlift.node.log.RecoveryPlan;
 import io.streamlift.node.log.Salvage;
+import io.streamlift.protocol.registry.ClusterStatus.NodeStatus;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Identity;
@@ -10,12 +11,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The copies in a directory that no node runs on any more. Changes no file. Any thread may read. */
 final class OldDirectory implements AutoCloseable {
     private final Path path;
     private final SetAsideDirectory files;
     private final Salvage salvage;
+    private @Nullable UUID fingerprint;
 
     OldDirectory(Path path, UUID cluster, Consumer<String> warnings) {
         if (!SetAsideDirectory.holdsStore(path)) {
@@ -43,6 +46,11 @@ final class OldDirectory implements AutoCloseable {
         return path;
     }
 
+    /** Whether it is known to be that node's. It is not if its identity is damaged. */
+    boolean isOf(NodeStatus node) {
+        return node.directory().equals(fingerprint);
+    }
+
     <T> List<RecoveryPlan.Copy<T>> copiesOf(StreamName stream, T holder) {
         return salvage.copiesOf(stream, holder, Salvage.PART_BYTES);
     }
@@ -57,6 +65,7 @@ final class OldDirectory implements AutoCloseable {
         try {
             Identity identity = files.identity();
             own = identity == null ? null : identity.cluster();
+            fingerprint = identity == null ? null : NodeStatus.fingerprintOf(identity.token());
         } catch (DamagedException e) {
             own = null;
         }

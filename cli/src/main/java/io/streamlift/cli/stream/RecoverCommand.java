@@ -297,10 +297,13 @@ final class RecoverCommand implements Callable<Integer> {
     }
 
     private static boolean isSyncNode(Holder holder, ClusterStatus status, StreamRecord record) {
-        return record.next().stream()
-                .filter(id -> !record.quorum().contains(id))
-                .anyMatch(id -> holder.equals(
-                        new OnNode(ReplicaReport.infoOf(status, id).name())));
+        return status.nodes().stream()
+                .filter(node -> record.next().contains(node.info().id())
+                        && !record.quorum().contains(node.info().id()))
+                .anyMatch(node -> switch (holder) {
+                    case OnNode(String name) -> node.info().name().equals(name);
+                    case InDirectory(OldDirectory directory) -> directory.isOf(node);
+                });
     }
 
     private static String damageOf(RecoveryPlan<Holder> plan) {

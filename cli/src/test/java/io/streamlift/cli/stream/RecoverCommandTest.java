@@ -31,6 +31,7 @@ class RecoverCommandTest {
     private static NodeStatus node(int id, String name, NodeInfo.State state, Readiness readiness) {
         return new NodeStatus(
                 new NodeInfo(id, name, "zone", "", "", state),
+                new UUID(0, id),
                 false,
                 readiness,
                 NodeList.EMPTY,

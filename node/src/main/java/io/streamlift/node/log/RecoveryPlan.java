@@ -252,13 +252,14 @@ public final class RecoveryPlan<T> {
         return best != null && best.isLive() && shares.size() <= 1 && best.last.equals(endPoint()) ? best : null;
     }
 
-    /** Whether the best copy is that of a sync node. It was never promoted, so it may have any part of the stream, or none. */
+    /** Whether the best copy is that of a sync node, or shows that it had not caught up. It may have any part of the stream, or none. */
     public boolean isUnfinished() {
         Copy<T> best = best();
         return best != null
-                && best.source instanceof LiveCopy live
-                && record.next().contains(live.node())
-                && !record.quorum().contains(live.node());
+                && (isUnfinished(best, _ -> false)
+                        || (best.source instanceof LiveCopy live
+                                && record.next().contains(live.node())
+                                && !record.quorum().contains(live.node())));
     }
 
     public List<Share<T>> shares() {

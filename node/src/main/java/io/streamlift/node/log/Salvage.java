@@ -166,7 +166,7 @@ public final class Salvage {
             return state == null ? remnants : List.of(remnantOf(state));
         }
 
-        /** A directory does not name its node. But one that follows the only member of a quorum is a sync node. */
+        /** This needs no identity, which may be damaged. */
         boolean isUnfinished() {
             if (state == null || RecoveryPlan.endsInJointBallot(state.log().last(), state.copyEpoch())) {
                 return false;

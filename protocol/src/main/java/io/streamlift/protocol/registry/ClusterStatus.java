@@ -1,5 +1,7 @@
 package io.streamlift.protocol.registry;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Quorums;
@@ -32,6 +34,7 @@ public record ClusterStatus(
     /**
      * One node, as of its last heartbeat.
      *
+     * @param directory tells its data directory from others: see {@link #fingerprintOf}
      * @param readiness means something only while the node is up
      * @param unreachable the peers that it has lost touch with
      * @param unvouched once it is retired, the peers that still needed it to vouch for them
@@ -41,6 +44,7 @@ public record ClusterStatus(
      */
     public record NodeStatus(
             NodeInfo info,
+            UUID directory,
             boolean draining,
             Readiness readiness,
             NodeList unreachable,
@@ -50,6 +54,11 @@ public record ClusterStatus(
             long toDrop,
             long usedBytes,
             long freeBytes) {
+        /** The token of a directory is what a start presents, so it is not shown itself. */
+        public static UUID fingerprintOf(UUID token) {
+            return UUID.nameUUIDFromBytes(token.toString().getBytes(UTF_8));
+        }
+
         public boolean proven() {
             return readiness != Readiness.UNPROVEN;
         }
@@ -63,6 +72,7 @@ public record ClusterStatus(
         static NodeStatus read(WireReader in) {
             return new NodeStatus(
                     NodeInfo.read(in),
+                    in.uuid(),
                     in.bool(),
                     in.oneOf(Readiness.values()),
                     NodeList.read(in),
@@ -76,6 +86,7 @@ public record ClusterStatus(
 
         void write(WireWriter out) {
             info.write(out);
+            out.uuid(directory);
             out.bool(draining);
             out.u8(readiness.ordinal());
             unreachable.write(out);

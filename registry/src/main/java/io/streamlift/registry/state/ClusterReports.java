@@ -53,6 +53,7 @@ final class ClusterReports {
         List<NodeStatus> statuses = nodes.all().stream()
                 .map(node -> new NodeStatus(
                         node.info,
+                        NodeStatus.fingerprintOf(node.token),
                         node.draining,
                         availability.of(node.id()) == Readiness.READY && clocks.isFarOff(node.id(), time)
                                 ? Readiness.WRONG_CLOCK
