@@ -191,7 +191,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Two deletions that expected the stream to exist both succeeded](two-deletions-both-succeed.md)
 - [An event that expired while its age limit was being lifted showed again](lifted-age-brings-back.md)
 - [HTTP answered late on a node that had just started](http-deadline-starts-late.md)
-- [Callers that do not back off stall a mass failover (open)](eager-callers-stall-a-failover.md)
+- [Callers that did not back off stalled a mass failover](eager-callers-stall-a-failover.md)
 - [At factor 1, a slightly old disk passed for a good one](old-disk-passes-for-good.md)
 - [A sound witness was given up without force, and an old disk then passed for a good one](retirement-throws-away-a-testimony.md)
 - [A process that a copy of its disk had displaced could still answer, or keep a tail silent](displaced-process-slips-past-its-fence.md)
@@ -215,7 +215,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A recovery brought a stream back empty, unasked, from the copy that a move had just begun](recovery-takes-an-unfinished-copy.md)
 - [A change of retention has no deadline while its leader's disk stalls](change-waits-for-a-stalled-disk.md)
 - [The client's backlog starved itself after a long outage, and held up later calls](backlog-starves-itself.md)
-- [A stream waits for a leader that loses packets (open)](leader-that-loses-packets.md)
+- [A stream waited for a leader that lost packets](leader-that-loses-packets.md)
 - [A recovery chose a node with a full disk, on every run](recovery-picks-a-full-node.md)
 - [An admin request went back and forth between nodes that were cut off from the registry](admin-request-circles-cut-off-nodes.md)
 - [A tighter limit whose leader had died took effect when that node returned](tighter-limit-lands-late.md)
@@ -230,3 +230,12 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A machine that was put back with its memory passed for one that had only paused](machine-put-back-with-its-memory.md)
 - [A stream at factor 1 froze in mid-move when its machine rebooted and a target was down](rebooted-owner-waits-for-a-dead-target.md)
 - [A witness forgot all that it knew after one wrong read](witness-forgets-after-one-wrong-read.md)
+- [Events were freed while their age limit was being lifted, and vanished at the next failover](freed-while-its-limit-was-lifted.md)
+- [The registry elected no leader, with all three members up](trial-votes-keep-the-winner-from-standing.md)
+- [A clean stop without the registry was worse than a kill](unheard-farewell-loses-the-proof.md)
+- [A node that had been paused let in a token that was revoked meanwhile](paused-node-honours-a-revoked-token.md)
+- [The registry stops if a suspended member returns while another is down (open)](suspended-member-returns-as-another-dies.md)
+- [A caller that cannot reach a stream's leader is not served by the other members (open)](caller-cut-off-from-the-leader-alone.md)
+- [A start that was killed before it heard of its boot made the next one count as a reboot](killed-start-counts-as-a-reboot.md)
+- [Two builds with different messages both called their protocol version 6](messages-changed-under-one-version.md)
+- [`streamlift append` exited with 0 and stored nothing, if an event began with "-h"](event-taken-for-a-plea-for-help.md)

@@ -99,6 +99,11 @@ class FrozenStreamIssues {
     }
 
     @Test
+    void aClusterOfOneNodeServesALightLoadPromptlyWhileTheRegistryIsSlow() {
+        RegistryOffThePathTest.requireALightLoadServedBesideCreations(_ -> {});
+    }
+
+    @Test
     void aClusterOfOneNodeIsReadWithoutTheRegistry() {
         var one = SimulatedCluster.of(1, "a");
         SimStream alone = one.createStreamOn("a");
@@ -151,6 +156,15 @@ class FrozenStreamIssues {
         assertThat(cluster.await(stream.append("second")))
                 .as("an append, while two members of three are up")
                 .isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    @Test
+    void aClientThatReachesAllButTheLeaderIsServed() {
+        replicate();
+
+        cluster.cut(cluster.client().endpoint(), cluster.node("a").endpoint());
+
+        assertThat(cluster.await(stream.append("second"))).isEqualTo(SimClient.Outcome.STORED);
     }
 
     private void replicate() {
