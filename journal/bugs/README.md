@@ -239,3 +239,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A start that was killed before it heard of its boot made the next one count as a reboot](killed-start-counts-as-a-reboot.md)
 - [Two builds with different messages both called their protocol version 6](messages-changed-under-one-version.md)
 - [`streamlift append` exited with 0 and stored nothing, if an event began with "-h"](event-taken-for-a-plea-for-help.md)
+- [A wave that had ended took streams that only later came to its node](ended-wave-takes-later-arrivals.md)

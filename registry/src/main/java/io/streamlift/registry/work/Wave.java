@@ -140,10 +140,12 @@ public final class Wave {
         return node == null
                 || row.wave() == id
                 || row.overruled().contains(id)
-                || row.record()
-                                .quorum()
-                                .count(member -> nodes.get(member).name().equals(node))
-                        > 0;
+                || (row.changed() <= endRank
+                        && row.record()
+                                        .quorum()
+                                        .count(member ->
+                                                nodes.get(member).name().equals(node))
+                                > 0);
     }
 
     /** A move away from the goal counts too, or the wave could end just before it is undone. */

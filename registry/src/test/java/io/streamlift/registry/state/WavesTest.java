@@ -190,6 +190,28 @@ class WavesTest {
     }
 
     @Test
+    void aWaveThatHasEndedKeepsTheStreamsThatWereOnItsNodeButTakesNoneThatComeThereLater() {
+        StreamName was = StreamName.of("was there");
+        StreamName came = StreamName.of("came later");
+        scene.create(1, was.toString());
+        scene.create(2, came.toString());
+        long earlier = scene.startWave(to("", 3));
+        scene.ask(new PauseWave(earlier));
+        long later = scene.startWave(WaveSpec.of(Selection.ofNode("n1"), 1));
+        scene.settle();
+        assertDone(later, 1);
+
+        scene.move(came, 1);
+        scene.move(was, 2);
+        scene.registry = new Registry(scene.store);
+        scene.ask(new ResumeWave(earlier));
+        scene.settle();
+
+        assertThat(scene.record(came).factor()).isEqualTo(3);
+        assertThat(scene.record(was).factor()).isEqualTo(1);
+    }
+
+    @Test
     void aPlanFetchedForAnOverruledWaveIsRefused() {
         StreamRecord created = scene.create(1, "s");
         scene.startWave(to("s", 3));
