@@ -14,10 +14,14 @@ and does not keep a candidate from passing the pre-vote. That lasts until those 
 Load does not count, since a long queue makes pongs late but leaves no gaps, and a node disregards stalls while its own loops are late. One bad link is not two. Where the network is bad for all, no peer is sound.
 
 **Tests.** `LossyNodeTest`, whose first test fails without the fix. The others cover one bad link, stalls on every link, and the return of the stream.
+With real processes and 30% loss, 14 requests broke the review's bound in eleven episodes without the fix. With it, 2 did in nine episodes. Both are of the kind that is still open.
 
 **Cost.** A peer frame is one byte longer. A node that sees a stall pings up to three more nodes for half a minute, since two followers otherwise have no link to judge. The first second or two of loss still delay requests.
 Rare stalls on every link can fall on one node by chance: in 24 simulated runs of 70 s with loss everywhere, a leader gave its stream away once for that reason.
 
-**Still open.** The review also dropped every packet of over 1,000 bytes. A connection then hangs at its first large message. If that is a client's, while the peers' small acknowledgements get through,
+**Still open.** In the first seconds of loss, one client's connection can hang before the node has seen enough stalls. The client replaces it after 2 s, and a lost greeting costs a second more: two requests took 3.2 and 3.4 s, and that is their likely cause.
+Replacing it sooner would send a briefly paused node its appends twice, which `SuspectLinkTest` forbids.
+
+The review also dropped every packet of over 1,000 bytes. A connection then hangs at its first large message. If that is a client's, while the peers' small acknowledgements get through,
 the leader has no stalls, and the client is sent back to it until a new connection works. Requests took up to 3.3 s. To the nodes this looks like one client's bad link, which must depose nobody, and a follower does not forward requests.
 A client that [loses one healthy node](../../docs/guarantees.md#known-faults) meets the same (`UnreachableLeaderIssues`).
