@@ -224,7 +224,18 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [After a power cut that one machine did not survive, no node started and none could be retired](no-node-starts-and-none-can-be-retired.md)
 - [A stream in a move to a single node stopped without the registry, once that node had evicted its replica](evicted-target-waits-for-the-registry.md)
 - [A dead node's late heartbeat let its peer be retired without force](late-heartbeat-vouches-for-the-dead.md)
+- [A retirement took a node's last heartbeat for the time of its death](retirement-trusts-the-last-heartbeat.md)
+- [`stream recover --all` skipped the streams that wait for a retired disk, and reported success](recovery-trusts-a-stale-view.md)
 - [A retirement takes a node's last heartbeat for the time of its death (open)](retirement-trusts-the-last-heartbeat.md)
 - [A machine that was put back with its memory passed for one that had only paused](machine-put-back-with-its-memory.md)
 - [A stream at factor 1 froze in mid-move when its machine rebooted and a target was down](rebooted-owner-waits-for-a-dead-target.md)
 - [A witness forgot all that it knew after one wrong read](witness-forgets-after-one-wrong-read.md)
+- [Events were freed while their age limit was being lifted, and vanished at the next failover](freed-while-its-limit-was-lifted.md)
+- [The registry elected no leader, with all three members up](trial-votes-keep-the-winner-from-standing.md)
+- [A clean stop without the registry was worse than a kill](unheard-farewell-loses-the-proof.md)
+- [A node that had been paused let in a token that was revoked meanwhile](paused-node-honours-a-revoked-token.md)
+- [The registry stops if a suspended member returns while another is down (open)](suspended-member-returns-as-another-dies.md)
+- [A caller that cannot reach a stream's leader is not served by the other members (open)](caller-cut-off-from-the-leader-alone.md)
+- [A start that was killed before it heard of its boot made the next one count as a reboot](killed-start-counts-as-a-reboot.md)
+- [Two builds with different messages both called their protocol version 6](messages-changed-under-one-version.md)
+- [`streamlift append` exited with 0 and stored nothing, if an event began with "-h"](event-taken-for-a-plea-for-help.md)

@@ -1,11 +1,13 @@
 package io.streamlift.sim.cluster;
 
+import io.streamlift.node.peer.Connectivity;
 import io.streamlift.node.peer.Continuity;
 import io.streamlift.node.peer.PeerFrame;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.sim.world.Clock;
 import io.streamlift.sim.world.Dice;
@@ -259,6 +261,7 @@ public final class SimNode implements CopyHolder {
                 0,
                 false,
                 true,
+                Connectivity.UNKNOWN,
                 beat,
                 Continuity.Heard.NOTHING);
         for (SimNode peer : heardBy) {
@@ -350,8 +353,15 @@ public final class SimNode implements CopyHolder {
 
     /** As {@link #retire}, but the operator has the disk, and wants the streams that need it kept for a recovery. */
     public void retireKeepingDisk() {
+        for (int tries = 0; tries < 100 && askToRetire(true) instanceof RegistryReply.Unavailable; tries++) {
+            cluster.runFor(Duration.ofMillis(250));
+        }
+    }
+
+    /** One attempt of {@code node retire}, which accepts no loss of data. */
+    public RegistryReply askToRetire(boolean force) {
         cluster.excuses().diskLost(id);
-        cluster.registry().administer(new AdminRequest.Retire(name, true));
+        return cluster.registry().administer(new AdminRequest.Retire(name, force));
     }
 
     /** The node's counters and gauges in its present life. */
@@ -379,7 +389,7 @@ public final class SimNode implements CopyHolder {
     }
 
     /** What its present disk has set aside, oldest first. */
-    List<OldDisk> oldDisks() {
+    public List<OldDisk> oldDisks() {
         return disk.setAside().stream().map(old -> new OldDisk(old, hardware)).toList();
     }
 
