@@ -929,8 +929,14 @@ async def drain(o):
         while True:
             await sleep(2)
             o.upsets += 1
+
+    async def back_at_three(group):  # a drain is refused while a stream has, or is getting, a copy on every node
+        async def done():
+            return o.reached[group] == 3
+        o.finding(40, await c.until(done, 90), f"no wave took {group}/ to factor 3 in 90 s")
     o.repairing, cancelling = True, asyncio.ensure_future(keep_cancelling())
     async with o.all_at_three():
+        await gather(*map(back_at_three, MOVING))
         (code, lines), _ = await gather(c.command("node", "drain", node, "--watch", seconds=120), crash())
         if o.finding(40, code == 0, f"the drain of {node} did not end in 120 s: {lines[-1:]}"):
             await node.stop()
