@@ -7,6 +7,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [A log with no index](log-without-an-index.md)
 - [Remembering event ids](recent-ids.md)
 - [Wrong clocks](clocks.md)
+- [One machine with any clock](one-wrong-machine.md)
 - [How a replica converges when nobody asks for it](unsettled-replicas.md)
 - [Statuses that an operator can act on](statuses.md)
 - [Pacing a wave](waves-under-load.md), and [the design that replaced it](pacing-by-grants.md)

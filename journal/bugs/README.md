@@ -117,6 +117,9 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A clock that was a second fast hid a young event](clock-a-second-out.md)
 - [One slightly slow clock took the agreed time back](slow-clock-takes-the-time-back.md)
 - [The carried time followed one fast clock](carried-time-follows-a-fast-clock.md)
+- [The first node after a cold start refused appends, and the status did not say so](first-node-waits-unlisted.md)
+- [A node's wrong timer deleted young events while the clocks did not agree](unchecked-timer-deletes-young-events.md)
+- [An event that was stamped in the future showed again when its time came](stamp-from-the-future-shows-again.md)
 - [A retry that began within two minutes outlasted the memory of ids](retry-outlasts-the-ids.md)
 - [A paused leader made a tail skip events that were kept](paused-leader-skips-a-tail.md)
 - [A limit that had been lifted, with an answer, landed afterwards](lifted-limit-lands-later.md)

@@ -10,5 +10,7 @@
 
 **Cost.** None that is known.
 
-**Still open.** What the registry's clock has gained before that first answer still counts (`ClockIssues`). The hold on retries after a recovery is measured by the same clock, and ends early if it runs fast.
-Both need the registry's commands to carry a monotonic time, which changes the format of its log. That was not tried.
+**That fix left two cases.** What the registry's clock had gained before the first answer still counted. And the hold on retries after a recovery, which goes by the same clock, ended early.
+The registry's clock now follows its leader's monotonic clock. Since that may run fast too, a node hides nothing by the carried time, only by the last time that was reported, and refuses a stream whose first event lies between the two.
+It also times the hold by its own monotonic clock. The tests are `OneWrongClockTest.aRegistryThatRunsFastWhileTheOnlyNodeIsDownHidesNoYoungEvent` and `aFastClockInTheRegistryDoesNotShortenTheHoldOnRetries`.
+The cost falls on a node that boots with a slow clock and finds no agreement. Until that clock is set right, events expire late by as long as the node was down, and streams with events that expired meanwhile refuse reads for as long.

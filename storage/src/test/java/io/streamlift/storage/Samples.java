@@ -30,7 +30,7 @@ public final class Samples {
             events.add(new Event(id(stream, position), "t", new byte[0], data, false));
         }
         EventBlock block = EventBlock.of(events);
-        block.stamp(timeMillis, 0);
+        block.stamp(timeMillis, 0, timeMillis);
         return new Chunk(from, new byte[] {(byte) from, (byte) to}, block);
     }
 

@@ -14,7 +14,7 @@ final class Timekeeping {
     private final ShardContext home;
     private SteadyClock.Reading last;
 
-    /** How far the clock of the registry's leader is ahead of the monotonic clock. */
+    /** How far the timer of the registry's leader is ahead of the monotonic clock. */
     private long registryOffset;
 
     private long beats;
@@ -46,9 +46,11 @@ final class Timekeeping {
         var request = new NodeRequest.CompareClocks(
                 home.self(),
                 home.host.wallMillis(),
+                last.time().leader(),
                 registryMillis,
                 retriesSinceMillis,
-                home.steadyClock.hasAgreed() ? home.steadyClock.earliestMillis() : 0);
+                home.steadyClock.kept(),
+                home.steadyClock.isConfirmed());
         home.host.ask(request, reply -> {
             if (reply instanceof RegistryReply.Time(var time) && asked >= last.askedMillis()) {
                 var reading = new SteadyClock.Reading(time, asked, SteadyClock.monotonicMillis(home.host));

@@ -31,6 +31,7 @@ public final class Peers {
     private static final long PING_MILLIS = 150;
     private static final long DOWN_AFTER_MILLIS = 600;
     private static final long WATCH_MILLIS = 20_000;
+    private static final long ASK_TIME_MILLIS = 500;
 
     /** A peer whose link has just come back is not trusted with streams, however fit it says that it is. */
     private static final long STEADY_MILLIS = 2_000;
@@ -82,6 +83,7 @@ public final class Peers {
     /** Advances by ticks, not by the clock, so that a node which was itself paused does not blame its peers. */
     private long awakeMillis;
 
+    private long askedTimeAt;
     private long returns;
     private int fullPeers;
     private Probe probe = Probe.NONE;
@@ -352,6 +354,22 @@ public final class Peers {
                     .filter(node -> node.id() != membership.self() && node.state() == NodeInfo.State.UP)
                     .limit(LINKS_TO_COMPARE)
                     .forEach(node -> watch(node.id()));
+        }
+    }
+
+    /** Pings the other nodes in turn, at a slow pace, whether or not the shard has dealings with them. Their pongs tell the time. */
+    public void askTheTime() {
+        if (awakeMillis - askedTimeAt < ASK_TIME_MILLIS) {
+            return;
+        }
+        askedTimeAt = awakeMillis;
+        int[] others = membership.view().nodes().stream()
+                .mapToInt(NodeInfo::id)
+                .filter(id -> id != membership.self() && !membership.view().isRetired(id) && !peer(id).down)
+                .toArray();
+        if (others.length > 0) {
+            int next = others[Math.floorMod(awakeMillis / ASK_TIME_MILLIS, others.length)];
+            send(next, new PeerMessage.Ping(shard, turn.nowMillis(), false));
         }
     }
 

@@ -1,5 +1,7 @@
 package io.streamlift.node.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.node.call.Call;
 import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.replica.Replica;
@@ -115,11 +117,11 @@ final class Keeper {
 
     /**
      * Refuses a call that {@link #isUpToDateFor} has passed, and says so, if the first event that this node would show may
-     * have been hidden already by a faster clock. Hiding it too would trust that clock.
+     * have been hidden already by a later time than this node's. Hiding it too would trust a clock that may be wrong.
      */
     boolean refusesBetweenClocks(Call call) {
         Retention retention = replica.record().retention();
-        long judgedMillis = hasAge(retention) ? shard.steadyClock.mayHaveJudgedByMillis() : 0;
+        long judgedMillis = hasAge(retention) ? mayHaveJudgedByMillis(call) : 0;
         boolean harmless = switch (call.request()) {
             case Request.Append _ -> true;
             case Request.Subscribe subscribe -> subscribe.from() == Request.END;
@@ -131,9 +133,22 @@ final class Keeper {
                 && (unexpired.blocked()
                         || (unexpired.timeMillis() != 0 && retention.hasExpired(unexpired.timeMillis(), judgedMillis)));
         if (refused) {
-            call.fail(ErrorCode.REFUSED, "the clocks disagree on whether events have expired; set the wrong one right");
+            call.fail(
+                    ErrorCode.REFUSED,
+                    "the clocks disagree on whether events have expired; retry, and set a wrong one right");
         }
         return refused;
+    }
+
+    /**
+     * The latest time by which the stream's events may have been hidden before the call arrived, or 0 if this node's own has
+     * passed that. It stands still while this node leads, so the doubt ends.
+     */
+    private long mayHaveJudgedByMillis(Call call) {
+        SteadyClock clock = shard.steadyClock;
+        long arrivedMillis = shard.nowMillis() - call.ageMillis(shard.nowMillis());
+        long judged = clock.mayHaveHiddenByMillis(requireNonNull(replica.takeover()));
+        return Math.max(judged > earliestAt(arrivedMillis) ? judged : 0, clock.mayHaveJudgedByMillis());
     }
 
     private long goneByAnyTime() {
@@ -402,7 +417,7 @@ final class Keeper {
     /** A change makes final what the age hides. One wrong clock may hide events for a while, but must not delete them. */
     private boolean wouldDeleteByAnUncertainTime(Retention wanted) {
         long goneAnyway = Math.max(wanted.firstPosition(), goneByAnyTime());
-        return !shard.steadyClock.hasAgreed() && !wanted.deleted() && firstKept() > goneAnyway;
+        return !shard.steadyClock.isConfirmed() && !wanted.deleted() && firstKept() > goneAnyway;
     }
 
     /** A proposal can have made only the epoch after the one that it names. */

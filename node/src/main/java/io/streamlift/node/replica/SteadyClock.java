@@ -4,6 +4,7 @@ import io.streamlift.node.host.Host;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.ClusterTime;
+import io.streamlift.protocol.registry.KeptTime;
 import java.time.Duration;
 
 /**
@@ -12,7 +13,10 @@ import java.time.Duration;
  *
  * <p>The interval spans all that was agreed within {@link Limits#ID_MEMORY_MILLIS}, so even a step of every clock counts
  * only once it has lasted that long. Until there has been an agreement, it spans every clock that has been heard from,
- * but begins no earlier than the last agreed time that the registry knows of.
+ * but begins no earlier than the last time that two machines are known to have reached.
+ *
+ * <p>The monotonic clock may be wrong too. So while there is no agreement the interval is widened to the time that other
+ * nodes have kept, and nothing is deleted by a time that no other machine has confirmed. See journal/one-wrong-machine.md.
  *
  * <p>Times are kept as offsets: how far they are ahead of the monotonic clock.
  */
@@ -29,6 +33,9 @@ public final class SteadyClock {
     /** The longest that nodes are taken to serve on while the registry is down, and so to hide events unknown to it. */
     private static final long MAX_OUTAGE_MILLIS = Duration.ofDays(30).toMillis();
 
+    /** How long the monotonic clock is trusted alone, after another machine has confirmed the time. */
+    private static final long CONFIRMED_MILLIS = 5_000;
+
     private static final long NONE = Long.MIN_VALUE;
 
     /** The registry's answer, with the times on the monotonic clock between which it was true. */
@@ -39,16 +46,39 @@ public final class SteadyClock {
         }
     }
 
+    /**
+     * A moment of the monotonic clock since which no other process has served some stream.
+     *
+     * @param latestMillis the time of day was then no later than this, by what was known at the time
+     */
+    public record Takeover(long monotonicMillis, long latestMillis) {}
+
     private final Host host;
     private final SlidingMinimum earliest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum negatedLatest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum slowest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum backed = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
+    private final SlidingMinimum worked = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final long bootedMillis;
     private final long inheritedSinceMillis;
 
     private long earliestOffset = Long.MAX_VALUE;
     private long latestOffset = Long.MIN_VALUE;
+
+    /** The late end of the last agreement alone. */
+    private long lastLatestOffset;
+
+    /** The latest time that ages were judged by before {@link #earliestMillis} went back. */
+    private long takenBackFromMillis;
+
+    /** From {@link ClusterTime#reachedMillis}, until the first agreement. */
+    private long reachedOffset = NONE;
+
+    /** The early end when another machine last confirmed it, or 0, and when that was on the monotonic clock. */
+    private long confirmedMillis;
+
+    private long confirmedAtMillis;
+    private long lateEndConfirmedAtMillis;
 
     /** The lowest of all clocks that were heard before the first agreement. */
     private long lowestOffset = Long.MAX_VALUE;
@@ -73,6 +103,7 @@ public final class SteadyClock {
     /** The system's, when the registry last answered. */
     private long comparedOffset;
 
+    private Takeover lastTakeover;
     private boolean agreed;
     private boolean corroborated;
     private long registryWorkedMillis;
@@ -88,6 +119,7 @@ public final class SteadyClock {
         this.inheritedSinceMillis = inheritedSinceMillis;
         bootedMillis = monotonicMillis(host);
         sawFutureMillis = bootedMillis;
+        lastTakeover = boot();
         take(first);
     }
 
@@ -104,20 +136,37 @@ public final class SteadyClock {
         long low = offsetOf(time.earliestMillis(), reading, own, reading.answeredMillis());
         long high = offsetOf(time.latestMillis(), reading, own, reading.askedMillis());
         corroborated |= time.corroborated();
-        registryWorkedMillis = Math.max(registryWorkedMillis, time.workedMillis());
+        // A hold on retries must last its time by this machine's timer too, in case the registry's runs fast.
+        long workedByOwnTimer = now + worked.add(time.workedMillis() - reading.askedMillis(), now);
+        registryWorkedMillis = Math.max(registryWorkedMillis, Math.min(time.workedMillis(), workedByOwnTimer));
         if (time.agreed() && reading.isPrompt()) {
             agreedForMillis += agreed ? Math.min(now - agreedAtMillis, MAX_COUNTED_MILLIS) : 0;
             agreedAtMillis = now;
             agreed = true;
             earliestOffset = earliest.add(low, agreedForMillis);
             latestOffset = -negatedLatest.add(-high, agreedForMillis);
+            lastLatestOffset = high;
             comparedOffset = own;
-        } else if (!agreed) {
+            confirm(now);
+            lateEndConfirmedAtMillis = now;
+        } else if (agreed) {
+            if (time.backedMillis() != 0 && hasCome(time.backedMillis() - reading.askedMillis())) {
+                confirm(now);
+            }
+            checkTimer(time.keptByOthers(), reading.askedMillis(), now);
+        } else {
             // It only widens, since the clocks that have fallen silent may be the right ones.
             lowestOffset = Math.min(lowestOffset, Math.min(own, low));
             takeCarriedTime(reading);
-            earliestOffset = Math.max(lowestOffset, carriedOffset);
-            latestOffset = Math.max(Math.max(latestOffset, carriedOffset), Math.max(own, high));
+            if (time.reachedMillis() != 0) {
+                reachedOffset = Math.max(reachedOffset, time.reachedMillis() - reading.answeredMillis());
+            }
+            if (time.keptByOthers().exists()) {
+                reachedOffset = Math.min(reachedOffset, time.keptByOthers().earliestMillis() - reading.askedMillis());
+            }
+            earliestOffset = Math.max(lowestOffset, reachedOffset);
+            latestOffset =
+                    Math.max(Math.max(latestOffset, earliestOffset), Math.max(carriedOffset, Math.max(own, high)));
             comparedOffset = own;
         }
         if (time.backedMillis() != 0 && reading.isPrompt()) {
@@ -125,8 +174,66 @@ public final class SteadyClock {
             backedAtMillis = now;
             backedOffset = backed.add(time.backedMillis() - reading.answeredMillis(), backedForMillis);
         }
-        setbacks += earliestOffset < before - CLOSE_MILLIS ? 1 : 0;
+        noteSetback(before, now);
         tick();
+    }
+
+    /** Whether the clocks have agreed, but not lately. Only other nodes can then show that the monotonic clock is wrong. */
+    public boolean goesByItsTimer() {
+        return agreed && monotonicMillis(host) - agreedAtMillis > MAX_COUNTED_MILLIS;
+    }
+
+    /** Takes the time that a peer has kept, from its answer to a ping that was sent at that moment. */
+    public void heardBack(KeptTime peer, long askedMillis) {
+        long now = monotonicMillis(host);
+        if (goesByItsTimer() && now - askedMillis <= MAX_COUNTED_MILLIS) {
+            long before = earliestOffset;
+            checkTimer(peer, askedMillis, now);
+            noteSetback(before, now);
+        }
+    }
+
+    /**
+     * If this machine's timer is wrong, the others' are right. So an end that nobody has confirmed for a while moves out to
+     * theirs. A small difference is left alone, or two nodes would push each other further out with every round trip.
+     */
+    private void checkTimer(KeptTime others, long askedMillis, long now) {
+        if (!others.exists()) {
+            return;
+        }
+        long low = others.earliestMillis() - askedMillis;
+        long high = others.latestMillis() - now;
+        if (!hasCome(low) && now - confirmedAtMillis > CONFIRMED_MILLIS) {
+            earliestOffset = low;
+        }
+        if (hasCome(low)) {
+            confirm(now);
+        }
+        if (lastLatestOffset >= high - CLOSE_MILLIS) {
+            lateEndConfirmedAtMillis = now;
+        } else if (now - lateEndConfirmedAtMillis > CONFIRMED_MILLIS) {
+            lastLatestOffset = high;
+            latestOffset = Math.max(latestOffset, high);
+        }
+    }
+
+    /** Whether the early end has come, or all but, by a time that others have reached. */
+    private boolean hasCome(long othersOffset) {
+        return earliestOffset <= othersOffset + CLOSE_MILLIS;
+    }
+
+    private void noteSetback(long beforeOffset, long now) {
+        setbacks += earliestOffset < beforeOffset - CLOSE_MILLIS ? 1 : 0;
+        if (earliestOffset < beforeOffset && beforeOffset != Long.MAX_VALUE) {
+            takenBackFromMillis = Math.max(takenBackFromMillis, now + beforeOffset);
+        }
+        // What was hidden far too early must show again. For a little, it is better to wait until it has expired.
+        takenBackFromMillis = Math.min(takenBackFromMillis, now + atMostOffset() + CONFIRMED_MILLIS);
+    }
+
+    private void confirm(long now) {
+        confirmedAtMillis = now;
+        confirmedMillis = now + earliestOffset;
     }
 
     private void takeCarriedTime(Reading reading) {
@@ -175,6 +282,43 @@ public final class SteadyClock {
         return inDoubt ? read(offset) : 0;
     }
 
+    /** For a stream that another node led last. */
+    public Takeover takeOver() {
+        lastTakeover = new Takeover(monotonicMillis(host), agreed ? stampMillis() : Long.MAX_VALUE);
+        return lastTakeover;
+    }
+
+    /** For a stream that this process led last, and has forgotten since when. */
+    public Takeover lastTakeover() {
+        return lastTakeover;
+    }
+
+    /** For a stream that an earlier process of this node led last. */
+    public Takeover boot() {
+        return new Takeover(bootedMillis, Long.MAX_VALUE);
+    }
+
+    /**
+     * The latest time by which ages may have been judged, by anyone before the takeover or by this node before its time
+     * went back. No node goes by a time that has not come.
+     */
+    public long mayHaveHiddenByMillis(Takeover takeover) {
+        long byOthers = Math.min(takeover.latestMillis(), takeover.monotonicMillis() + atMostOffset());
+        return Math.max(byOthers, takenBackFromMillis);
+    }
+
+    private long atMostOffset() {
+        if (agreed || carriedOffset == NONE) {
+            return agreed ? lastLatestOffset : latestOffset;
+        }
+        return Math.min(latestOffset, carriedExactly ? carriedAtMostOffset : carriedOffset + MAX_OUTAGE_MILLIS);
+    }
+
+    /** What it tells the other nodes of its time. */
+    public KeptTime kept() {
+        return agreed ? new KeptTime(earliestMillis(), read(lastLatestOffset)) : KeptTime.NONE;
+    }
+
     /** It is no later than this. */
     public long latestMillis() {
         return read(latestOffset);
@@ -219,9 +363,9 @@ public final class SteadyClock {
         return carriedExactly;
     }
 
-    /** Until the clocks have agreed once, the only one that has been heard from may be this machine's. */
-    public boolean hasAgreed() {
-        return agreed;
+    /** Whether the clocks have agreed once, and another machine has just confirmed that {@link #earliestMillis} has come. */
+    public boolean isConfirmed() {
+        return agreed && monotonicMillis(host) - confirmedAtMillis <= CONFIRMED_MILLIS;
     }
 
     /** Whether some clock other than this machine's has had a say. Until then nothing may be stamped or judged for an age limit. */
@@ -237,9 +381,9 @@ public final class SteadyClock {
     /** The time by which they are freed, or 0. Without a lasting agreement it is one that most of the clocks have passed. */
     public long settledMillis() {
         if (agreedForMillis >= Limits.ID_MEMORY_MILLIS) {
-            return earliestMillis();
+            return Math.min(earliestMillis(), confirmedMillis);
         }
-        return isSettled() ? read(Math.min(earliestOffset, backedOffset)) : 0;
+        return isSettled() ? Math.min(earliestMillis(), backedAtMillis + backedOffset) : 0;
     }
 
     /** How often {@link #earliestMillis} has gone back. What was found to have expired before then may not have. */

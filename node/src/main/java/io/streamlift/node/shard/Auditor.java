@@ -81,6 +81,7 @@ public final class Auditor {
                 shard.peers.unreachable(),
                 shard.load.fitness().worse(shard.host.isDiskHanging() ? Fitness.BUSY : Fitness.FIT),
                 !shard.hasRoomForAppends(),
+                !shard.steadyClock.isCorroborated(),
                 shard.peers.probeNumber(),
                 shard.peers
                         .reached()

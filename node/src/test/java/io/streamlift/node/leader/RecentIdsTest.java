@@ -79,7 +79,7 @@ class RecentIdsTest {
         EventBlock events = EventBlock.of(LongStream.of(numbers)
                 .mapToObj(number -> new Event(new UUID(7, number), "", new byte[0], new byte[0], false))
                 .toList());
-        events.stamp(0, 0);
+        events.stamp(0, 0, 0);
         return events;
     }
 }

@@ -6,17 +6,21 @@ import io.streamlift.protocol.wire.WireWriter;
 /**
  * The time of day as the cluster's clocks tell it: an interval that holds the true time.
  *
- * @param registryMillis the clock of the registry's leader, against which nodes measure theirs
+ * @param leader differs between the registry's leaders
+ * @param registryMillis that leader's timer, against which nodes measure their clocks
  * @param agreed whether more than half of all clocks stand behind each bound, and the bounds are close. If not, the
  *     interval spans every clock that has been heard from
  * @param corroborated whether the interval rests on more than what may be one machine's clock. An agreed one does
  * @param workedMillis the registry's own clock, which counts how long it has been at work, and ignores steps
  * @param backedMillis a time that more than half of all clocks have reached, agreed or not; or 0 if too few were heard
- * @param carriedMillis the last agreed time that a node reported, carried forward by the registry's own clock; or 0.
- *     That clock stands still during an outage, so the true time is no earlier
- * @param carriedExactly whether there has been no outage or step forward since, so that it is no later either
+ * @param carriedMillis the late end of the last agreed time that a node reported, carried forward by the registry's own
+ *     clock; or 0. That clock stands still during an outage
+ * @param carriedExactly whether there has been no outage or step forward since, so that the true time is no later
+ * @param reachedMillis the last time that a node reported which two machines had reached, or 0. No timer has carried it
+ * @param keptByOthers the time that the other nodes go by or, if the cluster has no others, that the leader has kept
  */
 public record ClusterTime(
+        long leader,
         long registryMillis,
         long earliestMillis,
         long latestMillis,
@@ -25,9 +29,12 @@ public record ClusterTime(
         long workedMillis,
         long backedMillis,
         long carriedMillis,
-        boolean carriedExactly) {
+        boolean carriedExactly,
+        long reachedMillis,
+        KeptTime keptByOthers) {
     static ClusterTime read(WireReader in) {
         return new ClusterTime(
+                in.fixed64(),
                 in.fixed64(),
                 in.fixed64(),
                 in.fixed64(),
@@ -36,10 +43,13 @@ public record ClusterTime(
                 in.varlong(),
                 in.fixed64(),
                 in.fixed64(),
-                in.bool());
+                in.bool(),
+                in.fixed64(),
+                KeptTime.read(in));
     }
 
     void write(WireWriter out) {
+        out.fixed64(leader);
         out.fixed64(registryMillis);
         out.fixed64(earliestMillis);
         out.fixed64(latestMillis);
@@ -49,5 +59,7 @@ public record ClusterTime(
         out.fixed64(backedMillis);
         out.fixed64(carriedMillis);
         out.bool(carriedExactly);
+        out.fixed64(reachedMillis);
+        keptByOthers.write(out);
     }
 }

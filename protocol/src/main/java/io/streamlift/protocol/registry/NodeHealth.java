@@ -17,6 +17,7 @@ import io.streamlift.protocol.wire.WireWriter;
  * @param unreachable the peers that it has lost touch with, or is shunning
  * @param fitness whether it should lead streams
  * @param full whether its disk has no room for appends
+ * @param lacksTime whether it has heard only one machine's clock, and so refuses what needs the time of day
  * @param probe the latest {@link RegistryReply.Probe} that it has heard of, or 0
  * @param reached the peers of that probe that have answered a ping sent after the node heard of it; and the node itself,
  *     once its disk has flushed since then
@@ -30,8 +31,14 @@ public record NodeHealth(
         NodeList unreachable,
         Fitness fitness,
         boolean full,
+        boolean lacksTime,
         long probe,
         NodeList reached) {
+    /** Bits of one byte, which in older logs and states is only ever {@code FULL} or 0. */
+    private static final int FULL = 1;
+
+    private static final int LACKS_TIME = 2;
+
     /** The state of a node that has started and has not reported yet. */
     public static final NodeHealth UNKNOWN = withoutTrouble(false);
 
@@ -39,12 +46,17 @@ public record NodeHealth(
 
     private static NodeHealth withoutTrouble(boolean audited) {
         NodeList none = NodeList.EMPTY;
-        return new NodeHealth(audited, none, 0, none, none, none, Fitness.FIT, false, 0, none);
+        return new NodeHealth(audited, none, 0, none, none, none, Fitness.FIT, false, false, 0, none);
     }
 
     /** Whether every replica of the node can vote without the help of any particular peer. */
     public boolean isProven() {
         return audited && uncompared.isEmpty() && unprovenReplicas == 0;
+    }
+
+    /** Whether nothing that is wrong with the node itself makes it refuse appends. */
+    public boolean takesAppends() {
+        return !full && !lacksTime;
     }
 
     /** Combines the reports of two event loops of one node. */
@@ -58,20 +70,30 @@ public record NodeHealth(
                 unreachable.union(other.unreachable),
                 fitness.worse(other.fitness),
                 full || other.full,
+                lacksTime || other.lacksTime,
                 Math.min(probe, other.probe),
                 reached.filter(other.reached::contains));
     }
 
     public static NodeHealth read(WireReader in) {
+        boolean audited = in.bool();
+        NodeList uncompared = NodeList.read(in);
+        long unprovenReplicas = in.varlong();
+        NodeList witnesses = NodeList.read(in);
+        NodeList lagging = NodeList.read(in);
+        NodeList unreachable = NodeList.read(in);
+        Fitness fitness = in.oneOf(Fitness.values());
+        int flags = in.u8();
         return new NodeHealth(
-                in.bool(),
-                NodeList.read(in),
-                in.varlong(),
-                NodeList.read(in),
-                NodeList.read(in),
-                NodeList.read(in),
-                in.oneOf(Fitness.values()),
-                in.bool(),
+                audited,
+                uncompared,
+                unprovenReplicas,
+                witnesses,
+                lagging,
+                unreachable,
+                fitness,
+                (flags & FULL) != 0,
+                (flags & LACKS_TIME) != 0,
                 in.varlong(),
                 NodeList.read(in));
     }
@@ -84,7 +106,7 @@ public record NodeHealth(
         lagging.write(out);
         unreachable.write(out);
         out.u8(fitness.ordinal());
-        out.bool(full);
+        out.u8((full ? FULL : 0) | (lacksTime ? LACKS_TIME : 0));
         out.varint(probe);
         reached.write(out);
     }

@@ -29,6 +29,7 @@ public final class EventBlock {
     private static final int JSON_FLAG = 1 << 24;
     private static final int CONTINUED_FLAG = 2 << 24;
     private static final int OUT_OF_ORDER_FLAG = 4 << 24;
+    private static final int MAY_BE_AHEAD_FLAG = 8 << 24;
 
     private final byte[] bytes;
     private final int count;
@@ -153,20 +154,28 @@ public final class EventBlock {
         return (Bytes.getInt(bytes, offset + SHAPE) & OUT_OF_ORDER_FLAG) != 0;
     }
 
+    /** Whether its leader could not rule out that its time was far in the future. That shows even once the time has come. */
+    public boolean mayBeAhead(int offset) {
+        return (Bytes.getInt(bytes, offset + SHAPE) & MAY_BE_AHEAD_FLAG) != 0;
+    }
+
     /**
      * Makes the block one append, in place: gives every event its time, and flags all but the last as continued. Only for
      * the leader, before anyone else holds the block.
      *
      * @param latestMillis the latest time in the stream so far. Ordinary clock skew does not make times fall below it, but
      *     one that is far ahead is not followed, and the events are flagged as out of order instead.
+     * @param earliestMillis a time that has certainly come
      */
-    public void stamp(long nowMillis, long latestMillis) {
+    public void stamp(long nowMillis, long latestMillis, long earliestMillis) {
         boolean outOfOrder = latestMillis - nowMillis > Limits.MAX_CLOCK_SKEW_MILLIS;
         long timeMillis = Math.max(nowMillis, outOfOrder ? 0 : latestMillis);
+        boolean mayBeAhead = timeMillis - earliestMillis > Limits.MAX_CLOCK_SKEW_MILLIS;
+        int timeFlags = (outOfOrder ? OUT_OF_ORDER_FLAG : 0) | (mayBeAhead ? MAY_BE_AHEAD_FLAG : 0);
         for (int offset = 0, next; offset < bytes.length; offset = next) {
             next = after(offset);
-            int shape = Bytes.getInt(bytes, offset + SHAPE) & ~(CONTINUED_FLAG | OUT_OF_ORDER_FLAG);
-            int flags = (next < bytes.length ? CONTINUED_FLAG : 0) | (outOfOrder ? OUT_OF_ORDER_FLAG : 0);
+            int shape = Bytes.getInt(bytes, offset + SHAPE) & ~(CONTINUED_FLAG | OUT_OF_ORDER_FLAG | MAY_BE_AHEAD_FLAG);
+            int flags = (next < bytes.length ? CONTINUED_FLAG : 0) | timeFlags;
             Bytes.putLong(bytes, offset + TIME, timeMillis);
             Bytes.putInt(bytes, offset + SHAPE, shape | flags);
         }

@@ -52,6 +52,8 @@ public final class ReplicatedRegistry implements AutoCloseable {
     private final Freshness freshness = new Freshness();
     private final BiConsumer<String, Throwable> onFailure;
     private final UUID clusterIfFirst = UUID.randomUUID();
+    private final long startedMillis = System.currentTimeMillis();
+    private final long startedNanos = System.nanoTime();
     private final ScheduledExecutorService leaderThread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("registry-proposer").daemon().factory());
     private final ExecutorService barrierThread = Executors.newSingleThreadExecutor(
@@ -80,10 +82,7 @@ public final class ReplicatedRegistry implements AutoCloseable {
                 carrier,
                 kept,
                 new RatisStateMachine(state, setup.directory(), setup.snapshotEntries(), kept, onFailure));
-        proposer = new Proposer(
-                requests -> raft.commit(new Command(clusterIfFirst, System.currentTimeMillis(), requests)),
-                raft::hasStraggler,
-                leaderThread);
+        proposer = new Proposer(requests -> raft.commit(stamp(requests)), raft::hasStraggler, leaderThread);
         vigil = raft.newVigil();
         barrier = new ReadBarrier(raft::catchUp, barrierThread);
         commitBarrier = new ReadBarrier(this::commitTick, barrierThread);
@@ -209,8 +208,12 @@ public final class ReplicatedRegistry implements AutoCloseable {
     }
 
     private CompletableFuture<?> commitTick() {
-        return raft.commit(Command.tick(clusterIfFirst, System.currentTimeMillis()))
-                .thenRunAsync(this::observeClock, leaderThread);
+        return raft.commit(stamp(List.of())).thenRunAsync(this::observeClock, leaderThread);
+    }
+
+    private Command stamp(List<RegistryRequest> requests) {
+        long timerMillis = startedMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedNanos);
+        return new Command(clusterIfFirst, System.currentTimeMillis(), timerMillis, requests);
     }
 
     private void observeClock() {

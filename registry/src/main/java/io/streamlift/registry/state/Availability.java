@@ -90,7 +90,7 @@ final class Availability {
     private boolean canServe(Shape shape, IntPredicate runs, boolean withUnprovenReplicas) {
         if (nodes.needsRecovery(shape.quorum())
                 || !shape.quorum()
-                        .majority(id -> runs.test(id) && !nodes.get(id).health.full())) {
+                        .majority(id -> runs.test(id) && nodes.get(id).health.takesAppends())) {
             return false;
         }
         int first = shape.quorum().get(0);

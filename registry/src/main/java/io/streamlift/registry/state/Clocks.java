@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.registry.ClusterTime;
+import io.streamlift.protocol.registry.KeptTime;
 import io.streamlift.protocol.registry.NodeRequest.CompareClocks;
 import io.streamlift.registry.table.Globals;
 import io.streamlift.registry.table.NodeTable;
@@ -21,7 +22,7 @@ import java.util.stream.LongStream;
  * The time that nodes have been going by is stored, for one that boots when the clocks no longer agree.
  */
 final class Clocks {
-    /** A vote that took longer to arrive, or was measured against another leader's clock, says nothing. */
+    /** A vote that took longer to arrive says nothing. */
     private static final long MAX_DELAY_MILLIS = 3_000;
 
     private static final long VOTE_MILLIS = 5_000;
@@ -29,8 +30,11 @@ final class Clocks {
     /** Two of three votes may come from one machine. */
     private static final int LEAST_MAJORITY = 3;
 
-    /** How far a node's clock was ahead of the leader's, and when by the leader's. */
-    private record Vote(long aheadMillis, long atMillis) {}
+    /** The leader's clock speaks for the others only while it is this close to what they last agreed on. */
+    private static final long RIGHT_MILLIS = 500;
+
+    /** How far a node's clock was ahead of the leader's timer, what time the node kept, and when by that timer. */
+    private record Vote(long aheadMillis, KeptTime kept, long atMillis) {}
 
     private final NodeTable nodes;
     private final Globals globals;
@@ -39,8 +43,15 @@ final class Clocks {
     private long leaderMillis;
     private long author;
 
-    /** Whether the leader's clock has been seen to tell the agreed time, and has run on without a jump or a gap since. */
-    private boolean leaderIsRight;
+    private long timerMillis;
+
+    /** The last agreement under this leader, and when that was by its timer. */
+    private KeptTime lastAgreed = KeptTime.NONE;
+
+    private long agreedAtMillis;
+
+    /** Whether the leader's clock and timer have run on without a jump or a gap since then. */
+    private boolean keptWithoutGap;
 
     /** Whether the registry has been at work, under one leader and with no gap in its time, since a node reported the agreed time. */
     private boolean carriedExactly;
@@ -50,6 +61,9 @@ final class Clocks {
     /** How far the leader's clock was then ahead of the registry's own. */
     private long reportedAheadMillis;
 
+    /** The same for its timer. */
+    private long reportedTimerAheadMillis;
+
     Clocks(Tables tables) {
         nodes = tables.nodes;
         globals = tables.globals;
@@ -58,41 +72,83 @@ final class Clocks {
     /** Takes the stamp of the next command. */
     void tick(Command command) {
         long wallMillis = command.wallMillis();
-        // Votes are measured against one clock, and would all go back with it.
-        if (author != command.author() || wallMillis < leaderMillis) {
+        // Votes are measured against one timer.
+        if (author != command.author()) {
             votes.clear();
+            lastAgreed = KeptTime.NONE;
         }
         author = command.author();
-        // A step back loses no time, but a step forward looks like an outage.
+        // A step back loses no time, but a step forward looks like an outage: a timer stands still in a suspended
+        // machine.
         reportedAheadMillis = Math.min(reportedAheadMillis, wallMillis - globals.nowMillis);
-        carriedExactly &=
-                author == reportedAuthor && wallMillis - globals.nowMillis - reportedAheadMillis <= MAX_DELAY_MILLIS;
+        carriedExactly &= author == reportedAuthor
+                && wallMillis - globals.nowMillis - reportedAheadMillis <= MAX_DELAY_MILLIS
+                && command.timerMillis() - globals.nowMillis - reportedTimerAheadMillis <= MAX_DELAY_MILLIS;
         if (Math.abs(wallMillis - leaderMillis) > MAX_DELAY_MILLIS) {
             votes.clear();
-            leaderIsRight = false;
+            keptWithoutGap = false;
         }
         leaderMillis = wallMillis;
+        timerMillis = command.timerMillis();
     }
 
     ClusterTime compare(CompareClocks report) {
-        if (nodes.exists(report.node()) && Math.abs(report.registryMillis() - leaderMillis) <= MAX_DELAY_MILLIS) {
-            // It was sent before it arrived. If it says otherwise, it was measured against a faster clock than this.
-            long sentMillis = Math.min(report.registryMillis(), leaderMillis);
-            votes.put(report.node(), new Vote(report.wallMillis() - sentMillis, leaderMillis));
-            retriesSince.put(report.node(), report.retriesSinceMillis());
-            if (report.agreedMillis() != 0) {
-                globals.agreedAheadMillis = report.agreedMillis() - globals.nowMillis;
-                carriedExactly = true;
-                reportedAuthor = author;
-                reportedAheadMillis = leaderMillis - globals.nowMillis;
-            }
+        if (nodes.exists(report.node())
+                && (report.leader() == author || report.leader() == 0)
+                && Math.abs(report.registryMillis() - timerMillis) <= MAX_DELAY_MILLIS) {
+            take(report);
         }
-        ClusterTime time = time();
+        ClusterTime time = time(keptByOthersThan(report.node()));
         if (time.agreed()) {
-            long right = Math.clamp(leaderMillis, time.earliestMillis(), time.latestMillis());
-            leaderIsRight = Math.abs(leaderMillis - right) <= MAX_DELAY_MILLIS;
+            lastAgreed = new KeptTime(time.earliestMillis(), time.latestMillis());
+            agreedAtMillis = timerMillis;
+            keptWithoutGap = true;
         }
         return time;
+    }
+
+    private void take(CompareClocks report) {
+        // It was sent before it arrived, whatever it says.
+        long sentMillis = Math.min(report.registryMillis(), timerMillis);
+        KeptTime kept = report.kept().andClock(report.wallMillis()).plus(timerMillis - sentMillis);
+        votes.put(report.node(), new Vote(report.wallMillis() - sentMillis, kept, timerMillis));
+        retriesSince.put(report.node(), report.retriesSinceMillis());
+        if (kept.exists()) {
+            globals.agreedAheadMillis = report.kept().latestMillis() - globals.nowMillis;
+            carriedExactly = true;
+            reportedAuthor = author;
+            reportedAheadMillis = leaderMillis - globals.nowMillis;
+            reportedTimerAheadMillis = timerMillis - globals.nowMillis;
+        }
+        if (report.confirmed()) {
+            globals.reachedMillis = report.kept().earliestMillis();
+        }
+    }
+
+    /** The leader may share the node's machine, so its word counts only in a cluster that has no other node. */
+    private KeptTime keptByOthersThan(int node) {
+        int[] others = Arrays.stream(voters()).filter(other -> other != node).toArray();
+        if (others.length == 0) {
+            return keptByLeader().andClock(leaderMillis);
+        }
+        return Arrays.stream(others)
+                .filter(this::hasVoted)
+                .mapToObj(other -> requireNonNull(votes.get(other)))
+                .map(vote -> vote.kept().plus(timerMillis - vote.atMillis()))
+                .reduce(KeptTime.NONE, KeptTime::and);
+    }
+
+    private KeptTime keptByLeader() {
+        return lastAgreed.plus(timerMillis - agreedAtMillis);
+    }
+
+    /** Whether the leader's clock told the agreed time, and still does by its timer. */
+    private boolean isLeaderRight() {
+        KeptTime kept = keptByLeader();
+        return keptWithoutGap
+                && kept.exists()
+                && leaderMillis - kept.earliestMillis() <= RIGHT_MILLIS
+                && kept.latestMillis() - leaderMillis <= RIGHT_MILLIS;
     }
 
     /** What the node last reported as {@link CompareClocks#retriesSinceMillis}, or 0 if this member does not know. */
@@ -101,38 +157,44 @@ final class Clocks {
     }
 
     ClusterTime time() {
-        int[] voters = nodes.all().stream()
+        return time(KeptTime.NONE);
+    }
+
+    private int[] voters() {
+        return nodes.all().stream()
                 .filter(node -> !node.isRetired())
                 .mapToInt(node -> node.id())
                 .toArray();
-        LongStream ahead = Arrays.stream(voters)
-                .filter(this::hasVoted)
-                .mapToLong(node -> requireNonNull(votes.get(node)).aheadMillis());
-        long[] times = LongStream.concat(LongStream.of(0), ahead)
-                .map(each -> leaderMillis + each)
-                .sorted()
-                .toArray();
+    }
+
+    private ClusterTime time(KeptTime keptByOthers) {
+        int[] voters = voters();
+        LongStream voted = Arrays.stream(voters).filter(this::hasVoted).mapToLong(this::clockOf);
+        long[] times =
+                LongStream.concat(LongStream.of(leaderMillis), voted).sorted().toArray();
         int clocks = voters.length + 1;
         int majority = Math.max(clocks / 2 + 1, Math.min(clocks, LEAST_MAJORITY));
         long backed = times.length >= majority ? times[times.length - majority] : 0;
         if (times.length >= majority) {
             long latest = times[majority - 1];
             if (latest - backed <= Limits.MAX_CLOCK_SKEW_MILLIS) {
-                return answer(backed, latest, true, true, backed);
+                return answer(backed, latest, true, true, backed, keptByOthers);
             }
         }
         long first = times[0];
         long last = times[times.length - 1];
         // Two clocks that are far apart are not those of one machine.
         boolean corroborated =
-                leaderIsRight || times.length >= LEAST_MAJORITY || last - first > Limits.MAX_CLOCK_SKEW_MILLIS;
-        return answer(first, last, false, corroborated, backed);
+                isLeaderRight() || times.length >= LEAST_MAJORITY || last - first > Limits.MAX_CLOCK_SKEW_MILLIS;
+        return answer(first, last, false, corroborated, backed, keptByOthers);
     }
 
-    private ClusterTime answer(long earliest, long latest, boolean agreed, boolean corroborated, long backed) {
+    private ClusterTime answer(
+            long earliest, long latest, boolean agreed, boolean corroborated, long backed, KeptTime keptByOthers) {
         long carried = globals.agreedAheadMillis == 0 ? 0 : globals.nowMillis + globals.agreedAheadMillis;
         return new ClusterTime(
-                leaderMillis,
+                author,
+                timerMillis,
                 earliest,
                 latest,
                 agreed,
@@ -140,7 +202,9 @@ final class Clocks {
                 globals.nowMillis,
                 backed,
                 carried,
-                carriedExactly);
+                carriedExactly,
+                globals.reachedMillis,
+                keptByOthers);
     }
 
     /** Whether the node's clock is far from that time or, if that is not agreed, from the leader's clock. */
@@ -148,13 +212,17 @@ final class Clocks {
         if (!hasVoted(node)) {
             return false;
         }
-        long own = leaderMillis + requireNonNull(votes.get(node)).aheadMillis();
+        long own = clockOf(node);
         long right = time.agreed() ? Math.clamp(own, time.earliestMillis(), time.latestMillis()) : leaderMillis;
         return Math.abs(own - right) > Limits.MAX_CLOCK_SKEW_MILLIS;
     }
 
+    private long clockOf(int node) {
+        return timerMillis + requireNonNull(votes.get(node)).aheadMillis();
+    }
+
     private boolean hasVoted(int node) {
         Vote vote = votes.get(node);
-        return vote != null && leaderMillis - vote.atMillis() <= VOTE_MILLIS;
+        return vote != null && timerMillis - vote.atMillis() <= VOTE_MILLIS;
     }
 }

@@ -12,8 +12,14 @@ import java.util.UUID;
  *
  * @param cluster made up by the leader; the one in the very first command names the cluster, and each tells its {@link #author}
  * @param wallMillis the leader's time of day
+ * @param timerMillis its time of day when it started, carried forward by its monotonic clock
  */
-public record Command(UUID cluster, long wallMillis, List<RegistryRequest> requests) {
+public record Command(UUID cluster, long wallMillis, long timerMillis, List<RegistryRequest> requests) {
+    /** For a leader whose time of day has kept step with its timer. Commands in older logs are taken for such. */
+    public Command(UUID cluster, long wallMillis, List<RegistryRequest> requests) {
+        this(cluster, wallMillis, wallMillis, requests);
+    }
+
     public static Command tick(UUID cluster, long wallMillis) {
         return new Command(cluster, wallMillis, List.of());
     }
@@ -24,12 +30,16 @@ public record Command(UUID cluster, long wallMillis, List<RegistryRequest> reque
     }
 
     public static Command read(WireReader in) {
-        return new Command(in.uuid(), in.fixed64(), in.list(RegistryCodec::readRequest));
+        UUID cluster = in.uuid();
+        long wallMillis = in.fixed64();
+        List<RegistryRequest> requests = in.list(RegistryCodec::readRequest);
+        return new Command(cluster, wallMillis, in.hasMore() ? in.fixed64() : wallMillis, requests);
     }
 
     public void write(WireWriter out) {
         out.uuid(cluster);
         out.fixed64(wallMillis);
         out.list(requests, RegistryCodec::writeRequest);
+        out.fixed64(timerMillis);
     }
 }

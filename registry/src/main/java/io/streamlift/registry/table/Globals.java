@@ -20,11 +20,17 @@ public final class Globals {
     /** The stamp on the last command. */
     public long wallMillis;
 
+    /** Its leader's timer at the same moment. */
+    public long timerMillis;
+
     /** How long the registry has been at work. It stands still during an outage, which so makes no node look dead. */
     public long nowMillis;
 
-    /** How far the last agreed time of day that a node reported was ahead of {@link #nowMillis}, or 0 if none has. */
+    /** How far the late end of the last agreed time that a node reported was ahead of {@link #nowMillis}, or 0 if none has. */
     public long agreedAheadMillis;
+
+    /** The last time of day that a node reported which two machines had reached, or 0. It is not carried forward. */
+    public long reachedMillis;
 
     public long viewVersion;
     public int defaultFactor = 1;
@@ -72,6 +78,8 @@ public final class Globals {
         invitedMembers.addAll(in.list(WireReader::string));
         // A row from an earlier version ends here.
         agreedAheadMillis = in.hasMore() ? in.fixed64() : 0;
+        timerMillis = in.hasMore() ? in.fixed64() : wallMillis;
+        reachedMillis = in.hasMore() ? in.fixed64() : 0;
     }
 
     void save() {
@@ -91,6 +99,8 @@ public final class Globals {
             out.string(failure);
             out.list(List.copyOf(invitedMembers), (name, to) -> to.string(name));
             out.fixed64(agreedAheadMillis);
+            out.fixed64(timerMillis);
+            out.fixed64(reachedMillis);
         });
     }
 }

@@ -73,6 +73,11 @@ public final class StreamReports {
                     + names(quorum.filter(
                             id -> nodes.isUp(id) && nodes.get(id).health.full()));
         }
+        if (!quorum.majority(id -> nodes.isUp(id) && nodes.get(id).health.takesAppends())) {
+            return "it waits for a second node to start, since these have heard only one machine's clock: "
+                    + names(quorum.filter(
+                            id -> nodes.isUp(id) && nodes.get(id).health.lacksTime()));
+        }
         if (record.isMoving()) {
             return "it is being moved to " + names(record.next());
         }

@@ -145,7 +145,7 @@ class BootsTest {
         scene.move(STREAM, 1, 2, 3);
         NodeList none = NodeList.EMPTY;
         scene.node(2).health =
-                new NodeHealth(true, none, 1, NodeList.of(1, 3), none, none, Fitness.FIT, false, 0, none);
+                new NodeHealth(true, none, 1, NodeList.of(1, 3), none, none, Fitness.FIT, false, false, 0, none);
         scene.kill(1);
 
         assertThat(scene.rejection(bootOfAnEmptyDisk("n1", false))).contains("no majority up and proven");

@@ -84,7 +84,8 @@ class ClaimsTest {
 
     private void peerLosesTouch() {
         NodeList none = NodeList.EMPTY;
-        scene.node(2).health = new NodeHealth(true, none, 0, none, none, NodeList.of(1), Fitness.FIT, false, 0, none);
+        scene.node(2).health =
+                new NodeHealth(true, none, 0, none, none, NodeList.of(1), Fitness.FIT, false, false, 0, none);
         scene.beat(scene.node(2));
     }
 

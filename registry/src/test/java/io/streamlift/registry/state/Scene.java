@@ -224,6 +224,7 @@ final class Scene {
                 own.unreachable().union(deadPeersOf(node)),
                 own.fitness(),
                 own.full(),
+                own.lacksTime(),
                 Math.max(own.probe(), node.probe),
                 own.reached());
     }

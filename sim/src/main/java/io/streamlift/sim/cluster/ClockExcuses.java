@@ -73,12 +73,16 @@ final class ClockExcuses {
     /** When each clock that has been wrong was corrected. */
     private final Map<String, Long> wrongUntilMillis = new HashMap<>();
 
+    /** The same for each that has been out at all. */
+    private final Map<String, Long> outUntilMillis = new HashMap<>();
+
     /** The nodes that most of the clocks have misled, and that have had no right time agreed since. */
     private final Set<String> misledNodes = new TreeSet<>();
 
     private WrongClocks.Misled misled = WrongClocks.Misled.NEVER;
     private long misledUntilNanos = Long.MAX_VALUE;
     private long mostSkewMillis;
+    private boolean twoWereOut;
 
     ClockExcuses(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -99,7 +103,9 @@ final class ClockExcuses {
 
     void stepped(String clock, long skewMillis) {
         mostSkewMillis = Math.max(mostSkewMillis, Math.abs(skewMillis));
-        cluster.streams().forEach(stream -> stream.history().clocks().skewed(mostSkewMillis));
+        outUntilMillis.put(clock, skewMillis == 0 ? nowMillis() : Long.MAX_VALUE);
+        twoWereOut |= countLately(outUntilMillis) >= 2;
+        cluster.streams().forEach(stream -> noteSkews(stream.history().clocks()));
         if (Math.abs(skewMillis) > TOLERANCE_MILLIS) {
             wrongUntilMillis.put(clock, Long.MAX_VALUE);
         } else {
@@ -172,7 +178,11 @@ final class ClockExcuses {
     }
 
     private long countLatelyWrong() {
-        return wrongUntilMillis.values().stream()
+        return countLately(wrongUntilMillis);
+    }
+
+    private long countLately(Map<String, Long> untilMillis) {
+        return untilMillis.values().stream()
                 .filter(until -> until >= nowMillis() - VOTE_MILLIS)
                 .count();
     }
@@ -193,12 +203,19 @@ final class ClockExcuses {
 
     private void note(SimStream stream, IntStream nodes) {
         WrongClocks clocks = stream.history().clocks();
-        clocks.skewed(mostSkewMillis);
+        noteSkews(clocks);
         clocks.misled(misled, misledUntilNanos);
         clocks.are(nodes.boxed()
                 .flatMap(id -> doubtOf(cluster.machineOf(id)).all())
                 .mapToLong(Long::longValue)
                 .toArray());
+    }
+
+    private void noteSkews(WrongClocks clocks) {
+        clocks.skewed(mostSkewMillis);
+        if (twoWereOut) {
+            clocks.twoWereOut();
+        }
     }
 
     private Doubt doubtOf(SimNode machine) {

@@ -187,6 +187,12 @@ public final class SimNode implements CopyHolder {
         skewClock(gain.plusMillis(clock.skewMillis()));
     }
 
+    /** Makes the monotonic clock run at this rate, where 1 is right. */
+    public void runTimerAt(double rate) {
+        clock.runTimerAt(rate);
+        cluster.streams().forEach(stream -> stream.history().clocks().timerRunsAt(rate));
+    }
+
     /** Copies the disk as a power cut would leave it at this moment. */
     public Backup backUp() {
         world.note(this, "has its disk copied");

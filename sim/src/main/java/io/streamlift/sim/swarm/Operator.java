@@ -2,7 +2,6 @@ package io.streamlift.sim.swarm;
 
 import io.streamlift.node.log.RecoveryPlan;
 import io.streamlift.node.log.Salvage;
-import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -15,7 +14,6 @@ import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Dice;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -71,9 +69,11 @@ final class Operator {
                 .filter(stream -> stream.isLost() && dice.chance(0.5))
                 .toList();
         chosen.forEach(this::recover);
-        if (chosen.stream().anyMatch(stream -> stream.record().recovery().blindUntilMillis() != 0)) {
-            // Until then those streams refuse appends that have no condition.
-            cluster.runFor(Duration.ofMillis(Limits.ID_MEMORY_MILLIS));
+        List<SimStream> held = chosen.stream()
+                .filter(stream -> stream.record().recovery().blindUntilMillis() != 0)
+                .toList();
+        if (!held.isEmpty()) {
+            cluster.verifyHoldOnRetries(held);
         }
         return !chosen.isEmpty();
     }

@@ -9,6 +9,8 @@ public final class Clock {
     private final World world;
     private long originNanos;
     private long skewMillis;
+    private double drift;
+    private long driftsSinceNanos;
 
     public Clock(World world, Dice dice) {
         this.world = world;
@@ -17,7 +19,7 @@ public final class Clock {
     }
 
     public long nanoTime() {
-        return originNanos + world.nowNanos();
+        return originNanos + world.nowNanos() + driftedNanos();
     }
 
     public long wallMillis() {
@@ -31,6 +33,17 @@ public final class Clock {
     /** Moves the monotonic clock on, as a timer that runs fast would. */
     public void gain(Duration gain) {
         originNanos += gain.toNanos();
+    }
+
+    /** From now on the monotonic clock runs at this rate, where 1 is right. The time of day is not affected. */
+    public void runTimerAt(double rate) {
+        originNanos += driftedNanos();
+        driftsSinceNanos = world.nowNanos();
+        drift = rate - 1;
+    }
+
+    private long driftedNanos() {
+        return (long) (drift * (double) (world.nowNanos() - driftsSinceNanos));
     }
 
     /** Makes the time of day jump to this far from the truth. */

@@ -282,6 +282,24 @@ class AgreedTimeTest {
     }
 
     @Test
+    void theStreamsOfANodeThatLacksTheTimeAreShownAsWaiting() {
+        cluster.nodes().forEach(SimNode::killProcess);
+        cluster.registry().stop();
+        cluster.runFor(ofMinutes(1));
+        cluster.registry().start();
+        a.start();
+        cluster.runUntil(a::isServing);
+
+        cluster.statuses().requireWaitingShown();
+        assertThat(cluster.registry().status().waiting()).isEqualTo(1);
+
+        cluster.node("b").start();
+        stream.appendAndAwaitAck("beside another");
+        cluster.runFor(ofSeconds(2));
+        assertThat(cluster.registry().status().waiting()).isZero();
+    }
+
+    @Test
     void theSpaceOfExpiredEventsIsFreedWhileOneClockOfThreeIsFast() {
         use("a", "b");
         keepFor(ofMinutes(1));

@@ -5,6 +5,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.cluster.Retention;
@@ -16,7 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
-/** The cluster's time is that of most of its clocks. */
+/** The cluster's time is that of most of its clocks, and a timer is checked only against another node's. */
 @ExtendWith(ExpectedToFail.class)
 class ClockIssues {
     @Test
@@ -38,78 +39,39 @@ class ClockIssues {
                 .contains("young");
     }
 
+    /** The other node, which could have told it so, is down. */
     @Test
-    void aNodeThatRestartsBesideOneSlowClockOfThreeShowsNoExpiredEventAgain() {
+    void aNodeWhoseTimerRunsFastWhileNoOtherHasKeptTheTimeHidesNoYoungEvent() {
         var cluster = SimulatedCluster.of(1, "a", "b");
-        SimStream stream = keptFor(cluster, ofSeconds(3));
-        stream.appendAndAwaitAck("expired");
-        cluster.runFor(ofSeconds(4));
+        SimStream stream = keptFor(cluster, ofMinutes(5));
+        stream.appendAndAwaitAck("young");
+        cluster.node("b").stop();
 
-        cluster.node("b").skewClock(ofSeconds(-25));
-        cluster.runFor(ofSeconds(2));
-        cluster.node("a").stop();
-        cluster.node("a").start();
-        cluster.runUntil(cluster.node("a")::isServing);
+        cluster.node("a").runTimerAt(1.25);
+        cluster.runFor(ofSeconds(260));
 
-        assertThat(stream.tryReadAll().orElse(List.of()))
-                .as("events that had expired")
-                .isEmpty();
+        assertThatCode(stream::tryReadAll).as("the check of a read's answer").doesNotThrowAnyException();
     }
 
     @Test
-    void aClockInTheRegistryThatRunsFastWhileTheOnlyNodeIsDownHidesNoYoungEvent() {
-        var cluster = SimulatedCluster.of(1, "a");
-        SimStream stream = keptFor(cluster, ofMinutes(1));
-        stream.appendAndAwaitAck("young");
-        cluster.runFor(ofSeconds(2));
-
-        cluster.node("a").kill();
-        for (int i = 0; i < 400; i++) {
-            cluster.registry().skewClock(ofSeconds(i));
-            cluster.runFor(ofMillis(100));
+    void norDoesOneWhoseTimerAndClockRunSlowStampItEarly() {
+        var cluster = SimulatedCluster.of(1, "a", "b");
+        SimStream stream = keptFor(cluster, ofMinutes(5));
+        cluster.node("b").stop();
+        cluster.node("a").runTimerAt(0.75);
+        for (int second = 1; second <= 240; second++) {
+            cluster.runFor(ofSeconds(1));
+            cluster.node("a").skewClock(ofMillis(-250L * second));
         }
-        cluster.node("a").start();
-        cluster.runUntil(cluster.node("a")::isServing);
+        stream.appendAndAwaitAck("young");
+
+        cluster.node("a").runTimerAt(1);
+        cluster.heal();
+        cluster.runFor(ofSeconds(280));
 
         assertThat(stream.tryReadAll().orElse(List.of("young")))
-                .as("events that are kept for a minute")
+                .as("events that are kept for five minutes")
                 .contains("young");
-    }
-
-    @Test
-    void oneSlowClockOfThreeShowsNoExpiredEventAgain() {
-        var cluster = SimulatedCluster.of(1, "a", "b");
-        SimStream stream = keptFor(cluster, ofSeconds(3));
-        cluster.runFor(ofSeconds(10));
-        stream.appendAndAwaitAck("expired");
-        cluster.runFor(ofSeconds(4));
-
-        cluster.node("b").skewClock(ofSeconds(-20));
-        cluster.runFor(ofSeconds(3));
-
-        assertThat(stream.tryReadAll().orElse(List.of()))
-                .as("events that had expired")
-                .isEmpty();
-    }
-
-    @Test
-    void oneSlowClockOfThreeShowsNoExpiredEventAgainAfterAnOutageOfTheRegistry() {
-        var cluster = SimulatedCluster.of(1, "a", "b");
-        SimStream stream = keptFor(cluster, ofSeconds(3));
-        cluster.runFor(ofSeconds(5));
-        cluster.registry().stop();
-        cluster.node("b").skewClock(ofSeconds(-25));
-        cluster.runFor(ofMinutes(30));
-        stream.appendAndAwaitAck("expired");
-        cluster.runFor(ofSeconds(4));
-        List<String> before = stream.readAll();
-
-        cluster.registry().start();
-        cluster.runFor(ofSeconds(8));
-
-        assertThat(stream.tryReadAll().orElse(before))
-                .as("events that had expired")
-                .isEqualTo(before);
     }
 
     private static SimStream keptFor(SimulatedCluster cluster, Duration age) {

@@ -205,13 +205,13 @@ class RetentionTest {
         cluster.healAndVerify();
         stream.recoverOn("b");
 
-        assertThat(cluster.await(stream.send(append))).isNotEqualTo(SimClient.Outcome.STORED);
+        assertThat(cluster.await(stream.send(append))).isEqualTo(SimClient.Outcome.REFUSED);
         assertThat(stream.readAll()).as("events of the recovered stream").isEmpty();
 
         cluster.node("b").kill();
         cluster.node("b").start();
         stream.moveAndAwaitSettled("c");
-        assertThat(cluster.await(stream.send(append))).isNotEqualTo(SimClient.Outcome.STORED);
+        assertThat(cluster.await(stream.send(append))).isEqualTo(SimClient.Outcome.REFUSED);
         cluster.runFor(ofMinutes(4));
         stream.appendAndAwaitAck("new");
         assertThat(stream.readAll()).containsExactly("new");
@@ -239,7 +239,7 @@ class RetentionTest {
         assertThat(plan.mayShowHidden()).as("the operator is asked").isTrue();
         stream.recover(plan.hidingAll(), a);
 
-        assertThat(cluster.await(stream.send(hiddenAndLost))).isNotEqualTo(SimClient.Outcome.STORED);
+        assertThat(cluster.await(stream.send(hiddenAndLost))).isEqualTo(SimClient.Outcome.REFUSED);
         assertThat(stream.readAll()).as("events of the recovered stream").isEmpty();
         cluster.runFor(ofMinutes(4));
         assertThat(cluster.await(stream.send(stream.prepare(1, "new")))).isEqualTo(SimClient.Outcome.STORED);
@@ -258,12 +258,12 @@ class RetentionTest {
         cluster.healAndVerify();
         stream.recover(stream.planRecovery(List.of()), cluster.node("b"));
 
-        assertThat(cluster.await(stream.send(append))).isNotEqualTo(SimClient.Outcome.STORED);
+        assertThat(cluster.await(stream.send(append))).isEqualTo(SimClient.Outcome.REFUSED);
         cluster.await(stream.retain(Request.ANY_POSITION, limits(Retention.UNLIMITED, Retention.UNLIMITED))
                 .handle((_, _) -> true));
         assertThat(cluster.await(stream.send(append)))
                 .as("a retry after an attempt to lift the limit")
-                .isNotEqualTo(SimClient.Outcome.STORED);
+                .isEqualTo(SimClient.Outcome.REFUSED);
 
         cluster.runFor(ofMinutes(4));
         stream.appendAndAwaitAck("new");

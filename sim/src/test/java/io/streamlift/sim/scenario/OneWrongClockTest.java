@@ -1,0 +1,256 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.sim.check.Append;
+import io.streamlift.sim.cluster.SimClient;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Single cases of what {@link OneWrongMachineTest} explores. */
+class OneWrongClockTest {
+    @Test
+    void aNodeThatRestartsBesideOneSlowClockOfThreeShowsNoExpiredEventAgain() {
+        var cluster = SimulatedCluster.of(1, "a", "b");
+        SimStream stream = keptFor(cluster, ofSeconds(3));
+        stream.appendAndAwaitAck("expired");
+        cluster.runFor(ofSeconds(4));
+
+        cluster.node("b").skewClock(ofSeconds(-25));
+        cluster.runFor(ofSeconds(2));
+        cluster.node("a").stop();
+        cluster.node("a").start();
+        cluster.runUntil(cluster.node("a")::isServing);
+
+        assertThat(stream.tryReadAll().orElse(List.of()))
+                .as("events that had expired")
+                .isEmpty();
+    }
+
+    @Test
+    void oneSlowClockOfThreeShowsNoExpiredEventAgain() {
+        var cluster = SimulatedCluster.of(1, "a", "b");
+        SimStream stream = keptFor(cluster, ofSeconds(3));
+        cluster.runFor(ofSeconds(10));
+        stream.appendAndAwaitAck("expired");
+        cluster.runFor(ofSeconds(4));
+
+        cluster.node("b").skewClock(ofSeconds(-20));
+        cluster.runFor(ofSeconds(3));
+
+        assertThat(stream.tryReadAll().orElse(List.of()))
+                .as("events that had expired")
+                .isEmpty();
+    }
+
+    @Test
+    void oneSlowClockOfThreeShowsNoExpiredEventAgainAfterAnOutageOfTheRegistry() {
+        var cluster = SimulatedCluster.of(1, "a", "b");
+        SimStream stream = keptFor(cluster, ofSeconds(3));
+        cluster.runFor(ofSeconds(5));
+        cluster.registry().stop();
+        cluster.node("b").skewClock(ofSeconds(-25));
+        cluster.runFor(ofMinutes(30));
+        stream.appendAndAwaitAck("expired");
+        cluster.runFor(ofSeconds(4));
+        List<String> before = stream.readAll();
+
+        cluster.registry().start();
+        cluster.runFor(ofSeconds(8));
+
+        assertThat(stream.tryReadAll().orElse(before))
+                .as("events that had expired")
+                .isEqualTo(before);
+    }
+
+    @Test
+    void theNextLeaderShowsNothingThatTheLastHidByALaterTime() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = keptFor(cluster, ofSeconds(10));
+        stream.moveAndAwaitSettled("a", "b", "c");
+        cluster.runFor(ofSeconds(5));
+        stream.appendAndAwaitAck("expired");
+        cluster.runFor(ofSeconds(11));
+        assertThat(stream.readAll()).isEmpty();
+
+        cluster.node("a").kill();
+        cluster.node("c").skewClock(ofSeconds(-20));
+        cluster.runFor(ofSeconds(7));
+
+        assertThat(stream.readAll()).isEmpty();
+    }
+
+    /** The votes are on their way while the leader changes, and would seem to be as slow as the new one's clock. */
+    @Test
+    void votesThatWaitedForASlowLeaderTakeNoTimeBack() {
+        for (long seed = 1; seed <= 10; seed++) {
+            var cluster = SimulatedCluster.of(seed, "a", "b", "c");
+            SimStream stream = keptFor(cluster, ofSeconds(3));
+            cluster.runFor(ofSeconds(5));
+            stream.appendAndAwaitAck("expired");
+            cluster.registry().lagBy(ofSeconds(1));
+            cluster.runFor(ofMillis(2_500));
+            cluster.registry().stop();
+            cluster.runFor(ofMillis(900));
+            cluster.registry().lagBy(Duration.ZERO);
+            cluster.registry().skewClock(ofMillis(-2_500));
+            cluster.registry().start();
+
+            for (int i = 0; i < 30; i++) {
+                assertThat(stream.readAll()).isEmpty();
+                cluster.runFor(ofMillis(100));
+            }
+        }
+    }
+
+    @Test
+    void anEventThatWasStampedAheadDoesNotShowAgainWhenItsTimeComes() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = keptFor(cluster, ofSeconds(3));
+        cluster.runFor(ofSeconds(5));
+        cluster.node("a").skewClock(ofSeconds(60));
+        stream.appendAndAwaitAck("ahead");
+        cluster.heal();
+        stream.appendAndAwaitAck("right");
+        cluster.runFor(ofSeconds(4));
+
+        for (int i = 0; i < 70; i++) {
+            assertThat(stream.readAll()).isEmpty();
+            cluster.runFor(ofSeconds(1));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {1, 2})
+    void aRegistryThatRunsFastWhileTheOnlyNodeIsDownHidesNoYoungEvent(double timerRate) {
+        var cluster = SimulatedCluster.of(1, "a");
+        SimStream stream = keptFor(cluster, ofMinutes(1));
+        long expiresNanos = cluster.world().nowNanos() + ofMinutes(1).toNanos();
+        stream.appendAndAwaitAck("young");
+        cluster.runFor(ofSeconds(2));
+
+        cluster.node("a").kill();
+        cluster.registry().runTimerAt(timerRate);
+        for (int i = 0; i < 400; i++) {
+            cluster.registry().skewClock(ofSeconds(i));
+            cluster.runFor(ofMillis(100));
+        }
+        cluster.node("a").start();
+        cluster.runUntil(cluster.node("a")::isServing);
+
+        // The client retries a read that is refused, so the event may have expired by the time of the answer.
+        assertThat(stream.tryReadAll().orElse(List.of("young")).contains("young")
+                        || cluster.world().nowNanos() >= expiresNanos)
+                .as("no answer lacks the event within its minute")
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {1, 10})
+    void aFastClockInTheRegistryDoesNotShortenTheHoldOnRetries(double timerRate) {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = cluster.createStreamOn("a");
+        Append append = stream.prepare(Request.ANY_POSITION, "deleted");
+        cluster.await(stream.send(append));
+        stream.retainAndAwait(new RetentionChange(Request.END, null, false));
+        cluster.node("a").wipeDisk();
+        cluster.healAndVerify();
+        stream.recoverOn("b");
+
+        cluster.registry().runTimerAt(timerRate);
+        for (int i = 0; i < 12_000; i++) {
+            cluster.registry().skewClock(ofMillis(90L * i));
+            cluster.runFor(ofMillis(10));
+        }
+
+        assertThat(cluster.await(stream.send(append))).isEqualTo(SimClient.Outcome.REFUSED);
+    }
+
+    /** With two nodes the agreement ends once the machine is 30 s ahead. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMachineThatRunsFastWithoutAnAgreementHidesNoYoungEvent(boolean registryIsDown) {
+        var cluster = SimulatedCluster.of(1, "a", "b");
+        SimStream stream = keptFor(cluster, ofMinutes(10));
+        stream.appendAndAwaitAck("young");
+        if (registryIsDown) {
+            cluster.registry().stop();
+        }
+
+        runAt(cluster, 1.25, 590);
+
+        assertThat(stream.readAll()).containsExactly("young");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesOneThatRunsSlowStampEarly(boolean registryIsDown) {
+        var cluster = SimulatedCluster.of(1, "a", "b");
+        SimStream stream = keptFor(cluster, ofMinutes(10));
+        cluster.runFor(ofSeconds(5));
+        if (registryIsDown) {
+            cluster.registry().stop();
+        }
+        runAt(cluster, 0.75, 400);
+        stream.appendAndAwaitAck("young");
+
+        cluster.node("a").runTimerAt(1);
+        cluster.heal();
+        cluster.runFor(ofSeconds(590));
+
+        assertThat(stream.readAll()).containsExactly("young");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatAFastTimerHidesWhileTheOtherNodeIsDownIsNotDeleted(boolean limitIsLifted) {
+        var cluster = SimulatedCluster.of(1, "a", "b");
+        SimStream stream = keptFor(cluster, ofMinutes(20));
+        stream.appendAndAwaitAck("x".repeat(20_000));
+        cluster.runFor(ofMinutes(5));
+        cluster.node("b").stop();
+
+        runAt(cluster, 2, 600);
+        if (limitIsLifted) {
+            cluster.await(stream.retain(Request.ANY_POSITION, limit(Retention.UNLIMITED))
+                    .handle((_, _) -> true));
+        }
+        cluster.node("a").runTimerAt(1);
+        cluster.heal();
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(stream.readAll()).hasSize(1);
+    }
+
+    /** Both clocks of node a run at that rate. */
+    private static void runAt(SimulatedCluster cluster, double rate, int seconds) {
+        SimNode a = cluster.node("a");
+        a.runTimerAt(rate);
+        for (int second = 2; second <= seconds; second += 2) {
+            cluster.runFor(ofSeconds(2));
+            a.skewClock(ofMillis(Math.round((rate - 1) * 1_000 * second)));
+        }
+    }
+
+    private static SimStream keptFor(SimulatedCluster cluster, Duration age) {
+        SimStream stream = cluster.createStreamOn("a");
+        stream.retainAndAwait(limit(age.toMillis()));
+        return stream;
+    }
+
+    private static RetentionChange limit(long ageMillis) {
+        return new RetentionChange(0, new RetentionChange.Limits(ageMillis, Retention.UNLIMITED), false);
+    }
+}
