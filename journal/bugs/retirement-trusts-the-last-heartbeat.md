@@ -23,6 +23,9 @@ or by a start on an empty directory. When the peer returned on an older disk, th
 **Attempts that failed.** The two earlier fixes measured [from the request](force-misses-a-peer-that-just-died.md) for a node that runs, and asked for [steady heartbeats](late-heartbeat-vouches-for-the-dead.md). Each closed one timing.
 The probe alone would have left the two nodes free to acknowledge an event between the report and the retirement.
 
+**Holes in this fix**, found by a tester who attacked the fixes of retirement and recovery. The probe went only to the nodes that were peers at the first attempt, so a start on an empty disk waited without end for one that had become a peer since.
+Every node now gets it (`RetirementTest.aNodeThatBecomesAPeerWhileTheRequestWaitsIsProbedToo`). And a recovery [still made its plan too early](recovery-reads-before-the-members-stop.md).
+
 **Tests.** `HastyRetirementTest`. In `RetirementTest`, `whatThePeersReportedForAnEarlierRequestDoesNotCount` and `norWhileTheirHeartbeatsArriveButTheAnswersDoNot`. The model assumes what the fence now enforces, and does not cover the operator's commands.
 
 **Cost.** Every retirement of a node that holds streams takes about a second more. A start on an empty disk just after a crash waits for about 7 s instead of 3 s, until the old id is down and shunned.

@@ -255,6 +255,32 @@ class SalvageTest {
         }
     }
 
+    /** It may go on acknowledging events, which a plan that is made now would leave out. */
+    @Test
+    void theCopyOfAMemberIsNotReadUntilThatHasHeardOfTheLoss() throws Exception {
+        try (TestCluster cluster = new TestCluster("salvage-unheard", 3)) {
+            cluster.appendToEach(List.of("s"));
+            cluster.wave("", 2, "node-1", "node-2");
+            cluster.local.faults().cutFromRegistry(cluster.local.process("node-1"));
+            eventually(
+                    "node-1 is out of touch",
+                    () -> cluster.status().nodes().stream()
+                            .anyMatch(node -> node.info().state() == NodeInfo.State.DOWN));
+            cluster.local.process("node-2").kill();
+            cluster.cli("node retire node-2 --force").succeeded();
+
+            cluster.cli("stream recover s").failedSaying("s stays lost: node-1 has not heard");
+
+            cluster.local.faults().healAll();
+            eventually(
+                    "node-1 is back",
+                    () -> cluster.status().nodes().stream()
+                            .noneMatch(node -> node.info().state() == NodeInfo.State.DOWN));
+            cluster.cli("stream recover s --accept-data-loss").succeeded();
+            assertThat(cluster.readAll("s")).hasSize(1);
+        }
+    }
+
     /** Nodes hear of a retirement only with their next heartbeat, and not at all while they are cut off. */
     @Test
     void streamsThatWaitForARetiredDiskAreFoundBeforeAnyNodeHasHeardOfThat() throws Exception {

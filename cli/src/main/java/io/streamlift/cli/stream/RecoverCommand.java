@@ -23,6 +23,7 @@ import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.server.inspect.ReplicaReport;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +34,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,11 @@ import picocli.CommandLine.Parameters;
 final class RecoverCommand implements Callable<Integer> {
     /** Recovered at once, so that they share flushes. */
     private static final int PAGE_STREAMS = 64;
+
+    /** A node hears of a retirement with its next heartbeat. This is how long a run waits for that, in all. */
+    private static final Duration NEWS_PATIENCE = Duration.ofSeconds(10);
+
+    private static final Duration NEWS_PAUSE = Duration.ofMillis(100);
 
     private static final String BROKE_OFF = "this run broke off: ";
 
@@ -144,6 +151,7 @@ final class RecoverCommand implements Callable<Integer> {
 
     private final List<OldDirectory> directories = new ArrayList<>();
     private final Set<Integer> warnedOf = ConcurrentHashMap.newKeySet();
+    private long newsDueNanos;
 
     @Override
     public Integer call() {
@@ -155,6 +163,7 @@ final class RecoverCommand implements Callable<Integer> {
             for (Path path : paths) {
                 directories.add(new OldDirectory(path, status.cluster(), output::warn));
             }
+            newsDueNanos = System.nanoTime() + NEWS_PATIENCE.toNanos();
             boolean recovered = name == null ? recoverAll(session, status) : recoverOne(session, status, name);
             return recovered ? 0 : 1;
         } finally {
@@ -220,6 +229,18 @@ final class RecoverCommand implements Callable<Integer> {
                         replicas);
             }
         }
+        if (!status.needsRecovery(stream.record().quorum())) {
+            return failed(stream, "it was not lost when this run began; run the command again", replicas);
+        }
+        int unaware = firstThatMayStillServe(session, status, stream);
+        if (unaware != NodeList.NOBODY) {
+            return failed(
+                    stream,
+                    ReplicaReport.infoOf(status, unaware).name()
+                            + " has not heard of the loss from the registry, and may still"
+                            + " take events; let it reach the registry, or retire it",
+                    replicas);
+        }
         NodeList survivors = stream.record()
                 .nodes()
                 .filter(id -> ReplicaReport.infoOf(status, id).state() != NodeInfo.State.RETIRED)
@@ -249,6 +270,30 @@ final class RecoverCommand implements Callable<Integer> {
         }
         boolean hides = chosen.mayShowHidden() && onCount == OnCount.HIDE;
         return carryOut(session, status, stream, hides ? chosen.hidingAll() : chosen, survivors, replicas);
+    }
+
+    /** A member may acknowledge events until it hears of the loss, so no copy is read before all have. */
+    private int firstThatMayStillServe(Session session, ClusterStatus status, StreamEntry stream) {
+        NodeList quorum = stream.record().quorum();
+        long lossViewVersion = status.nodes().stream()
+                .filter(node -> quorum.contains(node.info().id()))
+                .mapToLong(ClusterStatus.NodeStatus::lossViewVersion)
+                .max()
+                .orElse(0);
+        return quorum.first(id -> ReplicaReport.infoOf(status, id).state() != NodeInfo.State.RETIRED
+                && !awaitView(session, stream, id, lossViewVersion));
+    }
+
+    private boolean awaitView(Session session, StreamEntry stream, int node, long version) {
+        while (BlockingClient.await(session.client().readCopy(node, stream.stream(), Long.MAX_VALUE))
+                        .viewVersion()
+                < version) {
+            if (System.nanoTime() - newsDueNanos >= 0) {
+                return false;
+            }
+            LockSupport.parkNanos(NEWS_PAUSE.toNanos());
+        }
+        return true;
     }
 
     /** The nodes that the stream has left, and that still have their copies. They come last, since theirs are older. */

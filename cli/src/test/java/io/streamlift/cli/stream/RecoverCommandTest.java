@@ -40,6 +40,7 @@ class RecoverCommandTest {
                 0,
                 0,
                 0,
+                0,
                 0);
     }
 }

@@ -35,6 +35,7 @@ final class CopyReader {
         shard.cache.with(request.stream(), replica -> {
             ReplicaState state = replica.state();
             StreamLog log = state.log();
+            long viewVersion = shard.membership.view().version();
             int epoch = state.copyEpoch();
             byte[] last = log.last().rank();
             byte[] committed = state.certainlyCommitted().rank();
@@ -47,6 +48,7 @@ final class CopyReader {
                         caller.send(new Response.CopyPart(
                                 request.id(),
                                 boot,
+                                viewVersion,
                                 epoch,
                                 log.floor(),
                                 last,

@@ -97,12 +97,21 @@ public sealed interface Response {
     /**
      * Some events of one node's copy, and what that copy is. The three points are ranks, as in {@link Inspected}.
      *
+     * @param viewVersion that of the view which the node went by before it looked at the copy
      * @param epoch that of the record which the copy is stored with
      * @param floor it has let go of the events below this
      * @param reached where the events end. If there are none, since they are damaged or gone, where to ask next
      */
     record CopyPart(
-            long id, int boot, int epoch, long floor, byte[] last, byte[] committed, byte[] reached, EventBlock events)
+            long id,
+            int boot,
+            long viewVersion,
+            int epoch,
+            long floor,
+            byte[] last,
+            byte[] committed,
+            byte[] reached,
+            EventBlock events)
             implements Response {}
 
     /**

@@ -76,6 +76,7 @@ final class ResponseCodec {
         } else if (response instanceof Response.CopyPart part) {
             writeHead(COPY_PART, response, out);
             out.varint(part.boot());
+            out.varint(part.viewVersion());
             out.varint(part.epoch());
             out.varint(part.floor());
             out.bytes(part.last());
@@ -137,6 +138,7 @@ final class ResponseCodec {
                 new Response.CopyPart(
                         id,
                         in.varint(),
+                        in.varlong(),
                         in.varint(),
                         in.varlong(),
                         in.bytes(),

@@ -38,6 +38,7 @@ public record ClusterStatus(
      * @param readiness means something only while the node is up
      * @param unreachable the peers that it has lost touch with
      * @param unvouched once it is retired, the peers that still needed it to vouch for them
+     * @param lossViewVersion once it is retired, the first version of the view that showed both that and those peers
      * @param replicas how many records list it
      * @param leads how many of those have it as their preferred leader
      * @param toDrop how many copies it has yet to drop
@@ -49,6 +50,7 @@ public record ClusterStatus(
             Readiness readiness,
             NodeList unreachable,
             NodeList unvouched,
+            long lossViewVersion,
             long replicas,
             long leads,
             long toDrop,
@@ -81,6 +83,7 @@ public record ClusterStatus(
                     in.varlong(),
                     in.varlong(),
                     in.varlong(),
+                    in.varlong(),
                     in.varlong());
         }
 
@@ -91,6 +94,7 @@ public record ClusterStatus(
             out.u8(readiness.ordinal());
             unreachable.write(out);
             unvouched.write(out);
+            out.varint(lossViewVersion);
             out.varint(replicas);
             out.varint(leads);
             out.varint(toDrop);

@@ -163,7 +163,7 @@ final class ClusterCommands {
     }
 
     private boolean hasHeardOfLoss(int member, NodeList quorum) {
-        return quorum.all(id -> nodes.get(member).knownViewVersion >= nodes.get(id).unvouchedViewVersion);
+        return quorum.all(id -> nodes.get(member).knownViewVersion >= nodes.get(id).lossViewVersion);
     }
 
     /** A lost stream stores nothing, so every append that can be retried is older than the last retirement in its quorum. */

@@ -60,6 +60,7 @@ final class ClusterReports {
                                 : availability.of(node.id()),
                         node.health.unreachable(),
                         node.unvouched,
+                        node.lossViewVersion,
                         replicas[node.id()],
                         leads[node.id()],
                         node.toDrop,

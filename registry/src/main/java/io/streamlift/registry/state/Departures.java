@@ -1,6 +1,7 @@
 package io.streamlift.registry.state;
 
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.RegistryReply.Probe;
 import io.streamlift.registry.table.Departure;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
@@ -54,6 +55,13 @@ final class Departures {
                     .toList();
         }
         nodes.edit(node.id()).leavingUntilMillis = tables.globals.nowMillis + LAPSE_MILLIS;
+        // Any other may have become its peer since. Each keeps its own list, on which a restart check may be waiting.
+        long number = probeFor(node, asker);
+        for (NodeEntry other : nodes.all()) {
+            if (!other.isRetired() && other.probe.number() < number) {
+                nodes.edit(other.id()).probe = new Probe(number, other.probe.peers());
+            }
+        }
     }
 
     /** The node is being retired by force, and these peers may go on acknowledging events with it until they hear of that. */

@@ -123,6 +123,7 @@ final class Roster {
     private void markRetired(int id) {
         nodes.edit(id).downMillis = tables.globals.nowMillis;
         nodes.setState(id, NodeInfo.State.RETIRED);
+        nodes.edit(id).lossViewVersion = tables.globals.viewVersion;
         tables.drops.removeAll(id);
         waves.retired(id);
     }

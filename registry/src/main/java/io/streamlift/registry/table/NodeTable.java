@@ -131,7 +131,7 @@ public final class NodeTable {
     public void setUnvouched(int id, NodeList peers) {
         edit(id).unvouched = peers;
         viewChanged();
-        edit(id).unvouchedViewVersion = globals.viewVersion;
+        edit(id).lossViewVersion = globals.viewVersion;
     }
 
     public void setDraining(int id, boolean draining) {

@@ -105,6 +105,23 @@ class RetirementTest {
     }
 
     @Test
+    void aNodeThatBecomesAPeerWhileTheRequestWaitsIsProbedToo() {
+        scene.node(3).running = false;
+        scene.pass(2_500);
+        StreamName late = StreamName.of("late");
+        scene.create(1, "late");
+        scene.move(late, 1, 2);
+        var boot = scene.bootOf(new Scene.Node(scene.token(), "n3", ""));
+        assertThat(scene.ask(boot)).isInstanceOf(Unavailable.class);
+
+        scene.move(late, 1, 3, 4);
+
+        assertThat(scene.record(late).quorum().contains(4)).isTrue();
+        scene.askUntilAnswered(boot);
+        assertThat(scene.askUntilAnswered(boot)).isInstanceOf(Booted.class);
+    }
+
+    @Test
     void aNodeWhoseRetirementWasGivenUpIsAWitnessAgain() {
         assertThat(scene.ask(new Retire("n3", true))).isInstanceOf(Unavailable.class);
         scene.pass(2_000);
