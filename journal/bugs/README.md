@@ -244,3 +244,5 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [`streamlift append` exited with 0 and stored nothing, if an event began with "-h"](event-taken-for-a-plea-for-help.md)
 - [A node that lacked a token when the registry failed never got it from its peers](node-lacks-a-token-that-its-peers-have.md)
 - [A wave that had ended took streams that only later came to its node](ended-wave-takes-later-arrivals.md)
+- [A node that was cut off from the registry alone honoured a revoked token for seconds](revocation-is-slow-beside-a-cut.md)
+- [After one slow election, a silent registry member was suspended only after 40 s](one-slow-election-puts-off-every-suspension.md)

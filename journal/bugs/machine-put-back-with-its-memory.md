@@ -9,9 +9,12 @@ If it held a running process, that went on under the same boot number, and nothi
 
 **Fix.** Others can show it.
 - A start that its machine vouches for now hears those of its witnesses that are running. It still waits for none that is down.
-- Every frame between peers, and each answer of the registry to a heartbeat or a change, says how far its sender has heard the receiver come: its latest heartbeat, and its journal's position in the boot before.
+- Every frame between peers, and each answer of the registry to a heartbeat or a change, says how far its sender has heard the receiver come: its latest heartbeat, and its journal's position in this boot and the one before.
   A node that is told of a future that it has not had stops before it reads the rest of that frame (`Continuity`). It strikes the boot from its directory, so that the next start finds the disk old, even if the journal has grown since.
 - Peers drop what a node sends under a heartbeat that is ten seconds older than one that they have heard, except for pings. So a leader that wakes cannot feed a follower before it has been told.
+
+**A hole in the first fix.** It compared only heartbeats within a boot, and those go on being counted while a node is cut off. A tester who attacked the fix kept a machine out of touch for as long as the time that it had lost, and it was never found out.
+Positions are now compared too.
 
 **Tests.** `PutBackWithMemoryTest`. A running process cannot be copied in the simulator, so those cases plant with the peers and the registry what they would have heard of the lost minute. No real virtual machine was reverted.
 
@@ -19,4 +22,4 @@ If it held a running process, that went on under the same boot number, and nothi
 A running node that is reverted loses its id even if nothing was written meanwhile, and its streams at factor 1 must then be recovered from its directory.
 
 **What remains.** If nobody who heard the lost time is within reach, a reverted machine and a paused one look the same to everybody, and a paused one must go on. So no fix is possible for that (`OldDiskIssues`).
-That includes peers that have restarted since, for anything but a start with streams at factor 1, and a snapshot from within one heartbeat of the machine's end. Members of the registry have no such check.
+That includes peers that have restarted since, for anything but a start with streams at factor 1, and a machine that, before anybody hears it again, has run for as long and written as much as it lost. Members of the registry have no such check.

@@ -7,8 +7,8 @@ A node that had started within a tenth of a second of the outage knew no token a
 
 **Cause.** A node that had lost the registry asked it through its peers, but never asked for a peer's own copy. A caller with an unknown token waited for the whole timeout of the link to the registry.
 
-**Fix.** A peer answers such a question from its own copy if that is newer. An operator's `token list` still goes to the registry. This also carries a revocation that only some nodes had heard of. A caller waits for 1.5 s at most.
+**Fix.** A peer answers such a question from its own copy if that is newer. An operator's `token list` still goes to the registry. This also carries a revocation that only some nodes had heard of. A caller waits for 1.2 s at most.
 
 **Test.** `KnownTokensTest.aNodeThatHasLostTheRegistryTakesANewerCopyFromAPeer`.
 
-**Cost.** One more field in the request for the tokens, and each node keeps the list as it got it. The node may first ask peers that know no more, for 3 s each.
+**Cost.** One more field in the request for the tokens, and each node keeps the list as it got it.

@@ -60,7 +60,7 @@ public final class NodeServer {
 
     private static final long PROOF_PATIENCE_MILLIS = 30_000;
     private static final long PROOF_CHECK_MILLIS = 500;
-    private static final long TOKEN_CHECK_MILLIS = 500;
+    private static final long TOKEN_CHECK_MILLIS = 100;
 
     private final NodeOptions options;
     private final DiskStorage storage;

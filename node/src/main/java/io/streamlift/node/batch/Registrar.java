@@ -188,8 +188,8 @@ public final class Registrar {
             batchesOut--;
             turn.open();
             silent = !(reply instanceof RegistryReply.Records);
-            if (reply instanceof RegistryReply.Records(var records, var unmade, var heardBeat)
-                    && continuity.holdsBefore("the registry", heardBeat)) {
+            if (reply instanceof RegistryReply.Records(var records, var unmade, var heardBeat, var heardPosition)
+                    && continuity.holdsBefore("the registry", heardBeat, heardPosition)) {
                 heard();
                 int index = 0;
                 for (Entry<Q> entry : batch) {

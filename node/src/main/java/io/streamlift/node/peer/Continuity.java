@@ -3,6 +3,7 @@ package io.streamlift.node.peer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -44,6 +45,7 @@ public final class Continuity {
     private final Map<Integer, Heard> peers = new ConcurrentHashMap<>();
     private final AtomicBoolean broken = new AtomicBoolean();
     private volatile long beat;
+    private final AtomicLong position;
 
     /**
      * @param vouchedBoot the boot of which the machine's memory says that the disk has everything, or 0 if there is none
@@ -53,6 +55,7 @@ public final class Continuity {
         this.boot = boot;
         this.vouchedBoot = vouchedBoot;
         this.startPosition = startPosition;
+        position = new AtomicLong(startPosition);
         this.exposed = exposed;
     }
 
@@ -65,6 +68,14 @@ public final class Continuity {
 
     public long beat() {
         return beat;
+    }
+
+    /** Notes a position of this node's journal that is about to be told to others, and returns it. */
+    public long telling(long journalPosition) {
+        if (journalPosition > position.get()) {
+            position.accumulateAndGet(journalPosition, Math::max);
+        }
+        return journalPosition;
     }
 
     public Heard heardOf(int peer) {
@@ -80,11 +91,17 @@ public final class Continuity {
             expose("node " + sender.node() + " has seen its journal reach position " + formerPosition
                     + ", and it started at " + startPosition);
         }
-        return holdsBefore("node " + sender.node(), ofUs.boot() == boot ? ofUs.beat() : 0);
+        return ofUs.boot() == boot ? holdsBefore("node " + sender.node(), ofUs.beat(), ofUs.position()) : holds();
     }
 
-    /** Says whether this node may go on, now that somebody has heard that heartbeat of its present boot. */
-    public boolean holdsBefore(String who, long heardBeat) {
+    /** Says whether this node may go on, now that somebody has heard that heartbeat and position of its present boot.
+     * Both count, since heartbeats go on while a node is cut off, and the journal may grow quickly.
+     */
+    public boolean holdsBefore(String who, long heardBeat, long heardPosition) {
+        long told = position.get();
+        if (heardPosition > told) {
+            expose(who + " has seen its journal reach position " + heardPosition + ", and it is only at " + told);
+        }
         long sent = beat;
         if (heardBeat > sent) {
             expose(who + " has heard its heartbeat " + heardBeat + ", and it has sent only " + sent);

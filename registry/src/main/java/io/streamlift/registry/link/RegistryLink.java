@@ -225,10 +225,10 @@ public final class RegistryLink implements AutoCloseable {
         return switch (reply) {
             case RegistryReply.Booted _ -> true;
             case RegistryReply.Work work -> !work.items().isEmpty();
-            case RegistryReply.Records(var records, var _, var _)
+            case RegistryReply.Records(var records, var _, var _, var _)
             when request instanceof NodeRequest.Lookup lookup ->
                 records.stream().anyMatch(record -> lookup.fresh() ? record.exists() : record.lists(self));
-            case RegistryReply.Records(var records, var _, var _) ->
+            case RegistryReply.Records(var records, var _, var _, var _) ->
                 request instanceof NodeRequest && !records.isEmpty();
             default -> false;
         };

@@ -204,7 +204,7 @@ final class Admission implements Runnable {
             member.resumeWithSlowness(patience.slowness());
         } else if (run.raft().isLeader() && obstacle.isEmpty()) {
             run.changes().inviteFormerVoters();
-            run.changes().suspendSilent(settings.suspendMillis() * patience.slowness());
+            run.changes().suspendSilent(patience.suspendAfterMillis(settings.suspendMillis()));
         } else if (!obstacle.isEmpty() || !run.raft().knowsLeader()) {
             stepRunning(own, run);
         }

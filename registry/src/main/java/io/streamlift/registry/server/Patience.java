@@ -12,6 +12,7 @@ final class Patience {
     /** Half a dozen elections, at any slowness. */
     private static final long STALL_MILLIS = 6_000;
 
+    private static final long LONGEST_TIMEOUT_MILLIS = 1_000;
     private static final long CALM_MILLIS = 300_000;
 
     private int slowness = 1;
@@ -27,6 +28,11 @@ final class Patience {
     /** What to multiply the timeouts by. */
     int slowness() {
         return slowness;
+    }
+
+    /** A leader keeps its slowness for as long as it leads, so the usual time is stretched only as far as its timeouts require. */
+    long suspendAfterMillis(long usualMillis) {
+        return Math.max(usualMillis, slowness * LONGEST_TIMEOUT_MILLIS);
     }
 
     /** Says whether the log has stood still for long enough that it is worth asking who runs. */

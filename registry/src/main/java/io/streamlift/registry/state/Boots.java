@@ -132,7 +132,8 @@ final class Boots {
         if (node.isRetired()) {
             return retired(node);
         }
-        if (node.attempt.equals(boot.attempt())) {
+        // Once that boot has been heard from, its process asks no more. This may be a machine that was put back.
+        if (node.attempt.equals(boot.attempt()) && node.witnessedBoot < node.boot) {
             return booted(node);
         }
         require(
@@ -270,7 +271,8 @@ final class Boots {
                 current ? null : nodes.view(),
                 node.panel,
                 panels.inquiriesOf(id),
-                node.sequence);
+                node.sequence,
+                node.witnessedPosition);
     }
 
     /** Whether the statement is about the latest boot of a node that is not retired. */

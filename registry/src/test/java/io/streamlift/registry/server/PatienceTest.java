@@ -43,6 +43,15 @@ class PatienceTest {
         assertThat(patience.slowness()).isEqualTo(4);
     }
 
+    @Test
+    void oneSlowElectionDoesNotPutOffEverySuspension() {
+        pass(10, true, true);
+        pass(15, false, true);
+
+        assertThat(patience.slowness()).isEqualTo(4);
+        assertThat(patience.suspendAfterMillis(10_000)).isEqualTo(10_000);
+    }
+
     private void pass(int seconds, boolean committing, boolean majority) {
         for (int second = 0; second < seconds; second++) {
             nowMillis += 1000;

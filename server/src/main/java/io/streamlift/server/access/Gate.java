@@ -1,5 +1,6 @@
 package io.streamlift.server.access;
 
+import io.netty.channel.ChannelHandler;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -92,6 +93,11 @@ public final class Gate {
         if (isSecured() && reply instanceof RegistryReply.Pulse pulse) {
             tokens.heardOf(pulse.tokensVersion());
         }
+    }
+
+    /** To be put before the handlers that write to a caller who may hold a token. */
+    public Optional<ChannelHandler> holdAfterPause() {
+        return isSecured() ? Optional.of(new HeldAfterPause(tokens)) : Optional.empty();
     }
 
     /** Answers a peer that has lost the registry, and lacks a change of the tokens that this node has. */

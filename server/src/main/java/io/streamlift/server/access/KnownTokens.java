@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -27,16 +28,13 @@ final class KnownTokens {
     /** The most that wait for one fetch. */
     private static final int MAX_WAITING = 20_000;
 
-    /** Three missed heartbeats. */
-    private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+    /** One missed heartbeat. */
+    private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
 
     private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** After that the registry is taken to be down, and a node must serve through that. */
-    private static final long AFTER_PAUSE_MILLIS = 1_000;
-
-    /** How long a caller waits for a fetch. A request about a stream must be answered within two seconds. */
-    private static final long PATIENCE_MILLIS = 1_500;
+    /** How long a caller waits for a fetch. A node must serve through an outage of the registry, and answer within two seconds. */
+    private static final long PATIENCE_MILLIS = 1_200;
 
     private record Entry(String digest, Caller caller) {}
 
@@ -52,16 +50,17 @@ final class KnownTokens {
     private long lastFetchNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(FETCH_GAP_MILLIS);
     private int waiting;
     private volatile long heardNanos = System.nanoTime();
+    private final AtomicLong revocations = new AtomicLong();
     private final AtomicBoolean askingPeers = new AtomicBoolean();
 
     private final LongSupplier nanoTime;
     private final long patienceMillis;
 
     /** When this process was last seen to run, once it is being watched. */
-    private @Nullable Long awakeNanos;
+    private volatile @Nullable Long awakeNanos;
 
     /** The fetch that follows the last pause. */
-    private CompletableFuture<Boolean> afterPause = CompletableFuture.completedFuture(true);
+    private volatile CompletableFuture<Boolean> afterPause = CompletableFuture.completedFuture(true);
 
     KnownTokens(Function<RegistryRequest, CompletableFuture<RegistryReply>> registry) {
         this(registry, System::nanoTime, PATIENCE_MILLIS);
@@ -80,17 +79,25 @@ final class KnownTokens {
     /** Does nothing while heartbeats are answered, or the last such question is open. */
     void askPeersIfCutOff(Function<AdminRequest, CompletableFuture<RegistryReply.Tokens>> anyNode) {
         noteAwake();
-        if (System.nanoTime() - heardNanos >= SILENCE_NANOS && askingPeers.compareAndSet(false, true)) {
+        if (isCutOff() && askingPeers.compareAndSet(false, true)) {
             var _ = anyNode.apply(new AdminRequest.ListTokens(table.version(), true))
                     .thenAccept(tokens -> adopt(tokens).forEach(Caller::revoke))
                     .whenComplete((_, _) -> askingPeers.set(false));
         }
     }
 
+    private boolean isCutOff() {
+        return System.nanoTime() - heardNanos >= SILENCE_NANOS;
+    }
+
+    /** What to tell a node that has that version, unless the registry is to be asked. It may be this one, and must not wait for a link that is cut. */
     Optional<RegistryReply> newerThan(long version) {
         Table known = table;
-        return known.version() > version
-                ? Optional.of(new RegistryReply.Tokens(known.version(), known.all()))
+        if (known.version() > version) {
+            return Optional.of(new RegistryReply.Tokens(known.version(), known.all()));
+        }
+        return isCutOff()
+                ? Optional.of(new RegistryReply.Unavailable("this node has lost the registry too"))
                 : Optional.empty();
     }
 
@@ -112,13 +119,26 @@ final class KnownTokens {
     }
 
     /** A process that was paused has missed the heartbeats that tell of revocations, so it asks before it lets anyone in. */
-    private synchronized CompletableFuture<Boolean> catchUp() {
-        long now = nanoTime.getAsLong();
-        if (awakeNanos != null && now - awakeNanos > PAUSE_NANOS) {
-            awakeNanos = now;
-            afterPause = fetch().copy().completeOnTimeout(false, AFTER_PAUSE_MILLIS, TimeUnit.MILLISECONDS);
+    CompletableFuture<Boolean> catchUp() {
+        if (wasPaused()) {
+            synchronized (this) {
+                if (wasPaused()) {
+                    afterPause = fetch();
+                    awakeNanos = nanoTime.getAsLong();
+                }
+            }
         }
         return afterPause;
+    }
+
+    private boolean wasPaused() {
+        Long since = awakeNanos;
+        return since != null && nanoTime.getAsLong() - since > PAUSE_NANOS;
+    }
+
+    /** Rises whenever a token that this node knew is found to be revoked. */
+    long revocations() {
+        return revocations.get();
     }
 
     private Caller lookUp(Token token, boolean current) {
@@ -174,6 +194,7 @@ final class KnownTokens {
                         kept != null ? kept : new Entry(token.digest(), new Caller(token.id(), name, token.grants())));
             }
         }
+        revocations.addAndGet(left.size());
         table = new Table(newer.version(), byId, newer.tokens());
         return left.values().stream().map(Entry::caller).toList();
     }

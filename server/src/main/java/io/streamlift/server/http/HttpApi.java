@@ -67,7 +67,10 @@ public final class HttpApi implements AutoCloseable {
         workers = new DefaultEventExecutorGroup(count, new DefaultThreadFactory("http-worker", true));
         apiThreads = new MultiThreadIoEventLoopGroup(
                 count, new DefaultThreadFactory("http-api", true), NioIoHandler.newFactory());
-        port = new HttpPort(address, tls, count, traffic.connections, this::accept);
+        port = new HttpPort(address, tls, count, traffic.connections, (pipeline, slot) -> {
+            gate.holdAfterPause().ifPresent(pipeline::addLast);
+            accept(pipeline, slot);
+        });
     }
 
     public InetSocketAddress address() {

@@ -130,6 +130,9 @@ final class ClientConnection extends Connection implements ClientLink {
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
         session = node.connect(this);
+        if (!caller.equals(Caller.UNLIMITED)) {
+            gate.holdAfterPause().ifPresent(hold -> context.pipeline().addBefore(context.name(), null, hold));
+        }
         channel.config()
                 .setRecvByteBufAllocator(
                         new AdaptiveRecvByteBufAllocator(4 << 10, 4 << 10, READ_BYTES).maxMessagesPerRead(1));

@@ -2,6 +2,7 @@ package io.streamlift.server.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.access.Secret;
@@ -20,6 +21,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(30)
 class KnownTokensTest {
@@ -116,22 +119,21 @@ class KnownTokensTest {
         Caller known = learn();
         pause();
 
-        assertThat(tokens.identify(token).join()).isSameAs(known);
+        CompletableFuture<Caller> caller = tokens.identify(token);
+        asked.take().complete(SILENCE);
+
+        assertThat(caller.join()).isSameAs(known);
     }
 
     @Test
     void aNodeThatHasLostTheRegistryTakesANewerCopyFromAPeer() throws Exception {
-        Gate peer = new Gate(null, _ -> new CompletableFuture<>());
-        assertThat(peer.answerFromMemory(new AdminRequest.ListTokens(0, true)))
-                .as("from a peer with no more")
-                .isEmpty();
         learn();
         KnownTokens lacking = new KnownTokens(_ -> new CompletableFuture<>());
         assertThat(kindOf(lacking.identify(token)))
                 .as("while the registry hangs")
                 .isEqualTo(Denial.Kind.UNSURE);
 
-        // That wait was as long as the silence after which a node asks its peers.
+        // That wait was longer than the silence after which a node asks its peers.
         lacking.askPeersIfCutOff(request -> {
             var list = (AdminRequest.ListTokens) request;
             assertThat(list.anyNewer()).isTrue();
@@ -140,6 +142,31 @@ class KnownTokensTest {
         });
 
         assertThat(lacking.identify(token).join().may(Right.APPEND, "чат/1")).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesItSendAnythingUntilItKnowsThatNoTokenWasRevoked(boolean revoked) throws Exception {
+        learn();
+        EmbeddedChannel channel = new EmbeddedChannel(new HeldAfterPause(tokens));
+        pause();
+
+        var _ = channel.writeAndFlush("an event");
+
+        assertThat(channel.outboundMessages()).isEmpty();
+        asked.take().complete(new RegistryReply.Tokens(2, List.of(revoked ? info.asRevoked() : info)));
+        while (channel.isOpen() && channel.outboundMessages().isEmpty()) {
+            Thread.sleep(10);
+            channel.runPendingTasks();
+        }
+        assertThat(channel.outboundMessages()).hasSize(revoked ? 0 : 1);
+    }
+
+    @Test
+    void aNodeThatHasLostTheRegistrySaysSoAtOnce() throws Exception {
+        Thread.sleep(800);
+
+        assertThat(tokens.newerThan(0)).containsInstanceOf(RegistryReply.Unavailable.class);
     }
 
     private void pause() {

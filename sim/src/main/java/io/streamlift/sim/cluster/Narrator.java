@@ -64,7 +64,8 @@ final class Narrator {
             default -> List.of();
         };
         for (int i = 0; i < parts.size(); i++) {
-            Object answer = reply instanceof RegistryReply.Records(var records, var _, var _) ? records.get(i) : reply;
+            Object answer =
+                    reply instanceof RegistryReply.Records(var records, var _, var _, var _) ? records.get(i) : reply;
             world.note(
                     node,
                     parts.get(i).getKey(),

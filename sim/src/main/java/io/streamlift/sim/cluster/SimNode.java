@@ -8,6 +8,7 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.Witness;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.sim.world.Clock;
 import io.streamlift.sim.world.Dice;
@@ -240,10 +241,11 @@ public final class SimNode implements CopyHolder {
         world.note(this, "is put back with its memory");
         NodeRequest.Heartbeat last = Objects.requireNonNull(lastHeartbeat);
         long beat = last.sequence() + 120;
+        Witness disk = new Witness(id, last.disk().boot(), last.disk().position() + (1 << 20));
         if (heardByRegistry) {
             cluster.registry()
                     .ask(new NodeRequest.Heartbeat(
-                            last.disk(),
+                            disk,
                             beat,
                             last.shunned(),
                             false,
@@ -260,8 +262,8 @@ public final class SimNode implements CopyHolder {
         }
         Sender sender = new Sender(
                 id,
-                last.disk().boot(),
-                last.disk().position(),
+                disk.boot(),
+                disk.position(),
                 0,
                 Fitness.FIT,
                 0,

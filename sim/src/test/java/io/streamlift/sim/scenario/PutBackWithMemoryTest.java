@@ -7,6 +7,7 @@ import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import io.streamlift.sim.world.Wire;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +82,41 @@ class PutBackWithMemoryTest {
             assertThat(one.await(alone.append("a fork"))).isNotEqualTo(SimClient.Outcome.STORED);
         }
         requireLost(one, alone);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsOneThatStaysOutOfTouchForLongerThanTheTimeItLost(boolean byTheRegistry) {
+        cluster.isolate("a");
+        a.putBackRunning(byTheRegistry, byTheRegistry ? new SimNode[0] : new SimNode[] {b, c});
+        cluster.runFor(ofSeconds(90));
+
+        cluster.network().heal();
+
+        requireLost(cluster, stream);
+    }
+
+    @Test
+    void aStartThatWasKilledIsNotTakenUpAgainOnceItsBootHasRun() {
+        a.killProcess();
+        cluster.runFor(ofSeconds(3));
+        cluster.registry().endpoint().to(a.endpoint()).cut(Wire.Cut.DROPS);
+        a.start();
+        cluster.runFor(ofSeconds(2));
+        a.killProcess();
+        cluster.network().heal();
+        Runnable putBack = a.snapshotWithMemory();
+        a.start();
+        cluster.runUntil(a::isServing);
+        stream.appendAndAwaitAck("second");
+        cluster.runFor(ofSeconds(2));
+        int id = a.id();
+        putBack.run();
+
+        a.start();
+        cluster.runUntil(a::isServing);
+
+        assertThat(a.id()).as("the id under which it first serves").isNotEqualTo(id);
     }
 
     private static SimStream begin(SimulatedCluster cluster) {
