@@ -14,3 +14,5 @@
 
 **Still open.** Nodes that reach neither the registry nor any node that does still honour the token (`bin/known-issues cut-off-node-honours-a-revoked-token`). No fix is possible while streams must serve without the registry.
 Such nodes receive exactly the same in two histories: in one the registry is down and the token is good, and in the other they are cut off and it has been revoked. They must serve it in the first, so they do in the second.
+
+**Later.** It [now asks sooner](revocation-is-slow-beside-a-cut.md), and takes [a peer's own copy](node-lacks-a-token-that-its-peers-have.md) too.
