@@ -13,6 +13,7 @@ import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.sim.world.Clock;
 import io.streamlift.sim.world.Dice;
 import io.streamlift.sim.world.Network;
+import io.streamlift.sim.world.Violation;
 import io.streamlift.sim.world.World;
 import io.streamlift.storage.memory.MemoryDisk;
 import java.time.Duration;
@@ -361,8 +362,13 @@ public final class SimNode implements CopyHolder {
 
     /** As {@link #retire}, but the operator has the disk, and wants the streams that need it kept for a recovery. */
     public void retireKeepingDisk() {
-        for (int tries = 0; tries < 100 && askToRetire(true) instanceof RegistryReply.Unavailable; tries++) {
+        RegistryReply reply = askToRetire(true);
+        for (int tries = 0; tries < 100 && reply instanceof RegistryReply.Unavailable; tries++) {
             cluster.runFor(Duration.ofMillis(250));
+            reply = askToRetire(true);
+        }
+        if (!(reply instanceof RegistryReply.Done)) {
+            throw new Violation("progress", this + " cannot be retired by force: " + reply);
         }
     }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that must not be called safe, however lately the fault began. */
@@ -34,6 +35,28 @@ class SafeToWipeTest {
         cluster.runFor(ofSeconds(seconds));
 
         assertThat(isSafe("a")).isFalse();
+    }
+
+    /** Any left copy at factor 1 makes it unsafe, so the reason must show that the death was seen. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "8, false", "8, true"})
+    void aNodeWithTheLeftCopyOfAStreamWhoseSoleOwnerHasDiedOrIsRetired(int seconds, boolean retired) {
+        stream.moveAndAwaitSettled("b");
+        cluster.runFor(ofSeconds(5));
+        assertThat(cluster.statuses().checkRestart(cluster.node("a")).reason()).doesNotContain("the last copy");
+
+        cluster.node("b").crash();
+        if (retired) {
+            cluster.node("b").retire();
+        }
+        cluster.runFor(ofSeconds(seconds));
+
+        var safety = cluster.statuses().checkRestart(cluster.node("a"));
+        assertThat(safety.isSafe(false)).isFalse();
+        assertThat(safety.reason()).contains("may have the last copy of up to 1 streams");
+        if (retired) {
+            assertThat(isSafe("c")).isTrue();
+        }
     }
 
     @Test
