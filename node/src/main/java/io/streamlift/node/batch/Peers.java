@@ -84,6 +84,7 @@ public final class Peers {
     private long awakeMillis;
 
     private long askedTimeAt;
+    private long lateAt = -Stalls.MEMORY_MILLIS;
     private long returns;
     private int fullPeers;
     private Probe probe = Probe.NONE;
@@ -333,6 +334,7 @@ public final class Peers {
      */
     private void judgeLinks() {
         boolean late = load.isLate();
+        lateAt = late ? awakeMillis : lateAt;
         boolean inDoubt = false;
         int clean = 0;
         int bad = 0;
@@ -347,7 +349,9 @@ public final class Peers {
             bad += (repeated || stillBad) && peer.connectivity == Connectivity.SOUND ? 1 : 0;
         }
         lossy = bad >= 2 && bad > clean;
-        load.judgeLinks(shard, lossy ? Connectivity.LOSSY : clean > 0 ? Connectivity.SOUND : Connectivity.UNKNOWN);
+        // A node that has stood still saw no stall, but has caused one at the other end of each link.
+        boolean sound = clean > 0 && awakeMillis - lateAt >= Stalls.MEMORY_MILLIS;
+        load.judgeLinks(shard, lossy ? Connectivity.LOSSY : sound ? Connectivity.SOUND : Connectivity.UNKNOWN);
         if (inDoubt) {
             // Two followers of one leader have no dealings with each other.
             membership.view().nodes().stream()

@@ -9,7 +9,7 @@ final class Stalls {
     static final long LEAST_MILLIS = 200;
 
     private static final long REPEAT_MILLIS = 5_000;
-    private static final long MEMORY_MILLIS = 10_000;
+    static final long MEMORY_MILLIS = 10_000;
 
     /** About a second's worth. */
     private static final int PONGS_TO_BE_CLEAN = 6;

@@ -15,6 +15,17 @@ final class SlidingMinimum {
         this.spanMillis = spanMillis;
     }
 
+    /** Takes it that no value so far was below this one. */
+    void raiseTo(long value) {
+        Reading lastBelow = null;
+        while (!readings.isEmpty() && readings.getFirst().value() <= value) {
+            lastBelow = readings.removeFirst();
+        }
+        if (lastBelow != null) {
+            readings.addFirst(new Reading(value, lastBelow.atMillis()));
+        }
+    }
+
     /** Returns the minimum, with this value. */
     long add(long value, long atMillis) {
         while (!readings.isEmpty() && readings.getLast().value() >= value) {

@@ -36,6 +36,9 @@ public final class SteadyClock {
     /** How long the monotonic clock is trusted alone, after another machine has confirmed the time. */
     private static final long CONFIRMED_MILLIS = 5_000;
 
+    /** How far the nodes' readings of one agreement differ. */
+    private static final long JITTER_MILLIS = 50;
+
     private static final long NONE = Long.MIN_VALUE;
 
     /** The registry's answer, with the times on the monotonic clock between which it was true. */
@@ -56,6 +59,7 @@ public final class SteadyClock {
     private final Host host;
     private final SlidingMinimum earliest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum negatedLatest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
+    private final SlidingMinimum lowestLatest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum slowest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum backed = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum worked = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
@@ -67,6 +71,21 @@ public final class SteadyClock {
 
     /** The late end of the last agreement alone. */
     private long lastLatestOffset;
+
+    /** While every node holds back from a step forward of the clocks, none judges ages by a later time than this. */
+    private long heldBackOffset = Long.MAX_VALUE;
+
+    /** The machine that has last told the latest time that it has both kept and reached, and that time. */
+    private int aheadNode;
+
+    private long aheadOffset = NONE;
+    private long aheadAtMillis;
+
+    /** How long the monotonic clock has been found to have stood still, which the early end has yet to make up. */
+    private long lostMillis;
+
+    /** When it was last found to have stood still. */
+    private long foundBehindMillis = NONE;
 
     /** The latest time that ages were judged by before {@link #earliestMillis} went back. */
     private long takenBackFromMillis;
@@ -143,7 +162,11 @@ public final class SteadyClock {
             agreedForMillis += agreed ? Math.min(now - agreedAtMillis, MAX_COUNTED_MILLIS) : 0;
             agreedAtMillis = now;
             agreed = true;
+            followOtherNodes(time.judgedByOthers(), low, reading);
             earliestOffset = earliest.add(low, agreedForMillis);
+            holdBack(time.judgedByOthers(), high, reading);
+            foundBehindMillis = high - lastLatestOffset > CLOSE_MILLIS ? now : foundBehindMillis;
+            lostMillis = 0;
             latestOffset = -negatedLatest.add(-high, agreedForMillis);
             lastLatestOffset = high;
             comparedOffset = own;
@@ -178,19 +201,71 @@ public final class SteadyClock {
         tick();
     }
 
+    /**
+     * The early end holds back from a step of all clocks. A node whose monotonic clock has stood still, as in a suspended machine,
+     * sees such a step too. But then the other nodes have seen none, and already judge ages by the later time.
+     */
+    private void followOtherNodes(KeptTime judged, long low, Reading reading) {
+        long reached = Math.min(low, judged.earliestMillis() - reading.answeredMillis());
+        if (judged.exists() && reached - CLOSE_MILLIS > earliestOffset) {
+            earliest.raiseTo(reached);
+        }
+    }
+
+    /** After a step of all clocks the late end is far ahead of any time that ages are judged by, and no reason to refuse reads. */
+    private void holdBack(KeptTime judged, long high, Reading reading) {
+        long before = lowestLatest.add(high, agreedForMillis);
+        heldBackOffset = judged.exists() && high - before > CLOSE_MILLIS
+                ? Math.max(Math.max(before, earliestOffset), judged.latestMillis() - reading.askedMillis())
+                        + JITTER_MILLIS
+                : Long.MAX_VALUE;
+    }
+
     /** Whether the clocks have agreed, but not lately. Only other nodes can then show that the monotonic clock is wrong. */
     public boolean goesByItsTimer() {
         return agreed && monotonicMillis(host) - agreedAtMillis > MAX_COUNTED_MILLIS;
     }
 
     /** Takes the time that a peer has kept, from its answer to a ping that was sent at that moment. */
-    public void heardBack(KeptTime peer, long askedMillis) {
+    public void heardBack(int node, KeptTime peer, long askedMillis) {
         long now = monotonicMillis(host);
+        if (agreed && peer.exists()) {
+            makeUpForAStandstill(node, peer.latestMillis() - now, now);
+        }
         if (goesByItsTimer() && now - askedMillis <= MAX_COUNTED_MILLIS) {
             long before = earliestOffset;
             checkTimer(peer, askedMillis, now);
             noteSetback(before, now);
         }
+    }
+
+    /** A time that two machines have reached has come. If it is past the late end, this one's monotonic clock has stood still. */
+    private void makeUpForAStandstill(int node, long offset, long now) {
+        boolean second = node != aheadNode && now - aheadAtMillis <= MAX_COUNTED_MILLIS;
+        long reached = Math.min(offset, Math.max(host.wallMillis() - now, second ? aheadOffset : NONE));
+        if (offset - lastLatestOffset > CLOSE_MILLIS) {
+            aheadNode = node;
+            aheadOffset = offset;
+            aheadAtMillis = now;
+        }
+        if (reached - lastLatestOffset > CLOSE_MILLIS) {
+            lostMillis += reached - lastLatestOffset;
+            foundBehindMillis = now;
+            moveLateEndTo(reached);
+        }
+        // An agreement would soon tell this from a step of all clocks, which the others have only heard of first.
+        if (lostMillis > 0 && goesByItsTimer()) {
+            earliestOffset += lostMillis;
+            earliest.raiseTo(earliestOffset);
+            heldBackOffset = Long.MAX_VALUE;
+            lostMillis = 0;
+        }
+    }
+
+    private void moveLateEndTo(long offset) {
+        lastLatestOffset = offset;
+        latestOffset = Math.max(latestOffset, offset);
+        heldBackOffset = Long.MAX_VALUE;
     }
 
     /**
@@ -212,8 +287,7 @@ public final class SteadyClock {
         if (lastLatestOffset >= high - CLOSE_MILLIS) {
             lateEndConfirmedAtMillis = now;
         } else if (now - lateEndConfirmedAtMillis > CONFIRMED_MILLIS) {
-            lastLatestOffset = high;
-            latestOffset = Math.max(latestOffset, high);
+            moveLateEndTo(high);
         }
     }
 
@@ -303,7 +377,12 @@ public final class SteadyClock {
      * went back. No node goes by a time that has not come.
      */
     public long mayHaveHiddenByMillis(Takeover takeover) {
-        long byOthers = Math.min(takeover.latestMillis(), takeover.monotonicMillis() + atMostOffset());
+        // What was known at the takeover may have been from before a standstill that had yet to be found.
+        boolean misled = foundBehindMillis >= takeover.monotonicMillis()
+                && foundBehindMillis - takeover.monotonicMillis() <= CONFIRMED_MILLIS;
+        long byOthers = Math.min(
+                misled ? Long.MAX_VALUE : takeover.latestMillis(),
+                takeover.monotonicMillis() + Math.min(atMostOffset(), heldBackOffset));
         return Math.max(byOthers, takenBackFromMillis);
     }
 
@@ -311,7 +390,8 @@ public final class SteadyClock {
         if (agreed || carriedOffset == NONE) {
             return agreed ? lastLatestOffset : latestOffset;
         }
-        return Math.min(latestOffset, carriedExactly ? carriedAtMostOffset : carriedOffset + MAX_OUTAGE_MILLIS);
+        // The carried time rests on one timer, which may have stood still.
+        return Math.min(latestOffset, carriedOffset + MAX_OUTAGE_MILLIS);
     }
 
     /** What it tells the other nodes of its time. */

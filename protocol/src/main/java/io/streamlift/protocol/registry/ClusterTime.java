@@ -18,6 +18,7 @@ import io.streamlift.protocol.wire.WireWriter;
  * @param carriedExactly whether there has been no outage or step forward since, so that the true time is no later
  * @param reachedMillis the last time that a node reported which two machines had reached, or 0. No timer has carried it
  * @param keptByOthers the time that the other nodes go by or, if the cluster has no others, that the leader has kept
+ * @param judgedByOthers the earliest and the latest time by which another node judges ages
  */
 public record ClusterTime(
         long leader,
@@ -31,7 +32,8 @@ public record ClusterTime(
         long carriedMillis,
         boolean carriedExactly,
         long reachedMillis,
-        KeptTime keptByOthers) {
+        KeptTime keptByOthers,
+        KeptTime judgedByOthers) {
     static ClusterTime read(WireReader in) {
         return new ClusterTime(
                 in.fixed64(),
@@ -45,6 +47,7 @@ public record ClusterTime(
                 in.fixed64(),
                 in.bool(),
                 in.fixed64(),
+                KeptTime.read(in),
                 KeptTime.read(in));
     }
 
@@ -61,5 +64,6 @@ public record ClusterTime(
         out.bool(carriedExactly);
         out.fixed64(reachedMillis);
         keptByOthers.write(out);
+        judgedByOthers.write(out);
     }
 }

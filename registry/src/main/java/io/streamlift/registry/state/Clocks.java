@@ -11,6 +11,7 @@ import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Tables;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.stream.LongStream;
 
@@ -33,8 +34,8 @@ final class Clocks {
     /** The leader's clock speaks for the others only while it is this close to what they last agreed on. */
     private static final long RIGHT_MILLIS = 500;
 
-    /** How far a node's clock was ahead of the leader's timer, what time the node kept, and when by that timer. */
-    private record Vote(long aheadMillis, KeptTime kept, long atMillis) {}
+    /** How far a node's clock was ahead of the leader's timer, what time the node kept and judged ages by, and when by that timer. */
+    private record Vote(long aheadMillis, KeptTime kept, long judgedMillis, long atMillis) {}
 
     private final NodeTable nodes;
     private final Globals globals;
@@ -98,7 +99,7 @@ final class Clocks {
                 && Math.abs(report.registryMillis() - timerMillis) <= MAX_DELAY_MILLIS) {
             take(report);
         }
-        ClusterTime time = time(keptByOthersThan(report.node()));
+        ClusterTime time = time(keptByOthersThan(report.node()), judgedByOthersThan(report.node()));
         if (time.agreed()) {
             lastAgreed = new KeptTime(time.earliestMillis(), time.latestMillis());
             agreedAtMillis = timerMillis;
@@ -111,7 +112,13 @@ final class Clocks {
         // It was sent before it arrived, whatever it says.
         long sentMillis = Math.min(report.registryMillis(), timerMillis);
         KeptTime kept = report.kept().andClock(report.wallMillis()).plus(timerMillis - sentMillis);
-        votes.put(report.node(), new Vote(report.wallMillis() - sentMillis, kept, timerMillis));
+        votes.put(
+                report.node(),
+                new Vote(
+                        report.wallMillis() - sentMillis,
+                        kept,
+                        report.kept().plus(timerMillis - sentMillis).earliestMillis(),
+                        timerMillis));
         retriesSince.put(report.node(), report.retriesSinceMillis());
         if (kept.exists()) {
             globals.agreedAheadMillis = report.kept().latestMillis() - globals.nowMillis;
@@ -138,6 +145,16 @@ final class Clocks {
                 .reduce(KeptTime.NONE, KeptTime::and);
     }
 
+    private KeptTime judgedByOthersThan(int node) {
+        LongSummaryStatistics times = Arrays.stream(voters())
+                .filter(other -> other != node && hasVoted(other))
+                .mapToObj(other -> requireNonNull(votes.get(other)))
+                .filter(vote -> vote.kept().exists())
+                .mapToLong(vote -> vote.judgedMillis() + timerMillis - vote.atMillis())
+                .summaryStatistics();
+        return times.getCount() == 0 ? KeptTime.NONE : new KeptTime(times.getMin(), times.getMax());
+    }
+
     private KeptTime keptByLeader() {
         return lastAgreed.plus(timerMillis - agreedAtMillis);
     }
@@ -157,7 +174,7 @@ final class Clocks {
     }
 
     ClusterTime time() {
-        return time(KeptTime.NONE);
+        return time(KeptTime.NONE, KeptTime.NONE);
     }
 
     private int[] voters() {
@@ -167,7 +184,7 @@ final class Clocks {
                 .toArray();
     }
 
-    private ClusterTime time(KeptTime keptByOthers) {
+    private ClusterTime time(KeptTime keptByOthers, KeptTime judgedByOthers) {
         int[] voters = voters();
         LongStream voted = Arrays.stream(voters).filter(this::hasVoted).mapToLong(this::clockOf);
         long[] times =
@@ -178,7 +195,7 @@ final class Clocks {
         if (times.length >= majority) {
             long latest = times[majority - 1];
             if (latest - backed <= Limits.MAX_CLOCK_SKEW_MILLIS) {
-                return answer(backed, latest, true, true, backed, keptByOthers);
+                return answer(backed, latest, true, true, backed, keptByOthers, judgedByOthers);
             }
         }
         long first = times[0];
@@ -186,11 +203,17 @@ final class Clocks {
         // Two clocks that are far apart are not those of one machine.
         boolean corroborated =
                 isLeaderRight() || times.length >= LEAST_MAJORITY || last - first > Limits.MAX_CLOCK_SKEW_MILLIS;
-        return answer(first, last, false, corroborated, backed, keptByOthers);
+        return answer(first, last, false, corroborated, backed, keptByOthers, judgedByOthers);
     }
 
     private ClusterTime answer(
-            long earliest, long latest, boolean agreed, boolean corroborated, long backed, KeptTime keptByOthers) {
+            long earliest,
+            long latest,
+            boolean agreed,
+            boolean corroborated,
+            long backed,
+            KeptTime keptByOthers,
+            KeptTime judgedByOthers) {
         long carried = globals.agreedAheadMillis == 0 ? 0 : globals.nowMillis + globals.agreedAheadMillis;
         return new ClusterTime(
                 author,
@@ -204,7 +227,8 @@ final class Clocks {
                 carried,
                 carriedExactly,
                 globals.reachedMillis,
-                keptByOthers);
+                keptByOthers,
+                judgedByOthers);
     }
 
     /** Whether the node's clock is far from that time or, if that is not agreed, from the leader's clock. */

@@ -39,6 +39,25 @@ class ClockIssues {
                 .contains("young");
     }
 
+    @Test
+    void whatAMachineStampsAsItWakesFromAPauseOfBothItsClocksDoesNotExpireEarly() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = keptFor(cluster, ofMinutes(6));
+        cluster.runFor(ofSeconds(5));
+        cluster.node("a").pause();
+        cluster.node("a").runTimerAt(0);
+        cluster.runFor(ofSeconds(50));
+        cluster.node("a").runTimerAt(1);
+        cluster.node("a").skewClock(ofSeconds(-50));
+        var _ = stream.append("young");
+        cluster.runFor(ofMillis(10));
+        cluster.node("a").resume();
+
+        cluster.runFor(ofSeconds(340));
+
+        assertThatCode(() -> assertThat(stream.readAll()).contains("young")).doesNotThrowAnyException();
+    }
+
     /** The other node, which could have told it so, is down. */
     @Test
     void aNodeWhoseTimerRunsFastWhileNoOtherHasKeptTheTimeHidesNoYoungEvent() {

@@ -39,6 +39,21 @@ class LossyNodeTest {
     }
 
     @Test
+    void aLeaderWhoseFollowersPauseInTurnKeepsItsStreams() {
+        SimStream stream = writtenStream();
+
+        for (int turn = 0; turn < 20; turn++) {
+            var follower = cluster.node(turn % 2 == 0 ? "b" : "c");
+            follower.pause();
+            cluster.runFor(ofMillis(500));
+            follower.resume();
+            cluster.runFor(ofMillis(700));
+        }
+
+        assertThat(cluster.node("a").stats().get("handovers_when_slow_total")).isZero();
+    }
+
+    @Test
     void itIsHandedTheStreamBackOnceItsLinksAreSound() {
         SimStream stream = writtenStream();
         cluster.network()

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Single cases of what {@link OneWrongMachineTest} explores. */
@@ -232,6 +233,95 @@ class OneWrongClockTest {
         cluster.runFor(ofSeconds(20));
 
         assertThat(stream.readAll()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aMachineThatWasSuspendedNeitherShowsExpiredEventsNorRefusesReads(
+            boolean registryIsDown, boolean clockStoodStill) {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = busyStream(cluster);
+        if (registryIsDown) {
+            cluster.registry().stop();
+            cluster.runFor(ofSeconds(5));
+        }
+        SimNode a = cluster.node("a");
+        a.pause();
+        a.runTimerAt(0);
+        post(cluster, stream, 60);
+        String first = stream.readAll().getFirst();
+        a.runTimerAt(1);
+        a.skewClock(ofSeconds(clockStoodStill ? -60 : 0));
+        a.resume();
+
+        for (int second = 0; second < 10; second++) {
+            post(cluster, stream, 1);
+            long asked = cluster.world().nowNanos();
+            assertThat(stream.readAll().getFirst()).isGreaterThanOrEqualTo(first);
+            assertThat(Duration.ofNanos(cluster.world().nowNanos() - asked)).isLessThan(ofSeconds(2));
+        }
+        assertThat(stream.inspectOn("a").leading())
+                .as("it has been handed the stream back")
+                .isTrue();
+    }
+
+    @Test
+    void aFailoverAfterAStepForwardOfAllClocksRefusesNoReads() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = busyStream(cluster);
+        cluster.registry().skewClock(ofSeconds(25));
+        cluster.nodes().forEach(node -> node.skewClock(ofSeconds(25)));
+        post(cluster, stream, 4);
+
+        cluster.node("a").killProcess();
+        post(cluster, stream, 1);
+
+        long asked = cluster.world().nowNanos();
+        assertThat(stream.readAll()).isNotEmpty();
+        assertThat(Duration.ofNanos(cluster.world().nowNanos() - asked)).isLessThan(ofSeconds(2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRegistryWhoseMachineWasPausedShowsNoExpiredEventToANodeThatRestarts(boolean both) {
+        var cluster = SimulatedCluster.of(1, "a", "b");
+        SimStream stream = keptFor(cluster, ofSeconds(20));
+        cluster.runFor(ofSeconds(5));
+        stream.appendAndAwaitAck("expired");
+        cluster.nodes()
+                .forEach(node -> cluster.cut(node.endpoint(), cluster.registry().endpoint()));
+        cluster.registry().runTimerAt(0);
+        for (int second = 1; second <= 45; second++) {
+            cluster.runFor(ofSeconds(1));
+            cluster.registry().skewClock(ofSeconds(-second));
+        }
+        assertThat(stream.readAll()).isEmpty();
+        List<SimNode> restarted = both ? cluster.nodes() : List.of(cluster.node("a"));
+        restarted.forEach(SimNode::killProcess);
+        cluster.registry().runTimerAt(1);
+        cluster.network().heal();
+        restarted.forEach(SimNode::start);
+        cluster.runUntil(cluster.node("a")::isServing);
+
+        assertThat(stream.tryReadAll().orElse(List.of()))
+                .as("events that had expired")
+                .isEmpty();
+    }
+
+    /** At factor 3, with an event for each of the last ten seconds. */
+    private static SimStream busyStream(SimulatedCluster cluster) {
+        SimStream stream = keptFor(cluster, ofSeconds(10));
+        stream.moveAndAwaitSettled("a", "b", "c");
+        post(cluster, stream, 15);
+        return stream;
+    }
+
+    /** The events' texts rise. */
+    private static void post(SimulatedCluster cluster, SimStream stream, int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            var _ = stream.append("%020d".formatted(cluster.world().nowNanos()));
+            cluster.runFor(ofSeconds(1));
+        }
     }
 
     /** Both clocks of node a run at that rate. */
