@@ -410,6 +410,9 @@ final class Dispatcher {
     private void redirected(StreamCall call, Response.Redirect redirect, int from) {
         counters.count(Counters.Of.REDIRECTS);
         call.inDoubt |= redirect.maybeStored();
+        if (call instanceof RetainCall retain && redirect.made() != null) {
+            retain.made = redirect.made();
+        }
         if (Router.isStale(call, redirect)) {
             counters.count(Counters.Of.STALE_REDIRECTS);
             call.unlocated = true;

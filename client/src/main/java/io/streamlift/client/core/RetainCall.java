@@ -30,6 +30,9 @@ final class RetainCall extends StreamCall {
     /** How the stream stood for the current proposal, or null before the first. */
     private Response.@Nullable Retained basis;
 
+    /** What a leader has said that this call made, before it lost the stream. Its successor cannot tell whose change that was. */
+    Response.@Nullable Retained made;
+
     RetainCall(
             StreamName stream, long expected, RetentionChange change, long deadlineMillis, Consumer<Response> caller) {
         super(stream, deadlineMillis, caller);
@@ -60,6 +63,8 @@ final class RetainCall extends StreamCall {
     void answered(Response response, Link link, Dispatcher dispatcher) {
         if (!(response instanceof Response.Retained now)) {
             failOn(response);
+        } else if (made != null && epochOf(now) >= epochOf(made)) {
+            finish(made);
         } else if (basis == null) {
             begin(now, dispatcher);
         } else if (epochOf(now) > epochOf(basis) && isDoneIn(now)) {
@@ -85,6 +90,8 @@ final class RetainCall extends StreamCall {
     void rejected(Response.Failure failure, Dispatcher dispatcher) {
         if (failure.code() == ErrorCode.NO_SUCH_STREAM && basis == null) {
             begin(ABSENT, dispatcher);
+        } else if (failure.code() == ErrorCode.DELETED && made != null) {
+            finish(made);
         } else {
             super.rejected(failure, dispatcher);
         }

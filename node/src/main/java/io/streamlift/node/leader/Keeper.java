@@ -376,6 +376,7 @@ final class Keeper {
 
     private void change(Call call, Retention wanted, boolean claims) {
         int epoch = replica.record().epoch();
+        long end = replica.log().committed().position();
         changesOut++;
         call.markWritten();
         shard.stats.count(Stat.RETENTION_CHANGES);
@@ -391,7 +392,7 @@ final class Keeper {
                 call.fail(ErrorCode.UNKNOWN, "the stream's record has changed, and does not show by whom");
             } else {
                 if (claims && made) {
-                    call.markMade(record);
+                    call.markMade(record, end);
                 }
                 serveAgain(call);
             }

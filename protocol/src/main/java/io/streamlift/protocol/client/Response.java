@@ -5,6 +5,7 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.EventBlock;
+import org.jspecify.annotations.Nullable;
 
 /** A node's answer to the request with the same id. */
 public sealed interface Response {
@@ -60,8 +61,18 @@ public sealed interface Response {
      *     the other members of the quorum, insisting. A node that names itself and has no record is still waiting for the
      *     registry to create the stream: ask others whether they know it, without insisting, and then come back
      * @param maybeStored whether this attempt wrote the append, so that its outcome is unknown
+     * @param made the answer to a change of retention that this attempt has made. It holds once another leader has confirmed that epoch
      */
-    record Redirect(long id, StreamRecord record, int leader, boolean maybeStored) implements Response {}
+    record Redirect(
+            long id,
+            StreamRecord record,
+            int leader,
+            boolean maybeStored,
+            @Nullable Retained made) implements Response {
+        public Redirect(long id, StreamRecord record, int leader, boolean maybeStored) {
+            this(id, record, leader, maybeStored, null);
+        }
+    }
 
     /** The request failed here. Ends a subscription. */
     record Failure(long id, ErrorCode code, String message) implements Response {

@@ -59,6 +59,13 @@ final class ResponseCodec {
             redirect.record().write(out);
             out.varint(redirect.leader());
             out.bool(redirect.maybeStored());
+            Response.Retained made = redirect.made();
+            out.bool(made != null);
+            if (made != null) {
+                made.record().write(out);
+                out.varint(made.firstPosition());
+                out.varint(made.nextPosition());
+            }
         } else if (response instanceof Response.Failure failure) {
             writeHead(FAILURE, response, out);
             out.u8(failure.code().ordinal());
@@ -121,7 +128,15 @@ final class ResponseCodec {
             case PAGE -> new Response.Page(id, in.varlong(), EventBlock.read(in));
             case SUBSCRIBED -> new Response.Subscribed(id, in.varlong(), StreamRecord.read(in), in.varlong());
             case DELIVERY -> new Response.Delivery(id, in.varlong(), EventBlock.read(in));
-            case REDIRECT -> new Response.Redirect(id, StreamRecord.read(in), in.varint(), in.bool());
+            case REDIRECT ->
+                new Response.Redirect(
+                        id,
+                        StreamRecord.read(in),
+                        in.varint(),
+                        in.bool(),
+                        in.bool()
+                                ? new Response.Retained(id, StreamRecord.read(in), in.varlong(), in.varlong(), true)
+                                : null);
             case FAILURE -> new Response.Failure(id, in.oneOf(CODES), in.string());
             case INSPECTED ->
                 new Response.Inspected(

@@ -72,6 +72,32 @@ class ChangeInDoubtTest {
     }
 
     @ParameterizedTest
+    @EnumSource(
+            names = {"DELETE_FOR_GOOD", "CONDITIONAL_TRUNCATE", "CONDITIONAL_DELETE", "CONDITIONAL_DELETE_FOR_GOOD"})
+    void aChangeThatItsLeaderMadeJustBeforeItLostTheStreamIsNotInDoubt(Kind kind) {
+        var three = SimulatedCluster.of(SEED, "a", "b", "c");
+        SimStream changed = three.createStreamOn("a");
+        changed.appendAndAwaitAck("one", "two");
+        changed.moveAndAwaitSettled("a", "b", "c");
+        three.runFor(Duration.ofSeconds(3));
+        int epoch = changed.record().epoch();
+
+        var change = changed.retain(kind.expected(), kind.change());
+        three.runUntil(() -> changed.record().epoch() > epoch);
+        List.of("b", "c")
+                .forEach(peer ->
+                        three.cut(three.node("a").endpoint(), three.node(peer).endpoint()));
+        var _ = three.node("b").door().append(changed, changed.prepare(Request.ANY_POSITION, "three"), true);
+        three.runFor(Duration.ofMillis(900));
+        var _ = three.node("b").door().append(changed, changed.prepare(Request.ANY_POSITION, "four"), true);
+
+        assertThat(three.await(change))
+                .isInstanceOfSatisfying(
+                        Response.Retained.class,
+                        done -> assertThat(done.nextPosition()).isEqualTo(END));
+    }
+
+    @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "CONDITIONAL.*|DELETE_FOR_GOOD")
     void aConditionalChangeThatIsMadeAsItsLeaderDiesTakesNoLaterAppend(Kind kind) {
         askUntilTheRegistryHears(kind);
