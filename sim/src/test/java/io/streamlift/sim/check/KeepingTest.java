@@ -67,6 +67,23 @@ class KeepingTest {
         breaks("expired", () -> keeping.read(keeping.outset(), 0, 1, false, events.subList(0, 1)));
     }
 
+    /** The events are so close to their limit that by their age alone they may be shown or skipped. */
+    @Test
+    void whatAReadHasSkippedIsShownOnlyToACallThatBeganBefore() {
+        change(limits(100_000, Retention.UNLIMITED), new Retention(0, 100_000, Retention.UNLIMITED, false));
+        world.runFor(Duration.ofSeconds(100));
+        Keeping.Outset early = keeping.outset();
+
+        keeping.read(keeping.outset(), 0, 1, false, events.subList(4, 5));
+        keeping.read(early, 0, 1, false, events.subList(0, 1));
+        keeping.read(keeping.outset(), 4, 1, false, events.subList(4, 5));
+        breaks("skipped all below 4", () -> keeping.read(keeping.outset(), 3, 1, false, events.subList(3, 4)));
+        breaks("skipped all below 4", () -> keeping.delivered(keeping.outset(), 3, events.subList(3, 4)));
+
+        keeping.read(keeping.outset(), 0, 1, false, List.of());
+        breaks("skipped all below 10", () -> keeping.read(keeping.outset(), 9, 1, false, events.subList(9, END)));
+    }
+
     @Test
     void liftingACountBringsBackWhatItTookMeanwhile() {
         change(limits(Retention.UNLIMITED, Retention.UNLIMITED), Retention.EVERYTHING);
