@@ -16,6 +16,7 @@ Each node holds an interval that contains the true time. It is out by no more th
    If the first event has expired by one of these and not by the early end, the read is refused. Both times stand still, so the early end passes them and the refusals stop.
 3. **Nothing is deleted by one machine's time.** Freeing by age, and a change of retention, need another machine to have confirmed the early end within 5 s.
 4. **Whether an event has expired never changes from yes to no as time passes.** A stamp that may be far ahead says so in a flag, and expires with the next event whether or not its own time has come.
+   The search for expired events [reads every run of such stamps](bugs/search-leaps-over-expired-events.md).
 
 The interval stays true for these reasons.
 
@@ -23,6 +24,8 @@ The interval stays true for these reasons.
 - Votes are measured against the timer of the registry's leader, and name that leader. No step of its time of day moves them, and no failover.
 - Without an agreement a node carries the interval by its timer, and other nodes tell it theirs. If its own timer is the wrong one, theirs are right, so the wider interval holds the truth either way.
 - A node that boots without an agreement judges by the slowest clock, or by the last time that two machines had reached. The time that the registry has carried rests on one timer, so it is used only to stamp and to refuse.
+
+The hold on retries after a recovery [does not rest on the registry's timer alone](bugs/fast-registry-shortens-the-hold.md) either.
 
 ## Not chosen
 
@@ -34,16 +37,12 @@ Rule 2 keeps the same time, but only refuses by it.
 **A timer with nothing to check it against.** Take two nodes, of which one is down, and a registry that may share the other's machine. All that the node sees is the same whether its timer is right or not.
 It could refuse every stream for as long as that lasts, since any append may come under a limit later. That would stop a cluster with right clocks in a fault that it must survive, so the node serves, and only deletes nothing.
 It is the same if the other node has booted with no agreement: its clock may be the wrong one, and widening to it would let one clock that is a year out stop expiry everywhere. `ClockIssues` has both directions.
-Such a node also times the hold on retries after a recovery by its own timer and the registry's. If it has booted since the loss, the time before the boot rests on the registry's alone.
 
 **Freeing on time beside a slow clock, with no lasting agreement.** Three clocks agree briefly, and then one steps back. Either that clock has gone wrong, or all three were wrong and it is the first to be set right.
 The nodes see the same in both cases. Freeing by the earlier agreement passes `RetentionIssues` in the first, and deletes young events in the second, which `AgreedTimeTest.nothingIsFreedByClocksThatOneOfThreeContradicts` forbids. Space that comes back late is the lesser harm.
 
 **Expiring on time just after most clocks were wrong.** When most clocks step back, that is either a fault or the end of one. A node keeps both times in its interval for 240 s, since following a fault would stamp events early and delete them young.
 The simulator therefore excuses late expiry for that long, by the error that was agreed on, and only on the nodes that were told of it.
-
-**Left open by choice.** The search for expired events leaps through a run of stamps that may be ahead. If a stream has two long runs of them with few events between, it can leap over those.
-What they had taken with them then shows until a later event expires, unless it has been freed. Reading every such run would make each read of the stream as slow as the run is long.
 
 ## Tests
 

@@ -120,6 +120,8 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [The first node after a cold start refused appends, and the status did not say so](first-node-waits-unlisted.md)
 - [A node's wrong timer deleted young events while the clocks did not agree](unchecked-timer-deletes-young-events.md)
 - [An event that was stamped in the future showed again when its time came](stamp-from-the-future-shows-again.md)
+- [The search for expired events leapt over some, and they showed again](search-leaps-over-expired-events.md)
+- [A fast timer in the registry still ended the hold on retries early](fast-registry-shortens-the-hold.md)
 - [A retry that began within two minutes outlasted the memory of ids](retry-outlasts-the-ids.md)
 - [A paused leader made a tail skip events that were kept](paused-leader-skips-a-tail.md)
 - [A limit that had been lifted, with an answer, landed afterwards](lifted-limit-lands-later.md)

@@ -2,10 +2,12 @@ package io.streamlift.node.replica;
 
 import io.streamlift.node.host.Host;
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.ClusterTime;
 import io.streamlift.protocol.registry.KeptTime;
 import java.time.Duration;
+import java.util.ArrayDeque;
 
 /**
  * A shard's time of day: an interval that the cluster's clocks have agreed on, carried forward by the monotonic clock.
@@ -53,12 +55,16 @@ public final class SteadyClock {
      */
     public record Takeover(long monotonicMillis, long latestMillis) {}
 
+    /** The registry's own clock had reached a time by a moment of the monotonic clock. */
+    private record Worked(long registryMillis, long monotonicMillis) {}
+
     private final Host host;
     private final SlidingMinimum earliest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum negatedLatest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum slowest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum backed = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum worked = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
+    private final ArrayDeque<Worked> recentlyWorked = new ArrayDeque<>();
     private final long bootedMillis;
     private final long inheritedSinceMillis;
 
@@ -107,6 +113,10 @@ public final class SteadyClock {
     private boolean agreed;
     private boolean corroborated;
     private long registryWorkedMillis;
+
+    /** What the registry's own clock showed at least {@link Limits#ID_MEMORY_MILLIS} ago, by this machine's timer. */
+    private long workedLongAgoMillis = NONE;
+
     private long agreedForMillis;
     private long agreedAtMillis;
     private long setbacks;
@@ -136,9 +146,7 @@ public final class SteadyClock {
         long low = offsetOf(time.earliestMillis(), reading, own, reading.answeredMillis());
         long high = offsetOf(time.latestMillis(), reading, own, reading.askedMillis());
         corroborated |= time.corroborated();
-        // A hold on retries must last its time by this machine's timer too, in case the registry's runs fast.
-        long workedByOwnTimer = now + worked.add(time.workedMillis() - reading.askedMillis(), now);
-        registryWorkedMillis = Math.max(registryWorkedMillis, Math.min(time.workedMillis(), workedByOwnTimer));
+        takeWorkedTime(reading, now);
         if (time.agreed() && reading.isPrompt()) {
             agreedForMillis += agreed ? Math.min(now - agreedAtMillis, MAX_COUNTED_MILLIS) : 0;
             agreedAtMillis = now;
@@ -176,6 +184,17 @@ public final class SteadyClock {
         }
         noteSetback(before, now);
         tick();
+    }
+
+    private void takeWorkedTime(Reading reading, long now) {
+        long workedMillis = reading.time().workedMillis();
+        // A hold on retries must last its time by this machine's timer too, in case the registry's runs fast.
+        long workedByOwnTimer = now + worked.add(workedMillis - reading.askedMillis(), now);
+        registryWorkedMillis = Math.max(registryWorkedMillis, Math.min(workedMillis, workedByOwnTimer));
+        recentlyWorked.add(new Worked(workedMillis, now));
+        while (now - recentlyWorked.element().monotonicMillis() >= Limits.ID_MEMORY_MILLIS) {
+            workedLongAgoMillis = recentlyWorked.remove().registryMillis();
+        }
     }
 
     /** Whether the clocks have agreed, but not lately. Only other nodes can then show that the monotonic clock is wrong. */
@@ -348,9 +367,18 @@ public final class SteadyClock {
         return now - bootedMillis < Limits.ID_MEMORY_MILLIS ? Math.min(since, inheritedSinceMillis) : since;
     }
 
-    /** Whether the stream's last forced recovery lost the ids of deleted events, and their retries may still come. */
+    /**
+     * Whether the stream's last forced recovery lost the ids of deleted events, and their retries may still come. The
+     * registry's clock may have run fast, so either this machine's timer or the time of day must also show that they cannot.
+     */
     public boolean isBlindToRetries(StreamRecord record) {
-        return registryWorkedMillis < record.recovery().blindUntilMillis();
+        ForcedRecovery recovery = record.recovery();
+        if (recovery.blindUntilMillis() == 0) {
+            return false;
+        }
+        boolean checked = workedLongAgoMillis >= recovery.blindUntilMillis() - Limits.ID_MEMORY_MILLIS
+                || earliestMillis() >= recovery.blindUntilWallMillis();
+        return !checked || registryWorkedMillis < recovery.blindUntilMillis();
     }
 
     /** Whether something that was stamped within {@link Limits#ID_MEMORY_MILLIS} may lie in the future. */

@@ -16,9 +16,15 @@ import org.jspecify.annotations.Nullable;
  * @param earlier the recovery before this one, if there was one and {@code end} is known
  * @param blindUntilMillis by the registry's own clock, until when an append may be the retry of a deleted one whose ids
  *     were lost; or 0
+ * @param blindUntilWallMillis a time of day by which that is over, for a node that could not check the registry's clock; or 0
  */
 public record ForcedRecovery(
-        int epoch, long source, Rank end, @Nullable ForcedRecovery earlier, long blindUntilMillis) {
+        int epoch,
+        long source,
+        Rank end,
+        @Nullable ForcedRecovery earlier,
+        long blindUntilMillis,
+        long blindUntilWallMillis) {
     public static final ForcedRecovery NONE = new ForcedRecovery(0, 0);
 
     /** How many recoveries are remembered with their ends. */
@@ -30,9 +36,12 @@ public record ForcedRecovery(
     /** Stands twice where the epoch would if {@link #blindUntilMillis} follows. */
     private static final int IS_BLIND = 0;
 
+    /** Stands where {@link #blindUntilMillis} would, if {@link #blindUntilWallMillis} comes before it. */
+    private static final long HAS_WALL_TIME = 0;
+
     /** A recovery that lost no id that could still be needed. */
     public ForcedRecovery(int epoch, long source, Rank end, @Nullable ForcedRecovery earlier) {
-        this(epoch, source, end, earlier, 0);
+        this(epoch, source, end, earlier, 0, 0);
     }
 
     /** A recovery whose end is not known. */
@@ -51,8 +60,8 @@ public record ForcedRecovery(
         return new ForcedRecovery(newEpoch, newSource, newEnd, NONE.equals(before) ? null : before).limitedTo(MAX_ENDS);
     }
 
-    public ForcedRecovery blindUntil(long registryClockMillis) {
-        return new ForcedRecovery(epoch, source, end, earlier, registryClockMillis);
+    public ForcedRecovery blindUntil(long registryClockMillis, long wallMillis) {
+        return new ForcedRecovery(epoch, source, end, earlier, registryClockMillis, wallMillis);
     }
 
     private ForcedRecovery limitedTo(int ends) {
@@ -73,7 +82,15 @@ public record ForcedRecovery(
         int epoch = in.varint();
         if (epoch == IS_BLIND && mayBeBlind) {
             long untilMillis = in.varlong();
-            return read(in, ends, false).blindUntil(untilMillis);
+            long wallMillis = 0;
+            if (untilMillis == HAS_WALL_TIME) {
+                wallMillis = in.fixed64();
+                untilMillis = in.varlong();
+            }
+            if (untilMillis == 0) {
+                throw new MalformedException("a hold on retries that has no end");
+            }
+            return read(in, ends, false).blindUntil(untilMillis, wallMillis);
         }
         long source = in.fixed64();
         Rank end = Rank.read(in);
@@ -87,6 +104,10 @@ public record ForcedRecovery(
         if (blindUntilMillis != 0) {
             out.varint(IS_BLIND);
             out.varint(IS_BLIND);
+            if (blindUntilWallMillis != 0) {
+                out.varint(HAS_WALL_TIME);
+                out.fixed64(blindUntilWallMillis);
+            }
             out.varint(blindUntilMillis);
         }
         if (end.isKnown()) {

@@ -110,7 +110,9 @@ final class Samples {
         for (int left = random.nextInt(6); left > 0; left--) {
             recovery = recovery.then(recovery.epoch() + random.nextInt(1, 1_000), random.nextLong(), Rank.of(bytes()));
         }
-        return recovery.epoch() % 3 == 1 ? recovery.blindUntil(recovery.epoch()) : recovery;
+        return recovery.epoch() % 3 == 1
+                ? recovery.blindUntil(recovery.epoch(), recovery.epoch() / 2 % 2 * recovery.source())
+                : recovery;
     }
 
     private UUID uuid() {

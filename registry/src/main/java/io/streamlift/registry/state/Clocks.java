@@ -113,6 +113,8 @@ final class Clocks {
         KeptTime kept = report.kept().andClock(report.wallMillis()).plus(timerMillis - sentMillis);
         votes.put(report.node(), new Vote(report.wallMillis() - sentMillis, kept, timerMillis));
         retriesSince.put(report.node(), report.retriesSinceMillis());
+        globals.heardAheadMillis =
+                kept.exists() ? 0 : Math.max(globals.heardAheadMillis, report.wallMillis() - globals.nowMillis);
         if (kept.exists()) {
             globals.agreedAheadMillis = report.kept().latestMillis() - globals.nowMillis;
             carriedExactly = true;

@@ -3,6 +3,7 @@ package io.streamlift.registry.state;
 import static io.streamlift.registry.state.Rejection.require;
 
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -11,6 +12,7 @@ import io.streamlift.protocol.registry.AdminRequest.Retire;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Done;
 import io.streamlift.protocol.registry.RegistryReply.Records;
+import io.streamlift.registry.table.Globals;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Row;
@@ -132,9 +134,7 @@ final class ClusterCommands {
                 NodeList.of(node.id()),
                 NodeList.EMPTY,
                 retention.deleted() ? retention : retention.from(request.firstPosition()),
-                record.recovery()
-                        .then(epoch, request.source(), request.end())
-                        .blindUntil(blindUntilMillis(request, record)));
+                withHold(record.recovery().then(epoch, request.source(), request.end()), request, record));
         if (!record.equals(recovered)) {
             require(nodes.needsRecovery(record.quorum()), "stream '" + request.stream() + "' is not lost");
             require(
@@ -166,22 +166,30 @@ final class ClusterCommands {
         return quorum.all(id -> nodes.get(member).knownViewVersion >= nodes.get(id).unvouchedViewVersion);
     }
 
-    /** A lost stream stores nothing, so every append that can be retried is older than the last retirement in its quorum. */
-    private long blindUntilMillis(Recover request, StreamRecord record) {
+    /**
+     * A lost stream stores nothing, so every append that can be retried is older than the last retirement in its quorum.
+     * The hold is recorded even if it is over by the registry's clock, since that may have run fast.
+     */
+    private ForcedRecovery withHold(ForcedRecovery next, Recover request, StreamRecord record) {
         long until = record.recovery().blindUntilMillis();
-        if (record.epoch() != request.epoch()) {
-            return until; // A repeat.
+        long untilWall = record.recovery().blindUntilWallMillis();
+        boolean repeated = record.epoch() != request.epoch();
+        if (repeated || !request.losesIds()) {
+            return next.blindUntil(until, untilWall);
         }
-        if (request.losesIds()) {
-            long lostMillis = record.quorum().stream()
-                    .mapToObj(nodes::get)
-                    .filter(NodeEntry::isRetired)
-                    .mapToLong(member -> member.downMillis)
-                    .max()
-                    .orElse(tables.globals.nowMillis);
-            until = Math.max(until, lostMillis + Limits.ID_MEMORY_MILLIS);
-        }
-        return until > tables.globals.nowMillis ? until : 0;
+        Globals globals = tables.globals;
+        long lostMillis = record.quorum().stream()
+                .mapToObj(nodes::get)
+                .filter(NodeEntry::isRetired)
+                .mapToLong(member -> member.downMillis)
+                .max()
+                .orElse(globals.nowMillis);
+        // Any one of these may be slow.
+        long wallMillis = Math.max(
+                globals.wallMillis, globals.nowMillis + Math.max(globals.agreedAheadMillis, globals.heardAheadMillis));
+        return next.blindUntil(
+                Math.max(until, lostMillis + Limits.ID_MEMORY_MILLIS),
+                Math.max(untilWall, wallMillis + Limits.ID_MEMORY_MILLIS));
     }
 
     Done invite(String name) {

@@ -32,6 +32,9 @@ public final class Globals {
     /** The last time of day that a node reported which two machines had reached, or 0. It is not carried forward. */
     public long reachedMillis;
 
+    /** The most that the clock of a node has been ahead of {@link #nowMillis} since one last reported an agreed time, or 0. */
+    public long heardAheadMillis;
+
     public long viewVersion;
     public int defaultFactor = 1;
     public long graceMillis = 60_000;
@@ -80,6 +83,7 @@ public final class Globals {
         agreedAheadMillis = in.hasMore() ? in.fixed64() : 0;
         timerMillis = in.hasMore() ? in.fixed64() : wallMillis;
         reachedMillis = in.hasMore() ? in.fixed64() : 0;
+        heardAheadMillis = in.hasMore() ? in.fixed64() : 0;
     }
 
     void save() {
@@ -101,6 +105,7 @@ public final class Globals {
             out.fixed64(agreedAheadMillis);
             out.fixed64(timerMillis);
             out.fixed64(reachedMillis);
+            out.fixed64(heardAheadMillis);
         });
     }
 }

@@ -24,6 +24,7 @@ final class RetryHold {
     }
 
     void verify(List<SimStream> held) {
+        long recoveredMillis = cluster.world().nowNanos() / 1_000_000;
         for (SimStream stream : held) {
             require(leftMillis(stream) <= Limits.ID_MEMORY_MILLIS, stream, "the hold is too long");
         }
@@ -37,7 +38,9 @@ final class RetryHold {
                 }))
                 .toList();
         refusals.forEach(refusal -> cluster.await(refusal.thenApply(_ -> true)));
-        long leftMillis = held.stream().mapToLong(this::leftMillis).max().orElseThrow();
+        // A node that has not timed the whole hold, such as one that the next storm restarts, counts from the recovery.
+        long leftMillis =
+                recoveredMillis + Limits.ID_MEMORY_MILLIS - cluster.world().nowNanos() / 1_000_000;
         cluster.runFor(HEARD.plusMillis(Math.max(0, leftMillis)));
     }
 

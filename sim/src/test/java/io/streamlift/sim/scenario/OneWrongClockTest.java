@@ -14,7 +14,9 @@ import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -132,6 +134,68 @@ class OneWrongClockTest {
         }
     }
 
+    @Test
+    void eventsThatHaveExpiredBetweenTwoLongRunsOfStampsAheadDoNotShowAgain() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = keptFor(cluster, ofSeconds(3));
+        cluster.runFor(ofSeconds(5));
+        appendAhead(cluster, stream, 100);
+        stream.appendAndAwaitAck("right");
+        appendAhead(cluster, stream, 300);
+        cluster.runFor(ofSeconds(4));
+
+        assertThat(stream.readAll()).hasSize(300);
+    }
+
+    @Test
+    void norDoTheyShowAgainAfterARestart() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = keptFor(cluster, ofSeconds(3));
+        cluster.runFor(ofSeconds(5));
+        appendAhead(cluster, stream, 100);
+        stream.appendAndAwaitAck("right");
+        cluster.runFor(ofSeconds(4));
+        assertThat(stream.readAll()).isEmpty();
+        appendAhead(cluster, stream, 300);
+
+        cluster.node("a").stop();
+        cluster.node("a").start();
+        cluster.runUntil(cluster.node("a")::isServing);
+
+        assertThat(stream.readAll()).hasSize(300);
+    }
+
+    @Test
+    void aLongRunOfStampsAheadIsReadOnlyOnce() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = keptFor(cluster, ofSeconds(3));
+        cluster.runFor(ofSeconds(5));
+        for (int i = 0; i < 10; i++) {
+            appendAhead(cluster, stream, 500);
+        }
+        cluster.runFor(ofSeconds(30));
+        timeOneRead(cluster, stream);
+
+        cluster.node("a").disk().slowTo(ofMillis(50));
+
+        assertThat(timeOneRead(cluster, stream)).isLessThan(ofMillis(200));
+    }
+
+    private static Duration timeOneRead(SimulatedCluster cluster, SimStream stream) {
+        long begunNanos = cluster.world().nowNanos();
+        CompletableFuture<Boolean> served = new CompletableFuture<>();
+        cluster.client().read(stream, 0, 1, false, page -> served.complete(page.isPresent()));
+        assertThat(cluster.await(served)).isTrue();
+        return Duration.ofNanos(cluster.world().nowNanos() - begunNanos);
+    }
+
+    /** Appends so many events of 1 KB before the registry has overruled a step of the leader's clock. */
+    private static void appendAhead(SimulatedCluster cluster, SimStream stream, int count) {
+        cluster.node("a").skewClock(ofMinutes(10));
+        stream.appendAndAwaitAck(Collections.nCopies(count, "x".repeat(1_000)).toArray(String[]::new));
+        cluster.heal();
+    }
+
     @ParameterizedTest
     @ValueSource(doubles = {1, 2})
     void aRegistryThatRunsFastWhileTheOnlyNodeIsDownHidesNoYoungEvent(double timerRate) {
@@ -176,6 +240,86 @@ class OneWrongClockTest {
         }
 
         assertThat(cluster.await(stream.send(append))).isEqualTo(SimClient.Outcome.REFUSED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesItForANodeThatHasRestartedOrARecoveryThatComesLate(boolean late) {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = cluster.createStreamOn("a");
+        Append append = stream.prepare(Request.ANY_POSITION, "deleted");
+        cluster.await(stream.send(append));
+        stream.retainAndAwait(new RetentionChange(Request.END, null, false));
+        cluster.node("a").wipeDisk();
+        cluster.healAndVerify();
+        if (!late) {
+            stream.recoverOn("b");
+        }
+
+        cluster.registry().runTimerAt(10);
+        cluster.runFor(ofSeconds(100));
+        cluster.registry().runTimerAt(1);
+        if (!late) {
+            cluster.node("b").stop();
+            cluster.node("b").start();
+        }
+        cluster.runFor(ofSeconds(5));
+        if (late) {
+            stream.recoverOn("b");
+        }
+
+        assertThat(cluster.await(stream.send(append))).isEqualTo(SimClient.Outcome.REFUSED);
+
+        cluster.runFor(ofMinutes(4));
+        cluster.node("b").stop();
+        cluster.node("b").start();
+        cluster.runFor(ofSeconds(5));
+        assertThat(cluster.await(stream.append("new"))).isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    /** With no agreement since its outage, the registry has only the nodes' clocks to tell it the time of day. */
+    @Test
+    void norDoesARegistryWhoseTimeOfDayIsSlowAsWell() {
+        var cluster = SimulatedCluster.of(1, "a", "b");
+        SimStream stream = cluster.createStreamOn("a");
+        stream.appendAndAwaitAck("first");
+        cluster.registry().stop();
+        cluster.runFor(ofMinutes(10));
+        Append append = stream.prepare(Request.ANY_POSITION, "deleted");
+        cluster.await(stream.send(append));
+        cluster.nodes().forEach(SimNode::killProcess);
+        cluster.registry().skewClock(ofMinutes(-10));
+        cluster.registry().start();
+        cluster.nodes().forEach(SimNode::start);
+        stream.retainAndAwait(new RetentionChange(Request.END, null, false));
+        cluster.node("a").kill();
+        cluster.runFor(ofSeconds(10));
+        cluster.node("a").retire();
+        stream.recoverOn("b");
+
+        cluster.registry().runTimerAt(10);
+        cluster.runFor(ofSeconds(85));
+        cluster.registry().skewClock(Duration.ZERO);
+        cluster.node("b").stop();
+        cluster.node("b").start();
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(cluster.await(stream.send(append))).isEqualTo(SimClient.Outcome.REFUSED);
+    }
+
+    @Test
+    void aNodeThatHasTimedFourMinutesSinceTheLossHoldsNoAppend() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = cluster.createStreamOn("a");
+        stream.appendAndAwaitAck("deleted");
+        stream.retainAndAwait(new RetentionChange(Request.END, null, false));
+        cluster.node("a").wipeDisk();
+        cluster.healAndVerify();
+        cluster.runFor(ofMinutes(4));
+
+        stream.recoverOn("b");
+
+        assertThat(cluster.await(stream.append("new"))).isEqualTo(SimClient.Outcome.STORED);
     }
 
     /** With two nodes the agreement ends once the machine is 30 s ahead. */
