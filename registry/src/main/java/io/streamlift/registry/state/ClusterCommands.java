@@ -163,7 +163,7 @@ final class ClusterCommands {
     }
 
     private boolean hasHeardOfLoss(int member, NodeList quorum) {
-        return quorum.all(id -> nodes.get(member).knownViewVersion >= nodes.get(id).unvouchedViewVersion);
+        return quorum.all(id -> nodes.get(member).knownViewVersion >= nodes.get(id).lossViewVersion);
     }
 
     /**
