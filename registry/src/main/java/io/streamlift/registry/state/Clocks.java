@@ -120,6 +120,8 @@ final class Clocks {
                         report.kept().plus(timerMillis - sentMillis).earliestMillis(),
                         timerMillis));
         retriesSince.put(report.node(), report.retriesSinceMillis());
+        globals.heardAheadMillis =
+                kept.exists() ? 0 : Math.max(globals.heardAheadMillis, report.wallMillis() - globals.nowMillis);
         if (kept.exists()) {
             globals.agreedAheadMillis = report.kept().latestMillis() - globals.nowMillis;
             carriedExactly = true;
