@@ -13,11 +13,13 @@ import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.RegistryReply.Probe;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * One shard's links to other nodes: a frame in the making for each, and whether each is alive.
@@ -39,6 +41,9 @@ public final class Peers {
     /** How many other links are tried when one stalls, to learn which end is at fault. */
     private static final int LINKS_TO_COMPARE = 3;
 
+    /** It takes two machines to show that this one's clocks have stood still. */
+    private static final int PEERS_TO_TELL_THE_TIME = 2;
+
     private static final int FRAME_BYTES = 512 << 10;
     private static final long CONGESTED_BYTES = 8 << 20;
 
@@ -51,6 +56,7 @@ public final class Peers {
         boolean shunned;
         boolean full;
         boolean reachesRegistry;
+        boolean keepsTime = true;
         Fitness fitness = Fitness.FIT;
         Connectivity connectivity = Connectivity.UNKNOWN;
         final Stalls stalls = new Stalls();
@@ -84,6 +90,7 @@ public final class Peers {
     private long awakeMillis;
 
     private long askedTimeAt;
+    private long timeQuestion;
     private long lateAt = -Stalls.MEMORY_MILLIS;
     private long returns;
     private int fullPeers;
@@ -284,8 +291,9 @@ public final class Peers {
         return watched(node).echoedMillis > sentMillis;
     }
 
-    public void pong(int node, long pingedMillis) {
+    public void pong(int node, long pingedMillis, boolean keepsTime) {
         Peer peer = peer(node);
+        peer.keepsTime = keepsTime;
         peer.echoedMillis = pingedMillis;
         peer.heardAt = awakeMillis;
         peer.everAnswered = true;
@@ -373,8 +381,33 @@ public final class Peers {
                 .toArray();
         if (others.length > 0) {
             int next = others[Math.floorMod(awakeMillis / ASK_TIME_MILLIS, others.length)];
-            send(next, new PeerMessage.Ping(shard, turn.nowMillis(), false));
+            send(next, new PeerMessage.Ping(shard, turn.nowMillis(), false, timeQuestion));
         }
+    }
+
+    /** Every ping from now on carries this number, or a higher one. */
+    public long nextTimeQuestion() {
+        return ++timeQuestion;
+    }
+
+    /** Whether a peer has kept the time, as far as is known, and is alive or was so less than that long ago. */
+    public boolean mayTellTheTime(long millis) {
+        return others().anyMatch(peer -> peer.keepsTime && (!peer.down || awakeMillis - peer.changedAt < millis));
+    }
+
+    /** Pings some peers at once. Those that are down are being pinged anyway. */
+    public void putTimeQuestion() {
+        others().filter(peer -> peer.keepsTime && !peer.down)
+                .sorted(Comparator.comparingInt(peer -> (peer.id - membership.self()) & Integer.MAX_VALUE))
+                .limit(PEERS_TO_TELL_THE_TIME)
+                .forEach(peer ->
+                        send(watched(peer.id).id, new PeerMessage.Ping(shard, turn.nowMillis(), false, timeQuestion)));
+    }
+
+    private Stream<Peer> others() {
+        return membership.view().nodes().stream()
+                .filter(node -> node.id() != membership.self() && node.state() != NodeInfo.State.RETIRED)
+                .map(node -> peer(node.id()));
     }
 
     private void ping(Peer peer) {
@@ -390,7 +423,7 @@ public final class Peers {
                 peer.unansweredSince = awakeMillis;
             }
             boolean missed = peer.down || peer.shunned || awakeMillis - peer.changedAt < STEADY_MILLIS;
-            send(peer.id, new PeerMessage.Ping(shard, turn.nowMillis(), missed));
+            send(peer.id, new PeerMessage.Ping(shard, turn.nowMillis(), missed, timeQuestion));
         }
     }
 

@@ -71,7 +71,7 @@ final class Keeper {
         return refused;
     }
 
-    private static boolean hasAge(Retention retention) {
+    static boolean hasAge(Retention retention) {
         return !retention.deleted() && retention.maxAgeMillis() != Retention.UNLIMITED;
     }
 

@@ -138,6 +138,7 @@ public final class SteadyClock {
 
     private long agreedForMillis;
     private long agreedAtMillis;
+    private long agreedAskedMillis = NONE;
     private long setbacks;
     private long stampedOffset;
     private long sawFutureMillis;
@@ -169,6 +170,7 @@ public final class SteadyClock {
         if (time.agreed() && reading.isPrompt()) {
             agreedForMillis += agreed ? Math.min(now - agreedAtMillis, MAX_COUNTED_MILLIS) : 0;
             agreedAtMillis = now;
+            agreedAskedMillis = reading.askedMillis();
             agreed = true;
             followOtherNodes(time.judgedByOthers(), low, reading);
             earliestOffset = earliest.add(low, agreedForMillis);
@@ -278,6 +280,17 @@ public final class SteadyClock {
             earliest.raiseTo(earliestOffset);
             heldBackOffset = Long.MAX_VALUE;
             lostMillis = 0;
+        }
+    }
+
+    public boolean stampsEarlierThan(KeptTime peer) {
+        return agreed && peer.latestMillis() - stampMillis() > CLOSE_MILLIS;
+    }
+
+    /** No peer has confirmed the time since then. If one is ahead, and no agreement has overruled it, stamping late is the lesser harm. */
+    public void followLonePeer(long sinceMillis) {
+        if (aheadOffset > lastLatestOffset && aheadAtMillis >= sinceMillis && agreedAskedMillis <= sinceMillis) {
+            moveLateEndTo(aheadOffset);
         }
     }
 

@@ -42,9 +42,9 @@ class ClockIssues {
     }
 
     @Test
-    void whatAMachineStampsAsItWakesFromAPauseOfBothItsClocksDoesNotExpireEarly() {
+    void whatAMachineStampsAsItWakesDoesNotExpireEarlyUnderALimitThatIsSetLater() {
         var cluster = SimulatedCluster.of(1, "a", "b", "c");
-        SimStream stream = keptFor(cluster, ofMinutes(6));
+        SimStream stream = cluster.createStreamOn("a");
         cluster.runFor(ofSeconds(5));
         cluster.node("a").pause();
         cluster.node("a").runTimerAt(0);
@@ -55,7 +55,10 @@ class ClockIssues {
         cluster.runFor(ofMillis(10));
         cluster.node("a").resume();
 
-        cluster.runFor(ofSeconds(340));
+        cluster.runFor(ofSeconds(20));
+        stream.retainAndAwait(new RetentionChange(
+                0, new RetentionChange.Limits(ofMinutes(6).toMillis(), Retention.UNLIMITED), false));
+        cluster.runFor(ofSeconds(320));
 
         assertThatCode(() -> assertThat(stream.readAll()).contains("young")).doesNotThrowAnyException();
     }

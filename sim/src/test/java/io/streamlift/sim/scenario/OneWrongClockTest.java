@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.sim.check.Append;
 import io.streamlift.sim.cluster.SimClient;
@@ -407,6 +408,38 @@ class OneWrongClockTest {
         assertThat(stream.inspectOn("a").leading())
                 .as("it has been handed the stream back")
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a b, a, false", "a b c, a, false", "a b c, a, true", "a b c, a b, true"})
+    void whatAMachineStampsAsItWakesFromAPauseOfBothItsClocksDoesNotExpireEarly(
+            String nodes, String quorum, boolean registryIsDown) {
+        var cluster = SimulatedCluster.of(1, nodes.split(" "));
+        SimStream stream = keptFor(cluster, ofMinutes(2));
+        if (quorum.length() > 1) {
+            stream.moveAndAwaitSettled(quorum.split(" "));
+        }
+        stream.appendAndAwaitAck("old");
+        cluster.runFor(ofSeconds(5));
+        if (registryIsDown) {
+            cluster.registry().stop();
+        }
+        SimNode a = cluster.node("a");
+        a.pause();
+        a.runTimerAt(0);
+        cluster.runFor(ofSeconds(50));
+        a.runTimerAt(1);
+        a.skewClock(ofSeconds(-50));
+        var answer = a.door().append(stream, stream.prepare(Request.ANY_POSITION, "young"), true);
+        cluster.runFor(ofMillis(10));
+        a.resume();
+
+        assertThat(cluster.await(answer)).isInstanceOf(Response.Appended.class);
+        cluster.runFor(ofSeconds(20));
+        cluster.heal();
+        cluster.runFor(ofSeconds(80));
+
+        assertThat(stream.readAll()).contains("young");
     }
 
     @Test
