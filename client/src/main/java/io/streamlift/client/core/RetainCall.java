@@ -64,7 +64,9 @@ final class RetainCall extends StreamCall {
         if (!(response instanceof Response.Retained now)) {
             failOn(response);
         } else if (made != null && epochOf(now) >= epochOf(made)) {
-            finish(made);
+            // The leader that made it had not yet looked at what its age limit hides.
+            long first = Math.min(made.nextPosition(), Math.max(made.firstPosition(), now.firstPosition()));
+            finish(new Response.Retained(made.id(), made.record(), first, made.nextPosition(), true));
         } else if (basis == null) {
             begin(now, dispatcher);
         } else if (epochOf(now) > epochOf(basis) && isDoneIn(now)) {

@@ -4,17 +4,18 @@ import io.streamlift.node.log.Ballot;
 import io.streamlift.node.replica.IdBudget;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.Role;
+import io.streamlift.node.replica.ShardContext;
 import io.streamlift.protocol.cluster.StreamRecord;
 
 /**
  * What is left of a {@link Leader} that has nothing to do: the recent ids. The ballot is in the replica's state, and
  * taking it up again costs less than reaching for a leader that has left the processor's cache.
  */
-record Dormant(int self, Replica replica, RecentIds ids) implements Role {
+record Dormant(ShardContext shard, Replica replica, RecentIds ids) implements Role {
     /** Only a leader's own appends keep the ids in step with the log. */
     @Override
     public void recordChanged(StreamRecord record) {
-        if (!record.quorum().contains(self)) {
+        if (!record.quorum().contains(shard.self())) {
             replica.setRole(null);
         }
     }
@@ -26,7 +27,7 @@ record Dormant(int self, Replica replica, RecentIds ids) implements Role {
 
     @Override
     public boolean tidy(long nowMillis, boolean shrink) {
-        ids.forgetExpired(nowMillis);
+        ids.forgetExpired(shard.steadyClock.forIds(nowMillis));
         if (shrink && idBytes() > IdBudget.EXEMPT_BYTES) {
             replica.setRole(null);
         }

@@ -42,7 +42,7 @@ final class IdLoader {
         this.shard = shard;
         this.replica = replica;
         sinceMillis = shard.steadyClock.retriesSinceMillis();
-        begunMillis = shard.nowMillis();
+        begunMillis = shard.steadyClock.forIds(shard.nowMillis());
         StreamLog log = replica.log();
         long end = log.last().position();
         reached = log.memoryStart();

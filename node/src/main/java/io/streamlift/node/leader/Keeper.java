@@ -17,6 +17,7 @@ import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's part in retention: where the kept events begin, and changing what is kept.
@@ -39,6 +40,8 @@ final class Keeper {
     private long closedMillis = Long.MIN_VALUE;
     private long clockSetbacks;
     private boolean searching;
+    private long timeQuestion;
+    private SteadyClock.@Nullable Takeover questioned;
     private int changesOut;
 
     /** Whether a change is on its way whose caller must be told if it was the one to be made. */
@@ -178,6 +181,9 @@ final class Keeper {
         if (retention.maxAgeMillis() == Retention.UNLIMITED) {
             return true;
         }
+        if (!hasCheckedTheTime()) {
+            return false;
+        }
         long now = shard.nowMillis();
         long wallMillis = shard.steadyClock.earliestMillis();
         followClock();
@@ -192,6 +198,19 @@ final class Keeper {
             shard.host.schedule(1, () -> search(asOfMillis));
         }
         return false;
+    }
+
+    /** What earlier leaders may have hidden is known only if this node's time was not behind when it took over. */
+    private boolean hasCheckedTheTime() {
+        SteadyClock.Takeover takeover = requireNonNull(replica.takeover());
+        if (shard.timeCheck.hasPassedSince(takeover.monotonicMillis())) {
+            return true;
+        }
+        if (!takeover.equals(questioned)) {
+            questioned = takeover;
+            timeQuestion = shard.timeCheck.ask(leader::progressed);
+        }
+        return shard.timeCheck.hasPassed(timeQuestion);
     }
 
     /**

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A hash table from the ids of a stream's recent events to their positions, by which a retry is recognised (P6). It is
- * kept in generations, so that forgetting is free, and they expire by the monotonic clock.
+ * kept in generations, so that forgetting is free, and they expire by a monotonic clock that other machines keep from running fast.
  *
  * <p>Once the table is large, a large append takes only three entries: its first id, its last id, and a digest of all
  * its ids. That is enough for a retry. For an append that repeats only some of them, see {@link BulkIds}.

@@ -38,6 +38,9 @@ public final class SteadyClock {
     /** How long the monotonic clock is trusted alone, after another machine has confirmed the time. */
     private static final long CONFIRMED_MILLIS = 5_000;
 
+    /** The most that one correction of the timer counts for. Corrections are at most this far apart while any peer answers. */
+    private static final long MAX_GAIN_MILLIS = 2 * CONFIRMED_MILLIS;
+
     /** How far the nodes' readings of one agreement differ. */
     private static final long JITTER_MILLIS = 50;
 
@@ -90,8 +93,13 @@ public final class SteadyClock {
     /** How long the monotonic clock has been found to have stood still, which the early end has yet to make up. */
     private long lostMillis;
 
-    /** When it was last found to have stood still. */
+    /** When the late end was last found to be too early, and since when it may have been. */
     private long foundBehindMillis = NONE;
+
+    private long behindSinceMillis;
+
+    /** Until when, by {@link #agreedForMillis}, a step forward is not known to be one of all clocks. */
+    private long splitUntilMillis = NONE;
 
     /** The latest time that ages were judged by before {@link #earliestMillis} went back. */
     private long takenBackFromMillis;
@@ -140,6 +148,11 @@ public final class SteadyClock {
     private long agreedAtMillis;
     private long agreedAskedMillis = NONE;
     private long setbacks;
+
+    /** How much the monotonic clock has been found to have run ahead, in all, and when that last grew. */
+    private long gainedMillis;
+
+    private long gainedAtMillis;
     private long stampedOffset;
     private long sawFutureMillis;
 
@@ -149,6 +162,8 @@ public final class SteadyClock {
         this.inheritedSinceMillis = inheritedSinceMillis;
         bootedMillis = monotonicMillis(host);
         sawFutureMillis = bootedMillis;
+        gainedAtMillis = bootedMillis;
+        lateEndConfirmedAtMillis = bootedMillis;
         lastTakeover = boot();
         take(first);
     }
@@ -174,8 +189,10 @@ public final class SteadyClock {
             agreed = true;
             followOtherNodes(time.judgedByOthers(), low, reading);
             earliestOffset = earliest.add(low, agreedForMillis);
-            holdBack(time.judgedByOthers(), high, reading);
-            foundBehindMillis = high - lastLatestOffset > CLOSE_MILLIS ? now : foundBehindMillis;
+            holdBack(time.judgedByOthers(), low, high, reading);
+            if (high - lastLatestOffset > CLOSE_MILLIS) {
+                noteBehind(now);
+            }
             lostMillis = 0;
             latestOffset = -negatedLatest.add(-high, agreedForMillis);
             lastLatestOffset = high;
@@ -223,9 +240,14 @@ public final class SteadyClock {
     }
 
     /** After a step of all clocks the late end is far ahead of any time that ages are judged by, and no reason to refuse reads. */
-    private void holdBack(KeptTime judged, long high, Reading reading) {
+    private void holdBack(KeptTime judged, long low, long high, Reading reading) {
         long before = lowestLatest.add(high, agreedForMillis);
-        heldBackOffset = judged.exists() && high - before > CLOSE_MILLIS
+        boolean stepped = high - before > CLOSE_MILLIS;
+        // If a clock has stayed behind, it may be this one, and may have taken the others' time back.
+        if (stepped && low - before <= CLOSE_MILLIS) {
+            splitUntilMillis = agreedForMillis + Limits.ID_MEMORY_MILLIS;
+        }
+        heldBackOffset = judged.exists() && stepped && agreedForMillis > splitUntilMillis
                 ? Math.max(Math.max(before, earliestOffset), judged.latestMillis() - reading.askedMillis())
                         + JITTER_MILLIS
                 : Long.MAX_VALUE;
@@ -271,7 +293,6 @@ public final class SteadyClock {
         }
         if (reached - lastLatestOffset > CLOSE_MILLIS) {
             lostMillis += reached - lastLatestOffset;
-            foundBehindMillis = now;
             moveLateEndTo(reached);
         }
         // An agreement would soon tell this from a step of all clocks, which the others have only heard of first.
@@ -294,7 +315,15 @@ public final class SteadyClock {
         }
     }
 
+    private void noteBehind(long now) {
+        if (foundBehindMillis == NONE || now - foundBehindMillis > Limits.ID_MEMORY_MILLIS) {
+            behindSinceMillis = lateEndConfirmedAtMillis - CONFIRMED_MILLIS;
+        }
+        foundBehindMillis = now;
+    }
+
     private void moveLateEndTo(long offset) {
+        noteBehind(monotonicMillis(host));
         lastLatestOffset = offset;
         latestOffset = Math.max(latestOffset, offset);
         heldBackOffset = Long.MAX_VALUE;
@@ -332,6 +361,11 @@ public final class SteadyClock {
         setbacks += earliestOffset < beforeOffset - CLOSE_MILLIS ? 1 : 0;
         if (earliestOffset < beforeOffset && beforeOffset != Long.MAX_VALUE) {
             takenBackFromMillis = Math.max(takenBackFromMillis, now + beforeOffset);
+            // A timer cannot have gained more than it has run. The rest is a step of the clocks.
+            gainedMillis += agreed
+                    ? Math.min(beforeOffset - earliestOffset, Math.min(now - gainedAtMillis, MAX_GAIN_MILLIS))
+                    : 0;
+            gainedAtMillis = now;
         }
         // What was hidden far too early must show again. For a little, it is better to wait until it has expired.
         takenBackFromMillis = Math.min(takenBackFromMillis, now + atMostOffset() + CONFIRMED_MILLIS);
@@ -410,8 +444,8 @@ public final class SteadyClock {
      */
     public long mayHaveHiddenByMillis(Takeover takeover) {
         // What was known at the takeover may have been from before a standstill that had yet to be found.
-        boolean misled = foundBehindMillis >= takeover.monotonicMillis()
-                && foundBehindMillis - takeover.monotonicMillis() <= CONFIRMED_MILLIS;
+        boolean misled =
+                takeover.monotonicMillis() >= behindSinceMillis && takeover.monotonicMillis() <= foundBehindMillis;
         long byOthers = Math.min(
                 misled ? Long.MAX_VALUE : takeover.latestMillis(),
                 takeover.monotonicMillis() + Math.min(atMostOffset(), heldBackOffset));
@@ -451,6 +485,11 @@ public final class SteadyClock {
         }
         stampedOffset = offset;
         return now + offset;
+    }
+
+    /** The time by which ids are forgotten: that moment of the monotonic clock, less what other machines have shown it to gain. */
+    public long forIds(long monotonicMillis) {
+        return monotonicMillis - gainedMillis;
     }
 
     /** Whatever was stored within {@link Limits#ID_MEMORY_MILLIS} has a stamp from this time on, whichever clock was right. */

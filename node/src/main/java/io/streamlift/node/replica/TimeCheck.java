@@ -6,8 +6,8 @@ import io.streamlift.protocol.registry.KeptTime;
 import java.util.ArrayDeque;
 
 /**
- * Has another machine look at the time before an event is stamped. A machine that was suspended with both its clocks cannot
- * notice that by itself, and would make what it stamps on waking expire early.
+ * Has another machine look at the time before an event is stamped, and after a takeover. A machine that was suspended with both its clocks cannot
+ * notice that by itself, and on waking would stamp events early, or show again what another leader has hidden.
  */
 public final class TimeCheck {
     /** Long enough to connect again, and short enough for the call to be served all the same. */
@@ -20,6 +20,7 @@ public final class TimeCheck {
     private final Turn turn;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private long passed;
+    private long passedAskedMillis = Long.MIN_VALUE;
     private boolean due;
 
     /** Advances by ticks, so that a node which was itself paused does not blame its peers. */
@@ -36,6 +37,7 @@ public final class TimeCheck {
         long question = peers.nextTimeQuestion();
         if (waiters.isEmpty() && !peers.mayTellTheTime(PATIENCE_MILLIS)) {
             passed = question;
+            passedAskedMillis = turn.nowMillis();
         } else {
             waiters.add(new Waiter(question, turn.nowMillis(), awakeMillis, task));
             due = true;
@@ -46,6 +48,11 @@ public final class TimeCheck {
 
     public boolean hasPassed(long question) {
         return question <= passed;
+    }
+
+    /** Whether a question has passed that was asked after that moment of the monotonic clock. */
+    public boolean hasPassedSince(long monotonicMillis) {
+        return passedAskedMillis > monotonicMillis;
     }
 
     /** A peer that is ahead may be the wrong one, so its answer passes only once the clock has followed it. */
@@ -81,6 +88,7 @@ public final class TimeCheck {
     private void passNext() {
         Waiter waiter = waiters.remove();
         passed = waiter.question();
+        passedAskedMillis = waiter.askedMillis();
         waiter.passed().run();
     }
 }

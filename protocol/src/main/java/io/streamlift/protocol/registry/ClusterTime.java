@@ -34,6 +34,26 @@ public record ClusterTime(
         long reachedMillis,
         KeptTime keptByOthers,
         KeptTime judgedByOthers) {
+    /** How long a node's vote counts, by the leader's timer. */
+    public static final long VOTE_MILLIS = 5_000;
+
+    public ClusterTime withoutAgreement() {
+        return new ClusterTime(
+                leader,
+                registryMillis,
+                earliestMillis,
+                latestMillis,
+                false,
+                corroborated,
+                workedMillis,
+                backedMillis,
+                carriedMillis,
+                carriedExactly,
+                reachedMillis,
+                keptByOthers,
+                judgedByOthers);
+    }
+
     static ClusterTime read(WireReader in) {
         return new ClusterTime(
                 in.fixed64(),

@@ -26,8 +26,6 @@ final class Clocks {
     /** A vote that took longer to arrive says nothing. */
     private static final long MAX_DELAY_MILLIS = 3_000;
 
-    private static final long VOTE_MILLIS = 5_000;
-
     /** Two of three votes may come from one machine. */
     private static final int LEAST_MAJORITY = 3;
 
@@ -249,6 +247,6 @@ final class Clocks {
 
     private boolean hasVoted(int node) {
         Vote vote = votes.get(node);
-        return vote != null && timerMillis - vote.atMillis() <= VOTE_MILLIS;
+        return vote != null && timerMillis - vote.atMillis() <= ClusterTime.VOTE_MILLIS;
     }
 }

@@ -97,6 +97,28 @@ class ChangeInDoubtTest {
                         done -> assertThat(done.nextPosition()).isEqualTo(END));
     }
 
+    @Test
+    void anAgeLimitThatItsLeaderSetJustBeforeItLostTheStreamIsAnsweredWithWhatItHides() {
+        var three = SimulatedCluster.of(SEED, "a", "b", "c");
+        SimStream changed = three.createStreamOn("a");
+        changed.appendAndAwaitAck("one", "two");
+        changed.moveAndAwaitSettled("a", "b", "c");
+        three.runFor(Duration.ofSeconds(5));
+        int epoch = changed.record().epoch();
+
+        var change = changed.retain(
+                END, new RetentionChange(0, new RetentionChange.Limits(1_000, Retention.UNLIMITED), false));
+        three.runUntil(() -> changed.record().epoch() > epoch);
+        List.of("b", "c")
+                .forEach(peer ->
+                        three.cut(three.node("a").endpoint(), three.node(peer).endpoint()));
+
+        assertThat(three.await(change))
+                .isInstanceOfSatisfying(
+                        Response.Retained.class,
+                        done -> assertThat(done.firstPosition()).isEqualTo(END));
+    }
+
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "CONDITIONAL.*|DELETE_FOR_GOOD")
     void aConditionalChangeThatIsMadeAsItsLeaderDiesTakesNoLaterAppend(Kind kind) {

@@ -8,9 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.streamlift.client.core.RetentionChange;
-import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.Retention;
-import io.streamlift.sim.check.Append;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.known.ExpectedToFail;
@@ -96,25 +94,6 @@ class ClockIssues {
         assertThat(stream.tryReadAll().orElse(List.of("young")))
                 .as("events that are kept for five minutes")
                 .contains("young");
-    }
-
-    /** The node forgets ids by its own timer alone. */
-    @Test
-    void aTimerThatRunsFourTimesTooFastStoresNoRetryTwice() {
-        var cluster = SimulatedCluster.of(1, "a", "b", "c");
-        SimStream stream = cluster.createStreamOn("a");
-        Append append = stream.prepare(Request.ANY_POSITION, "once");
-        cluster.await(stream.send(append));
-
-        cluster.node("a").runTimerAt(4);
-        for (int i = 0; i < 220; i++) {
-            stream.appendAndAwaitAck("other");
-            cluster.runFor(ofMillis(500));
-        }
-
-        assertThatCode(() -> cluster.await(stream.send(append)))
-                .as("the check of a retry's answer")
-                .doesNotThrowAnyException();
     }
 
     private static SimStream keptFor(SimulatedCluster cluster, Duration age) {

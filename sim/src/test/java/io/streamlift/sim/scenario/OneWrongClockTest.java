@@ -442,6 +442,80 @@ class OneWrongClockTest {
         assertThat(stream.readAll()).contains("young");
     }
 
+    @ParameterizedTest
+    @CsvSource({"4, false", "4, true", "20, false", "20, true"})
+    void aTimerThatRunsFarTooFastStoresNoRetryTwice(int rate, boolean registryIsDown) {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = cluster.createStreamOn("a");
+        cluster.runFor(ofSeconds(5));
+        Append append = stream.prepare(Request.ANY_POSITION, "once");
+        cluster.await(stream.send(append));
+        if (registryIsDown) {
+            cluster.registry().stop();
+        }
+
+        cluster.node("a").runTimerAt(rate);
+        for (int i = 0; i < 220; i++) {
+            stream.appendAndAwaitAck("other");
+            cluster.runFor(ofMillis(500));
+        }
+        cluster.await(stream.send(append));
+
+        assertThat(stream.readAll()).containsOnlyOnce("once");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"47, false", "47, true", "22, false", "22, true"})
+    void aMachineThatWakesWhileAnotherNodeIsDownShowsNoHiddenEventAgain(int seconds, boolean clockIsSetRight) {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = busyStream(cluster);
+        SimNode a = cluster.node("a");
+        a.pause();
+        a.runTimerAt(0);
+        post(cluster, stream, seconds - 7);
+        String first = stream.readAll().getFirst();
+        cluster.node("b").killProcess();
+        cluster.runFor(ofSeconds(7));
+        a.runTimerAt(1);
+        a.skewClock(ofSeconds(-seconds));
+        a.resume();
+
+        for (int step = 0; step < 100; step++) {
+            a.skewClock(ofSeconds(clockIsSetRight && step >= 15 ? 0 : -seconds));
+            a.door().readOne(stream, 0, false, true);
+            cluster.runFor(ofMillis(200));
+        }
+        post(cluster, stream, 1);
+
+        assertThat(stream.tryReadAll().orElse(List.of()))
+                .allSatisfy(event -> assertThat(event).isGreaterThanOrEqualTo(first));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12, 3", "40, 3", "40, 5"})
+    void aRegistryWhoseMachineWasPausedTakesNoNodesTimeBack(int seconds, int nodes) {
+        var cluster = SimulatedCluster.of(
+                1, List.of("a", "b", "c", "d", "e").subList(0, nodes).toArray(String[]::new));
+        SimStream stream = busyStream(cluster);
+        cluster.nodes()
+                .forEach(node -> cluster.cut(node.endpoint(), cluster.registry().endpoint()));
+        cluster.registry().runTimerAt(0);
+        for (int second = 1; second <= seconds; second++) {
+            post(cluster, stream, 1);
+            cluster.registry().skewClock(ofSeconds(-second));
+        }
+        String first = stream.readAll().getFirst();
+        cluster.registry().runTimerAt(1);
+        cluster.network().heal();
+
+        for (int second = 0; second < 15; second++) {
+            post(cluster, stream, 1);
+            long asked = cluster.world().nowNanos();
+            assertThat(stream.readAll().getFirst()).isGreaterThanOrEqualTo(first);
+            assertThat(Duration.ofNanos(cluster.world().nowNanos() - asked)).isLessThan(ofSeconds(2));
+        }
+    }
+
     @Test
     void aFailoverAfterAStepForwardOfAllClocksRefusesNoReads() {
         var cluster = SimulatedCluster.of(1, "a", "b", "c");
