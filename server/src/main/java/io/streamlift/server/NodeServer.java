@@ -126,7 +126,13 @@ public final class NodeServer {
         kurrent = new KurrentApi(
                 options.advertisedHttp(), new GrpcDoorkeeper(gate), this::ownClient, node::view, this::isServing);
         http = new HttpApi(
-                Addresses.resolve(options.http()), gate, this::ownClient, this::isServing, this::stats, kurrent::adopt);
+                Addresses.resolve(options.http()),
+                gate,
+                this::ownClient,
+                this::isServing,
+                this::stats,
+                node::hasStoodStillSince,
+                kurrent::adopt);
     }
 
     /** Returns at once. The node serves when it has replayed its journal and the registry has answered. */

@@ -14,4 +14,7 @@ public interface Consent {
 
     /** Called on the client's I/O thread, so it must not block. */
     Answer ask();
+
+    /** The change has just been fitted to how things stand now. So consent must rest on nothing that was learnt before. */
+    default void renew() {}
 }

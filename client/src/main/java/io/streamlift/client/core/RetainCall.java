@@ -83,6 +83,7 @@ final class RetainCall extends StreamCall {
             inDoubt &= change.limits() == null || epochOf(now) <= epochOf(basis);
             if (holds(now)) {
                 basis = now;
+                consent.renew();
                 dispatcher.retry(this, "the stream's record kept changing");
             }
         }
@@ -127,6 +128,7 @@ final class RetainCall extends StreamCall {
             finish(now);
         } else {
             basis = now;
+            consent.renew();
             setbacks = 0;
             dispatcher.dispatch(this);
         }

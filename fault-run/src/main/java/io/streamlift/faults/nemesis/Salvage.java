@@ -11,6 +11,7 @@ import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.StreamCondition;
 import io.streamlift.protocol.registry.StreamEntry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -140,7 +142,17 @@ final class Salvage {
         for (Path disk : disks) {
             addMatches(disk, "{node,set-aside-*}", copies);
         }
+        // A node that is stopped just as it joins has made no store yet, and the command refuses such a directory.
+        copies.removeIf(Salvage::hasNoStore);
         return copies;
+    }
+
+    private static boolean hasNoStore(Path dir) {
+        try (Stream<Path> files = Files.list(dir)) {
+            return files.noneMatch(file -> file.getFileName().toString().startsWith("manifest"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static void addMatches(Path dir, String glob, List<Path> to) throws IOException {

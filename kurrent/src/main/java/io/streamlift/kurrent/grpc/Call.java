@@ -89,14 +89,14 @@ public final class Call {
 
     /** Lets a change be attempted until that time, and only while the caller is known to be waiting for it. */
     public Consent consentUntil(long dueNanos) {
-        return () -> {
+        return Standstills.guard(stream.parent(), begunNanos, () -> {
             // In this order, since the thread becomes alert only after it has seen what ended the call.
             boolean alert = watch.isAlert();
             if (ended || stream.closeFuture().isDone() || System.nanoTime() - dueNanos >= 0) {
                 return Consent.Answer.WITHDRAWN;
             }
             return alert ? Consent.Answer.GIVEN : Consent.Answer.NOT_KNOWN;
-        };
+        });
     }
 
     /** Charges the call and its connection to the identity that the function gives for the caller's address. */

@@ -41,9 +41,6 @@ public final class Peers {
     /** How many other links are tried when one stalls, to learn which end is at fault. */
     private static final int LINKS_TO_COMPARE = 3;
 
-    /** It takes two machines to show that this one's clocks have stood still. */
-    private static final int PEERS_TO_TELL_THE_TIME = 2;
-
     private static final int FRAME_BYTES = 512 << 10;
     private static final long CONGESTED_BYTES = 8 << 20;
 
@@ -395,11 +392,11 @@ public final class Peers {
         return others().anyMatch(peer -> peer.keepsTime && (!peer.down || awakeMillis - peer.changedAt < millis));
     }
 
-    /** Pings some peers at once. Those that are down are being pinged anyway. */
-    public void putTimeQuestion() {
+    /** Pings so many peers at once. Those that are down are being pinged anyway. */
+    public void putTimeQuestion(int count) {
         others().filter(peer -> peer.keepsTime && !peer.down)
                 .sorted(Comparator.comparingInt(peer -> (peer.id - membership.self()) & Integer.MAX_VALUE))
-                .limit(PEERS_TO_TELL_THE_TIME)
+                .limit(count)
                 .forEach(peer ->
                         send(watched(peer.id).id, new PeerMessage.Ping(shard, turn.nowMillis(), false, timeQuestion)));
     }

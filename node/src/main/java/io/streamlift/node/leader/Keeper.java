@@ -74,7 +74,7 @@ final class Keeper {
         return refused;
     }
 
-    static boolean hasAge(Retention retention) {
+    private static boolean hasAge(Retention retention) {
         return !retention.deleted() && retention.maxAgeMillis() != Retention.UNLIMITED;
     }
 

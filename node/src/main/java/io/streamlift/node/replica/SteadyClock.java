@@ -41,9 +41,6 @@ public final class SteadyClock {
     /** The most that one correction of the timer counts for. Corrections are at most this far apart while any peer answers. */
     private static final long MAX_GAIN_MILLIS = 2 * CONFIRMED_MILLIS;
 
-    /** How far the nodes' readings of one agreement differ. */
-    private static final long JITTER_MILLIS = 50;
-
     private static final long NONE = Long.MIN_VALUE;
 
     /** The registry's answer, with the times on the monotonic clock between which it was true. */
@@ -67,7 +64,6 @@ public final class SteadyClock {
     private final Host host;
     private final SlidingMinimum earliest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum negatedLatest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
-    private final SlidingMinimum lowestLatest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum slowest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum backed = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum worked = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
@@ -80,9 +76,6 @@ public final class SteadyClock {
 
     /** The late end of the last agreement alone. */
     private long lastLatestOffset;
-
-    /** While every node holds back from a step forward of the clocks, none judges ages by a later time than this. */
-    private long heldBackOffset = Long.MAX_VALUE;
 
     /** The machine that has last told the latest time that it has both kept and reached, and that time. */
     private int aheadNode;
@@ -97,9 +90,6 @@ public final class SteadyClock {
     private long foundBehindMillis = NONE;
 
     private long behindSinceMillis;
-
-    /** Until when, by {@link #agreedForMillis}, a step forward is not known to be one of all clocks. */
-    private long splitUntilMillis = NONE;
 
     /** The latest time that ages were judged by before {@link #earliestMillis} went back. */
     private long takenBackFromMillis;
@@ -163,7 +153,6 @@ public final class SteadyClock {
         bootedMillis = monotonicMillis(host);
         sawFutureMillis = bootedMillis;
         gainedAtMillis = bootedMillis;
-        lateEndConfirmedAtMillis = bootedMillis;
         lastTakeover = boot();
         take(first);
     }
@@ -183,16 +172,15 @@ public final class SteadyClock {
         corroborated |= time.corroborated();
         takeWorkedTime(reading, now);
         if (time.agreed() && reading.isPrompt()) {
+            if (agreed && high - lastLatestOffset > CLOSE_MILLIS) {
+                noteBehind(now);
+            }
             agreedForMillis += agreed ? Math.min(now - agreedAtMillis, MAX_COUNTED_MILLIS) : 0;
             agreedAtMillis = now;
             agreedAskedMillis = reading.askedMillis();
             agreed = true;
-            followOtherNodes(time.judgedByOthers(), low, reading);
+            followOtherNodes(time.judgedByOthersMillis(), low, reading);
             earliestOffset = earliest.add(low, agreedForMillis);
-            holdBack(time.judgedByOthers(), low, high, reading);
-            if (high - lastLatestOffset > CLOSE_MILLIS) {
-                noteBehind(now);
-            }
             lostMillis = 0;
             latestOffset = -negatedLatest.add(-high, agreedForMillis);
             lastLatestOffset = high;
@@ -232,25 +220,11 @@ public final class SteadyClock {
      * The early end holds back from a step of all clocks. A node whose monotonic clock has stood still, as in a suspended machine,
      * sees such a step too. But then the other nodes have seen none, and already judge ages by the later time.
      */
-    private void followOtherNodes(KeptTime judged, long low, Reading reading) {
-        long reached = Math.min(low, judged.earliestMillis() - reading.answeredMillis());
-        if (judged.exists() && reached - CLOSE_MILLIS > earliestOffset) {
+    private void followOtherNodes(long judgedMillis, long low, Reading reading) {
+        long reached = Math.min(low, judgedMillis - reading.answeredMillis());
+        if (judgedMillis != 0 && reached - CLOSE_MILLIS > earliestOffset) {
             earliest.raiseTo(reached);
         }
-    }
-
-    /** After a step of all clocks the late end is far ahead of any time that ages are judged by, and no reason to refuse reads. */
-    private void holdBack(KeptTime judged, long low, long high, Reading reading) {
-        long before = lowestLatest.add(high, agreedForMillis);
-        boolean stepped = high - before > CLOSE_MILLIS;
-        // If a clock has stayed behind, it may be this one, and may have taken the others' time back.
-        if (stepped && low - before <= CLOSE_MILLIS) {
-            splitUntilMillis = agreedForMillis + Limits.ID_MEMORY_MILLIS;
-        }
-        heldBackOffset = judged.exists() && stepped && agreedForMillis > splitUntilMillis
-                ? Math.max(Math.max(before, earliestOffset), judged.latestMillis() - reading.askedMillis())
-                        + JITTER_MILLIS
-                : Long.MAX_VALUE;
     }
 
     private void takeWorkedTime(Reading reading, long now) {
@@ -269,11 +243,11 @@ public final class SteadyClock {
         return agreed && monotonicMillis(host) - agreedAtMillis > MAX_COUNTED_MILLIS;
     }
 
-    /** Takes the time that a peer has kept, from its answer to a ping that was sent at that moment. */
-    public void heardBack(int node, KeptTime peer, long askedMillis) {
+    /** Takes the time that a peer has kept, and that by which it judges ages, from its answer to a ping that was sent at that moment. */
+    public void heardBack(int node, KeptTime peer, long judgedMillis, long askedMillis) {
         long now = monotonicMillis(host);
         if (agreed && peer.exists()) {
-            makeUpForAStandstill(node, peer.latestMillis() - now, now);
+            makeUpForAStandstill(node, peer.latestMillis() - now, judgedMillis - now, now);
         }
         if (goesByItsTimer() && now - askedMillis <= MAX_COUNTED_MILLIS) {
             long before = earliestOffset;
@@ -283,7 +257,7 @@ public final class SteadyClock {
     }
 
     /** A time that two machines have reached has come. If it is past the late end, this one's monotonic clock has stood still. */
-    private void makeUpForAStandstill(int node, long offset, long now) {
+    private void makeUpForAStandstill(int node, long offset, long judgedOffset, long now) {
         boolean second = node != aheadNode && now - aheadAtMillis <= MAX_COUNTED_MILLIS;
         long reached = Math.min(offset, Math.max(host.wallMillis() - now, second ? aheadOffset : NONE));
         if (offset - lastLatestOffset > CLOSE_MILLIS) {
@@ -295,12 +269,12 @@ public final class SteadyClock {
             lostMillis += reached - lastLatestOffset;
             moveLateEndTo(reached);
         }
-        // An agreement would soon tell this from a step of all clocks, which the others have only heard of first.
-        if (lostMillis > 0 && goesByItsTimer()) {
-            earliestOffset += lostMillis;
+        // It may be a step of all clocks, which the others have only heard of first. They then hold back from it too.
+        long madeUp = Math.min(lostMillis, judgedOffset - earliestOffset);
+        if (madeUp > CLOSE_MILLIS && goesByItsTimer()) {
+            earliestOffset += madeUp;
             earliest.raiseTo(earliestOffset);
-            heldBackOffset = Long.MAX_VALUE;
-            lostMillis = 0;
+            lostMillis -= madeUp;
         }
     }
 
@@ -315,6 +289,11 @@ public final class SteadyClock {
         }
     }
 
+    /** Whether other machines have shown, since that moment, that more time had passed than the monotonic clock said. */
+    public boolean wasFoundBehindSince(long monotonicMillis) {
+        return foundBehindMillis >= monotonicMillis;
+    }
+
     private void noteBehind(long now) {
         if (foundBehindMillis == NONE || now - foundBehindMillis > Limits.ID_MEMORY_MILLIS) {
             behindSinceMillis = lateEndConfirmedAtMillis - CONFIRMED_MILLIS;
@@ -326,7 +305,6 @@ public final class SteadyClock {
         noteBehind(monotonicMillis(host));
         lastLatestOffset = offset;
         latestOffset = Math.max(latestOffset, offset);
-        heldBackOffset = Long.MAX_VALUE;
     }
 
     /**
@@ -447,8 +425,7 @@ public final class SteadyClock {
         boolean misled =
                 takeover.monotonicMillis() >= behindSinceMillis && takeover.monotonicMillis() <= foundBehindMillis;
         long byOthers = Math.min(
-                misled ? Long.MAX_VALUE : takeover.latestMillis(),
-                takeover.monotonicMillis() + Math.min(atMostOffset(), heldBackOffset));
+                misled ? Long.MAX_VALUE : takeover.latestMillis(), takeover.monotonicMillis() + atMostOffset());
         return Math.max(byOthers, takenBackFromMillis);
     }
 

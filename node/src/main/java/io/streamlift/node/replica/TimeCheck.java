@@ -13,6 +13,11 @@ public final class TimeCheck {
     /** Long enough to connect again, and short enough for the call to be served all the same. */
     private static final long PATIENCE_MILLIS = 1_000;
 
+    /** It takes two machines to show that this one's clocks have stood still, and one slow peer should delay nothing. */
+    private static final int PEERS_AT_FIRST = 2;
+
+    private static final int PEERS_WHEN_LATE = 8;
+
     private record Waiter(long question, long askedMillis, long sinceAwakeMillis, Runnable passed) {}
 
     private final Peers peers;
@@ -72,16 +77,15 @@ public final class TimeCheck {
             clock.followLonePeer(waiters.element().askedMillis());
             passNext();
         }
-        if (!waiters.isEmpty()) {
-            due = true;
-            turn.open();
+        if (!waiters.isEmpty() && awakeMillis - waiters.element().sinceAwakeMillis() > elapsedMillis) {
+            peers.putTimeQuestion(PEERS_WHEN_LATE);
         }
     }
 
     void flush() {
         if (due) {
             due = false;
-            peers.putTimeQuestion();
+            peers.putTimeQuestion(PEERS_AT_FIRST);
         }
     }
 

@@ -18,7 +18,7 @@ import io.streamlift.protocol.wire.WireWriter;
  * @param carriedExactly whether there has been no outage or step forward since, so that the true time is no later
  * @param reachedMillis the last time that a node reported which two machines had reached, or 0. No timer has carried it
  * @param keptByOthers the time that the other nodes go by or, if the cluster has no others, that the leader has kept
- * @param judgedByOthers the earliest and the latest time by which another node judges ages
+ * @param judgedByOthersMillis the earliest time by which another node judges ages, or 0
  */
 public record ClusterTime(
         long leader,
@@ -33,7 +33,7 @@ public record ClusterTime(
         boolean carriedExactly,
         long reachedMillis,
         KeptTime keptByOthers,
-        KeptTime judgedByOthers) {
+        long judgedByOthersMillis) {
     /** How long a node's vote counts, by the leader's timer. */
     public static final long VOTE_MILLIS = 5_000;
 
@@ -51,7 +51,7 @@ public record ClusterTime(
                 carriedExactly,
                 reachedMillis,
                 keptByOthers,
-                judgedByOthers);
+                judgedByOthersMillis);
     }
 
     static ClusterTime read(WireReader in) {
@@ -68,7 +68,7 @@ public record ClusterTime(
                 in.bool(),
                 in.fixed64(),
                 KeptTime.read(in),
-                KeptTime.read(in));
+                in.fixed64());
     }
 
     void write(WireWriter out) {
@@ -84,6 +84,6 @@ public record ClusterTime(
         out.bool(carriedExactly);
         out.fixed64(reachedMillis);
         keptByOthers.write(out);
-        judgedByOthers.write(out);
+        out.fixed64(judgedByOthersMillis);
     }
 }

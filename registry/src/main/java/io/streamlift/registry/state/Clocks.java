@@ -11,7 +11,6 @@ import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Tables;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.stream.LongStream;
 
@@ -145,14 +144,14 @@ final class Clocks {
                 .reduce(KeptTime.NONE, KeptTime::and);
     }
 
-    private KeptTime judgedByOthersThan(int node) {
-        LongSummaryStatistics times = Arrays.stream(voters())
+    private long judgedByOthersThan(int node) {
+        return Arrays.stream(voters())
                 .filter(other -> other != node && hasVoted(other))
                 .mapToObj(other -> requireNonNull(votes.get(other)))
                 .filter(vote -> vote.kept().exists())
                 .mapToLong(vote -> vote.judgedMillis() + timerMillis - vote.atMillis())
-                .summaryStatistics();
-        return times.getCount() == 0 ? KeptTime.NONE : new KeptTime(times.getMin(), times.getMax());
+                .min()
+                .orElse(0);
     }
 
     private KeptTime keptByLeader() {
@@ -174,7 +173,7 @@ final class Clocks {
     }
 
     ClusterTime time() {
-        return time(KeptTime.NONE, KeptTime.NONE);
+        return time(KeptTime.NONE, 0);
     }
 
     private int[] voters() {
@@ -184,7 +183,7 @@ final class Clocks {
                 .toArray();
     }
 
-    private ClusterTime time(KeptTime keptByOthers, KeptTime judgedByOthers) {
+    private ClusterTime time(KeptTime keptByOthers, long judgedByOthers) {
         int[] voters = voters();
         LongStream voted = Arrays.stream(voters).filter(this::hasVoted).mapToLong(this::clockOf);
         long[] times =
@@ -213,7 +212,7 @@ final class Clocks {
             boolean corroborated,
             long backed,
             KeptTime keptByOthers,
-            KeptTime judgedByOthers) {
+            long judgedByOthers) {
         long carried = globals.agreedAheadMillis == 0 ? 0 : globals.nowMillis + globals.agreedAheadMillis;
         return new ClusterTime(
                 author,

@@ -123,6 +123,10 @@ public final class Caller {
         return () -> watchers.remove(watch);
     }
 
+    public boolean isRevoked() {
+        return revoked;
+    }
+
     /** What to tell a caller whose token has been revoked. */
     public Denial revocation() {
         return new Denial(Denial.Kind.UNIDENTIFIED, name + " has been revoked");

@@ -54,25 +54,31 @@ final class KnownTokens {
     private final AtomicBoolean askingPeers = new AtomicBoolean();
 
     private final LongSupplier nanoTime;
+    private final LongSupplier wallMillis;
     private final long patienceMillis;
 
     /** When this process was last seen to run, once it is being watched. */
     private volatile @Nullable Long awakeNanos;
 
+    /** The same by the time of day, since the monotonic clock stands still in a suspended machine. */
+    private volatile long awakeWallMillis;
+
     /** The fetch that follows the last pause. */
     private volatile CompletableFuture<Boolean> afterPause = CompletableFuture.completedFuture(true);
 
     KnownTokens(Function<RegistryRequest, CompletableFuture<RegistryReply>> registry) {
-        this(registry, System::nanoTime, PATIENCE_MILLIS);
+        this(registry, System::nanoTime, System::currentTimeMillis, PATIENCE_MILLIS);
     }
 
-    /** Only pauses are measured by that clock. */
+    /** Only pauses are measured by those clocks. */
     KnownTokens(
             Function<RegistryRequest, CompletableFuture<RegistryReply>> registry,
             LongSupplier nanoTime,
+            LongSupplier wallMillis,
             long patienceMillis) {
         this.patienceMillis = patienceMillis;
         this.nanoTime = nanoTime;
+        this.wallMillis = wallMillis;
         this.registry = registry;
     }
 
@@ -115,7 +121,7 @@ final class KnownTokens {
 
     private synchronized void noteAwake() {
         var _ = catchUp();
-        awakeNanos = nanoTime.getAsLong();
+        markAwake();
     }
 
     /** A process that was paused has missed the heartbeats that tell of revocations, so it asks before it lets anyone in. */
@@ -124,16 +130,25 @@ final class KnownTokens {
             synchronized (this) {
                 if (wasPaused()) {
                     afterPause = fetch();
-                    awakeNanos = nanoTime.getAsLong();
+                    markAwake();
                 }
             }
         }
         return afterPause;
     }
 
+    private void markAwake() {
+        awakeWallMillis = wallMillis.getAsLong();
+        awakeNanos = nanoTime.getAsLong();
+    }
+
     private boolean wasPaused() {
         Long since = awakeNanos;
-        return since != null && nanoTime.getAsLong() - since > PAUSE_NANOS;
+        return since != null
+                && Math.max(
+                                nanoTime.getAsLong() - since,
+                                TimeUnit.MILLISECONDS.toNanos(wallMillis.getAsLong() - awakeWallMillis))
+                        > PAUSE_NANOS;
     }
 
     /** Rises whenever a token that this node knew is found to be revoked. */

@@ -80,7 +80,10 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
 
     private Admin admin() {
         boolean changes = !request.head().method().equals(HttpMethod.GET);
-        return (changes ? request.requester().forChange(client, DEADLINE) : client.withDeadline(DEADLINE)).admin();
+        return (changes
+                        ? request.requester().until(caller::isRevoked).forChange(client, DEADLINE)
+                        : client.withDeadline(DEADLINE))
+                .admin();
     }
 
     private static WaveSpec readSpec(JsonInput in) {

@@ -11,6 +11,7 @@ import io.netty.util.concurrent.DefaultEventExecutorGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutorGroup;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.kurrent.grpc.Standstills;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.server.access.Gate;
 import io.streamlift.server.metrics.NodeMetrics;
@@ -56,6 +57,7 @@ public final class HttpApi implements AutoCloseable {
             Supplier<StreamliftClient> client,
             BooleanSupplier serving,
             Supplier<NodeMetrics> stats,
+            Standstills standstills,
             BiConsumer<ChannelPipeline, Budget.Share> grpc) {
         this.grpc = grpc;
         // In this order, browsers and curl get HTTP/1.1. Only gRPC clients, which offer nothing else, get HTTP/2.
@@ -68,6 +70,7 @@ public final class HttpApi implements AutoCloseable {
         apiThreads = new MultiThreadIoEventLoopGroup(
                 count, new DefaultThreadFactory("http-api", true), NioIoHandler.newFactory());
         port = new HttpPort(address, tls, count, traffic.connections, (pipeline, slot) -> {
+            pipeline.channel().attr(Standstills.KEY).set(standstills);
             gate.holdAfterPause().ifPresent(pipeline::addLast);
             accept(pipeline, slot);
         });

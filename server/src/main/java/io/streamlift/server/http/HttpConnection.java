@@ -23,6 +23,7 @@ import io.netty.util.ByteProcessor;
 import io.netty.util.ReferenceCountUtil;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.kurrent.grpc.InputWatch;
+import io.streamlift.kurrent.grpc.Standstills;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.server.access.Denial;
@@ -298,7 +299,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private Requester requester(Arrival arrival) {
         return new Requester(
-                arrival.begunNanos, arrival.arrivedNanos, arrivals::isAlert, channel.closeFuture()::isDone);
+                arrival.begunNanos,
+                arrival.arrivedNanos,
+                arrivals::isAlert,
+                channel.closeFuture()::isDone,
+                consent -> Standstills.guard(channel, arrival.begunNanos, consent));
     }
 
     private void send(Arrival arrival, Reply reply) {

@@ -6,6 +6,8 @@ import io.streamlift.protocol.Limits;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /**
  * Whoever waits for the answer to a request. One that has given up may have made its change through another node, and
@@ -14,22 +16,35 @@ import java.util.function.BooleanSupplier;
  * @param begunNanos when the first byte of the request reached this machine
  * @param arrivedNanos when its last did
  * @param isAlert whether {@code hasHungUp} is up to date, which it is not just after a pause of this process
+ * @param guard makes a consent depend on this machine's not having stood still since the request began
  */
-record Requester(long begunNanos, long arrivedNanos, BooleanSupplier isAlert, BooleanSupplier hasHungUp) {
+record Requester(
+        long begunNanos,
+        long arrivedNanos,
+        BooleanSupplier isAlert,
+        BooleanSupplier hasHungUp,
+        UnaryOperator<Consent> guard) {
     /** Its body may be large, and its ids make it harmless for this long. See {@link Limits#ID_MEMORY_MILLIS}. */
     private static final long MAX_APPEND_ARRIVING_MILLIS = 60_000;
 
+    /** The same requester, who is also gone once that is true. */
+    Requester until(BooleanSupplier isRevoked) {
+        return new Requester(
+                begunNanos, arrivedNanos, isAlert, () -> hasHungUp.getAsBoolean() || isRevoked.getAsBoolean(), guard);
+    }
+
     /** A client that attempts a change only within the deadline, and while the requester is known to be waiting. */
     StreamliftClient forChange(StreamliftClient client, Duration deadline) {
-        return forChange(client, deadline, Limits.MAX_UNREAD_MILLIS);
+        return forChange(client, deadline, Limits.MAX_UNREAD_MILLIS, Consent::renew);
     }
 
     /** The same, for an append. */
     StreamliftClient forAppend(StreamliftClient client, Duration deadline) {
-        return forChange(client, deadline, MAX_APPEND_ARRIVING_MILLIS);
+        return forChange(client, deadline, MAX_APPEND_ARRIVING_MILLIS, _ -> {});
     }
 
-    private StreamliftClient forChange(StreamliftClient client, Duration deadline, long maxArrivingMillis) {
+    private StreamliftClient forChange(
+            StreamliftClient client, Duration deadline, long maxArrivingMillis, Consumer<Consent> prepare) {
         if (arrivedNanos - begunNanos >= TimeUnit.MILLISECONDS.toNanos(maxArrivingMillis)) {
             throw ApiException.refused("the request took over " + maxArrivingMillis / 1_000 + " s to arrive");
         }
@@ -39,7 +54,7 @@ record Requester(long begunNanos, long arrivedNanos, BooleanSupplier isAlert, Bo
         }
         Duration left = timeLeft(deadline);
         long dueNanos = now + left.toNanos();
-        return client.withDeadline(left).withConsent(() -> {
+        Consent consent = guard.apply(() -> {
             // In this order, since the thread becomes alert only after it has seen the connection end.
             boolean alert = isAlert.getAsBoolean();
             if (hasHungUp.getAsBoolean() || System.nanoTime() - dueNanos >= 0) {
@@ -47,6 +62,8 @@ record Requester(long begunNanos, long arrivedNanos, BooleanSupplier isAlert, Bo
             }
             return alert ? Consent.Answer.GIVEN : Consent.Answer.NOT_KNOWN;
         });
+        prepare.accept(consent);
+        return client.withDeadline(left).withConsent(consent);
     }
 
     /** A deadline runs from the request's arrival, though a node that has just started may read it a second later. */

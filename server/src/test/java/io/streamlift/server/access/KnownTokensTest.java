@@ -30,6 +30,7 @@ class KnownTokensTest {
 
     private final BlockingQueue<CompletableFuture<RegistryReply>> asked = new LinkedBlockingQueue<>();
     private final AtomicLong nanos = new AtomicLong();
+    private final AtomicLong wallMillis = new AtomicLong();
     private final KnownTokens tokens = new KnownTokens(
             _ -> {
                 CompletableFuture<RegistryReply> answer = new CompletableFuture<>();
@@ -37,6 +38,7 @@ class KnownTokensTest {
                 return answer;
             },
             nanos::get,
+            wallMillis::get,
             60_000);
     private final Token token = new Token(1, Secret.random());
     private final TokenInfo info = new TokenInfo(
@@ -106,6 +108,19 @@ class KnownTokensTest {
     void aProcessThatWasPausedAsksBeforeItLetsAnyoneIn() throws Exception {
         learn();
         pause();
+
+        CompletableFuture<Caller> caller = tokens.identify(token);
+
+        assertThat(caller).isNotDone();
+        asked.take().complete(new RegistryReply.Tokens(2, List.of(info.asRevoked())));
+        assertThat(kindOf(caller)).isEqualTo(Denial.Kind.UNIDENTIFIED);
+    }
+
+    @Test
+    void soDoesOneWhoseMachineWasSuspended() throws Exception {
+        learn();
+        tokens.askPeersIfCutOff(_ -> new CompletableFuture<>());
+        wallMillis.addAndGet(10_000);
 
         CompletableFuture<Caller> caller = tokens.identify(token);
 

@@ -32,6 +32,8 @@ import java.net.http.HttpResponse;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -63,7 +65,8 @@ class DescribeDeletedTest {
 
     private static int statusIfTheLeaderSays(LongFunction<Response> leader) throws Exception {
         InetAddress loopback = InetAddress.getLoopbackAddress();
-        try (ScriptedNode node = new ScriptedNode(new ServerSocket(0, 0, loopback), leader);
+        try (ScriptedNode node =
+                        new ScriptedNode(new ServerSocket(0, 0, loopback), retain -> leader.apply(retain.id()));
                 StreamliftClient client = StreamliftClient.connect(node.address());
                 HttpClient http = HttpClient.newHttpClient()) {
             Thread.ofPlatform().daemon().start(node::accept);
@@ -75,6 +78,7 @@ class DescribeDeletedTest {
                     () -> client,
                     () -> true,
                     NodeMetrics::none,
+                    _ -> CompletableFuture.completedFuture(false),
                     (_, _) -> {});
             try {
                 URI uri = URI.create("http://127.0.0.1:" + api.address().getPort() + "/v1/streams/s");
@@ -89,7 +93,7 @@ class DescribeDeletedTest {
     }
 
     /** The only node of its cluster. It speaks for the registry too. */
-    private record ScriptedNode(ServerSocket listener, LongFunction<Response> leader) implements AutoCloseable {
+    record ScriptedNode(ServerSocket listener, Function<Request.Retain, Response> leader) implements AutoCloseable {
         String address() {
             return "127.0.0.1:" + listener.getLocalPort();
         }
@@ -126,7 +130,7 @@ class DescribeDeletedTest {
                 case Request.FetchView(var id) -> new Response.View(id, view());
                 case Request.Administer administer ->
                     new Response.Administered(administer.id(), new RegistryReply.Records(List.of(DELETED)));
-                case Request.Retain retain -> leader.apply(retain.id());
+                case Request.Retain retain -> leader.apply(retain);
                 case Request.Deadline _ -> new Response.Clock(0);
                 default -> new Response.Pong(request.id(), 1);
             };

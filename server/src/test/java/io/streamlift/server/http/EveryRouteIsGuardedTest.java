@@ -97,7 +97,7 @@ class EveryRouteIsGuardedTest {
                 Runnable::run,
                 new Traffic(),
                 new Budget(1).open(() -> {}),
-                new Requester(System.nanoTime(), System.nanoTime(), () -> true, () -> false)));
+                new Requester(System.nanoTime(), System.nanoTime(), () -> true, () -> false, consent -> consent)));
         return answer.isCompletedExceptionally() && answer.exceptionNow() instanceof Denial denial
                 ? denial.kind()
                 : null;

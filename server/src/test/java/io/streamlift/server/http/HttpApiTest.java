@@ -48,6 +48,7 @@ class HttpApiTest {
             },
             serving::get,
             () -> NodeMetrics.none().with(Map.of("tails", 2L, "tails_total", 5L)),
+            _ -> CompletableFuture.completedFuture(false),
             (_, _) -> {
                 this.grpcIsBusy.complete(true);
                 this.grpcMayGoOn.join();

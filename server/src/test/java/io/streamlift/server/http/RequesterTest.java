@@ -15,7 +15,7 @@ class RequesterTest {
     @Test
     void theTimeThatARequestLayUnreadCountsAgainstItsDeadline() {
         long secondAgo = System.nanoTime() - TimeUnit.SECONDS.toNanos(1);
-        Requester late = new Requester(secondAgo, secondAgo, () -> true, () -> false);
+        Requester late = new Requester(secondAgo, secondAgo, () -> true, () -> false, consent -> consent);
 
         assertThat(late.timeLeft(Duration.ofMillis(1_800))).isBetween(Duration.ofMillis(300), Duration.ofMillis(800));
     }
@@ -25,7 +25,7 @@ class RequesterTest {
         try (StreamliftClient unreachable = StreamliftClient.connect("127.0.0.1:1")) {
             // In the future, so that no stall of this test makes the request too old to be begun.
             long arrived = System.nanoTime() + TimeUnit.HOURS.toNanos(1);
-            Requester gone = new Requester(arrived, arrived, () -> true, () -> true);
+            Requester gone = new Requester(arrived, arrived, () -> true, () -> true, consent -> consent);
 
             AppendResult result = gone.forChange(unreachable, Duration.ofSeconds(90))
                     .append("a", List.of(Events.json("a", "1")))
@@ -38,7 +38,8 @@ class RequesterTest {
     @Test
     void anAppendMayTakeAMinuteToArrive() {
         long now = System.nanoTime();
-        Requester slow = new Requester(now - TimeUnit.SECONDS.toNanos(61), now, () -> true, () -> false);
+        Requester slow =
+                new Requester(now - TimeUnit.SECONDS.toNanos(61), now, () -> true, () -> false, consent -> consent);
         try (StreamliftClient unreachable = StreamliftClient.connect("127.0.0.1:1")) {
             assertThatThrownBy(() -> slow.forAppend(unreachable, Duration.ofSeconds(1)))
                     .hasMessageContaining("took over 60 s to arrive");

@@ -31,7 +31,7 @@ class TailOfAPageTest {
                 Runnable::run,
                 new Traffic(),
                 new Budget(1).open(() -> {}),
-                new Requester(0, 0, () -> true, () -> false));
+                new Requester(0, 0, () -> true, () -> false, consent -> consent));
         try (StreamliftClient unused = StreamliftClient.connect("127.0.0.1:1")) {
             return ((Reply.Tail) new StreamRoutes(unused, request, Caller.UNLIMITED)
                             .read("a")

@@ -84,6 +84,19 @@ public final class Door {
         return answer;
     }
 
+    /** Runs until the node has checked the time and put the append into its log, but has yet to send it to anyone. */
+    @CanIgnoreReturnValue
+    public CompletableFuture<Response> appendUntilWritten(SimStream stream, Append append, boolean insist) {
+        long before = appendsWritten();
+        CompletableFuture<Response> answer = append(stream, append, insist);
+        machine.cluster.runUntil(() -> appendsWritten() > before);
+        return answer;
+    }
+
+    private long appendsWritten() {
+        return machine.stats().getOrDefault("appends_total", 0L);
+    }
+
     CompletableFuture<Response.Inspected> inspect(StreamName stream) {
         CompletableFuture<Response.Inspected> answer = new CompletableFuture<>();
         inspect(stream, answer::complete);

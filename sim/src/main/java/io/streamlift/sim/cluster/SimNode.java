@@ -1,5 +1,7 @@
 package io.streamlift.sim.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.node.peer.Connectivity;
 import io.streamlift.node.peer.Continuity;
 import io.streamlift.node.peer.PeerFrame;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -376,6 +379,11 @@ public final class SimNode implements CopyHolder {
     public RegistryReply askToRetire(boolean force) {
         cluster.excuses().diskLost(id);
         return cluster.registry().administer(new AdminRequest.Retire(name, force));
+    }
+
+    /** What its ports would be told of a request that they read now. */
+    public CompletableFuture<Boolean> hasJustStoodStill() {
+        return requireNonNull(life).node.hasStoodStillSince(clock.nanoTime());
     }
 
     /** The node's counters and gauges in its present life. */

@@ -175,14 +175,18 @@ class ChangeInDoubtTest {
     void aConflictIsNotAnsweredUntilTheStreamIsOpenAgain() {
         cluster.registry().slowBy(ofMillis(100));
         AtomicBoolean raced = new AtomicBoolean();
+        Wire lookupsAnswer = cluster.registry().endpoint().to(a.endpoint());
         cluster.registry().onLookedUp(() -> {
             if (raced.compareAndSet(false, true)) {
-                a.door().append(stream, stream.prepare(END, "racer"), false);
+                lookupsAnswer.cut(Wire.Cut.HOLDS);
             }
         });
         long closedBefore = cluster.counters().getOrDefault("streams_closed_total", 0L);
         var answer = new CompletableFuture<Response>();
         deleter.retain(stream, END, Kind.CONDITIONAL_TRUNCATE.change(), answer::complete);
+        cluster.runUntil(raced::get);
+        a.door().appendUntilWritten(stream, stream.prepare(END, "racer"), false);
+        lookupsAnswer.mend();
         assertThat(cluster.await(answer)).isInstanceOf(Response.WrongPosition.class);
         assertThat(cluster.counters()).containsEntry("streams_closed_total", closedBefore + 1);
         cluster.registry().stop();

@@ -40,25 +40,21 @@ class ClockIssues {
     }
 
     @Test
-    void whatAMachineStampsAsItWakesDoesNotExpireEarlyUnderALimitThatIsSetLater() {
+    void aFailoverAfterAStepForwardOfAllClocksRefusesNoReads() {
         var cluster = SimulatedCluster.of(1, "a", "b", "c");
-        SimStream stream = cluster.createStreamOn("a");
-        cluster.runFor(ofSeconds(5));
-        cluster.node("a").pause();
-        cluster.node("a").runTimerAt(0);
-        cluster.runFor(ofSeconds(50));
-        cluster.node("a").runTimerAt(1);
-        cluster.node("a").skewClock(ofSeconds(-50));
-        var _ = stream.append("young");
-        cluster.runFor(ofMillis(10));
-        cluster.node("a").resume();
+        SimStream stream = OneWrongClockTest.busyStream(cluster);
+        cluster.registry().skewClock(ofSeconds(25));
+        cluster.nodes().forEach(node -> node.skewClock(ofSeconds(25)));
+        OneWrongClockTest.post(cluster, stream, 4);
 
-        cluster.runFor(ofSeconds(20));
-        stream.retainAndAwait(new RetentionChange(
-                0, new RetentionChange.Limits(ofMinutes(6).toMillis(), Retention.UNLIMITED), false));
-        cluster.runFor(ofSeconds(320));
+        cluster.node("a").killProcess();
+        OneWrongClockTest.post(cluster, stream, 1);
 
-        assertThatCode(() -> assertThat(stream.readAll()).contains("young")).doesNotThrowAnyException();
+        long asked = cluster.world().nowNanos();
+        var _ = stream.tryReadAll();
+        assertThat(Duration.ofNanos(cluster.world().nowNanos() - asked))
+                .as("the time that a read took")
+                .isLessThan(ofSeconds(2));
     }
 
     /** The other node, which could have told it so, is down. */

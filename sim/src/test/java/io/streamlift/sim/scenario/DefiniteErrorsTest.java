@@ -12,6 +12,7 @@ import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import io.streamlift.sim.world.Wire;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -75,12 +76,18 @@ class DefiniteErrorsTest {
     void anAppendThatIsInTheLogWhenTheStreamIsDeletedIsAnsweredUnknownByTheNode() {
         // The lookup comes just before the stream is closed.
         AtomicBoolean closing = new AtomicBoolean();
-        cluster.registry().onLookedUp(() -> closing.set(true));
+        Wire lookupsAnswer = cluster.registry().endpoint().to(cluster.node("a").endpoint());
+        cluster.registry().onLookedUp(() -> {
+            if (closing.compareAndSet(false, true)) {
+                lookupsAnswer.cut(Wire.Cut.HOLDS);
+            }
+        });
         caller.retain(stream, Request.ANY_POSITION, DELETE_FOR_GOOD, _ -> {});
         cluster.runUntil(closing::get);
         cluster.nodes().forEach(node -> node.disk().slowTo(ofMillis(50)));
 
-        var answer = cluster.node("a").door().append(stream, stream.prepare(END, "3"), false);
+        var answer = cluster.node("a").door().appendUntilWritten(stream, stream.prepare(END, "3"), false);
+        lookupsAnswer.mend();
 
         assertThat(((Response.Failure) cluster.await(answer)).code()).isEqualTo(ErrorCode.UNKNOWN);
         assertThat(stream.isDeleted()).isTrue();

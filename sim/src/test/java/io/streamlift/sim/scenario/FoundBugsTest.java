@@ -127,8 +127,8 @@ class FoundBugsTest {
         // Large enough to be sealed as history, rather than kept with the state.
         String committed = "x".repeat(100_000);
         stream.appendAndAwaitAck(committed);
+        a.door().appendUntilWritten(stream, stream.prepare(Request.ANY_POSITION, "only on a"), false);
         cluster.isolate("a");
-        a.door().append(stream, stream.prepare(Request.ANY_POSITION, "only on a"), false);
         cluster.runFor(ofSeconds(60));
         assertThat(stream.inspectOn("a").end()).isEqualTo(2);
         assertThat(stream.inspectOn("b").committedEnd()).isZero();

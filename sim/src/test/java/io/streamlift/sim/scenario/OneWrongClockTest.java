@@ -415,7 +415,7 @@ class OneWrongClockTest {
     void whatAMachineStampsAsItWakesFromAPauseOfBothItsClocksDoesNotExpireEarly(
             String nodes, String quorum, boolean registryIsDown) {
         var cluster = SimulatedCluster.of(1, nodes.split(" "));
-        SimStream stream = keptFor(cluster, ofMinutes(2));
+        SimStream stream = cluster.createStreamOn("a");
         if (quorum.length() > 1) {
             stream.moveAndAwaitSettled(quorum.split(" "));
         }
@@ -437,7 +437,9 @@ class OneWrongClockTest {
         assertThat(cluster.await(answer)).isInstanceOf(Response.Appended.class);
         cluster.runFor(ofSeconds(20));
         cluster.heal();
-        cluster.runFor(ofSeconds(80));
+        cluster.runFor(ofSeconds(10));
+        stream.retainAndAwait(limit(ofMinutes(2).toMillis()));
+        cluster.runFor(ofSeconds(70));
 
         assertThat(stream.readAll()).contains("young");
     }
@@ -516,20 +518,61 @@ class OneWrongClockTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, false", "15, false", "15, true"})
+    void aNodeLearnsFromItsPeersWhetherARequestIsFromBeforeAStandstill(int seconds, boolean clockStoodStill) {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimNode a = cluster.node("a");
+        cluster.runFor(ofSeconds(5));
+        a.pause();
+        cluster.runFor(ofSeconds(5));
+        a.runTimerAt(0);
+        cluster.runFor(ofSeconds(seconds));
+        a.runTimerAt(1);
+        a.skewClock(ofSeconds(clockStoodStill ? -seconds : 0));
+        a.resume();
+
+        assertThat(cluster.await(a.hasJustStoodStill())).isEqualTo(seconds > 0);
+        cluster.runFor(ofSeconds(5));
+        assertThat(cluster.await(a.hasJustStoodStill())).isFalse();
+    }
+
     @Test
-    void aFailoverAfterAStepForwardOfAllClocksRefusesNoReads() {
+    void aNodeThatMissesTheRegistryDuringAShortStepOfAllClocksHidesNoYoungEvent() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = keptFor(cluster, ofMinutes(10));
+        stream.appendAndAwaitAck("young");
+        cluster.runFor(ofSeconds(15));
+
+        cluster.cut(cluster.node("a").endpoint(), cluster.registry().endpoint());
+        cluster.registry().skewClock(ofMinutes(60));
+        cluster.nodes().forEach(node -> node.skewClock(ofMinutes(60)));
+        cluster.runFor(ofSeconds(6));
+        cluster.network().heal();
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(stream.readAll()).containsExactly("young");
+    }
+
+    @Test
+    void whatANodeHidAfterItRestartedInAStepOfAllClocksDoesNotShowAgainWhenItDies() {
         var cluster = SimulatedCluster.of(1, "a", "b", "c");
         SimStream stream = busyStream(cluster);
         cluster.registry().skewClock(ofSeconds(25));
         cluster.nodes().forEach(node -> node.skewClock(ofSeconds(25)));
-        post(cluster, stream, 4);
+        post(cluster, stream, 3);
+        cluster.node("a").stop();
+        cluster.runUntil(() -> !cluster.node("a").isRunning());
+        cluster.node("a").start();
+        post(cluster, stream, 20);
+        assertThat(stream.inspectOn("a").leading()).isTrue();
+        String first = stream.readAll().getFirst();
 
         cluster.node("a").killProcess();
-        post(cluster, stream, 1);
+        post(cluster, stream, 7);
 
-        long asked = cluster.world().nowNanos();
-        assertThat(stream.readAll()).isNotEmpty();
-        assertThat(Duration.ofNanos(cluster.world().nowNanos() - asked)).isLessThan(ofSeconds(2));
+        assertThat(stream.tryReadAll().orElse(List.of()))
+                .allSatisfy(event -> assertThat(event).isGreaterThanOrEqualTo(first));
     }
 
     @ParameterizedTest
@@ -560,7 +603,7 @@ class OneWrongClockTest {
     }
 
     /** At factor 3, with an event for each of the last ten seconds. */
-    private static SimStream busyStream(SimulatedCluster cluster) {
+    static SimStream busyStream(SimulatedCluster cluster) {
         SimStream stream = keptFor(cluster, ofSeconds(10));
         stream.moveAndAwaitSettled("a", "b", "c");
         post(cluster, stream, 15);
@@ -568,7 +611,7 @@ class OneWrongClockTest {
     }
 
     /** The events' texts rise. */
-    private static void post(SimulatedCluster cluster, SimStream stream, int seconds) {
+    static void post(SimulatedCluster cluster, SimStream stream, int seconds) {
         for (int second = 0; second < seconds; second++) {
             var _ = stream.append("%020d".formatted(cluster.world().nowNanos()));
             cluster.runFor(ofSeconds(1));

@@ -304,10 +304,8 @@ class PriorArtTest {
     @Test
     void aFollowerTakesNoCommitPointForEntriesThatItHasYetToCut() {
         growAndRest();
-        var otherClient = cluster.addClient();
-        List.of(b, c).forEach(node -> cluster.cut(node.endpoint(), otherClient.endpoint()));
+        a.door().appendUntilWritten(stream, stream.prepare(1, "never committed"), false);
         cluster.isolate("a");
-        otherClient.append(stream, stream.prepare(1, "never committed"), _ -> {});
         cluster.runUntil(() -> stream.inspectOn("a").end() == 2);
         cluster.cut(a.endpoint(), cluster.client().endpoint());
         stream.appendAndAwaitAck("committed");

@@ -337,8 +337,10 @@ class SalvageTest {
         stream.moveAndAwaitSettled("a", "b", "c");
         stream.appendAndAwaitAck("base");
         cluster.runFor(ofSeconds(1));
+        a.door()
+                .appendUntilWritten(
+                        stream, stream.prepare(Request.ANY_POSITION, "never", "acknowledged", "at all"), true);
         cluster.isolate("a");
-        var _ = a.door().append(stream, stream.prepare(Request.ANY_POSITION, "never", "acknowledged", "at all"), true);
         cluster.runFor(ofSeconds(1));
         a.crash();
         stream.appendAndAwaitAck("acknowledged");

@@ -1,0 +1,76 @@
+package io.streamlift.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.kurrent.grpc.Standstills;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Something happens while a deletion asks how its stream stands. It must then not be proposed. */
+@Timeout(120)
+class WithdrawnChangeTest {
+    private static final StreamRecord RECORD = new StreamRecord(1, NodeList.of(1), NodeList.EMPTY);
+
+    /** In the future, so that no stall of this test makes the request too old to be begun. */
+    private final long arrived = System.nanoTime() + TimeUnit.HOURS.toNanos(1);
+
+    private final Requester waiting = new Requester(arrived, arrived, () -> true, () -> false, consent -> consent);
+
+    @Test
+    void itIsProposedIfNothingHas() throws Exception {
+        assertThat(isProposed(_ -> onAMachineThatStoodStillIf(() -> false).until(() -> false)))
+                .isTrue();
+    }
+
+    @Test
+    void theMachineStandsStill() throws Exception {
+        assertThat(isProposed(this::onAMachineThatStoodStillIf)).isFalse();
+    }
+
+    @Test
+    void theTokenIsRevoked() throws Exception {
+        assertThat(isProposed(waiting::until)).isFalse();
+    }
+
+    private Requester onAMachineThatStoodStillIf(BooleanSupplier stoodStill) {
+        Standstills standstills = _ -> CompletableFuture.completedFuture(stoodStill.getAsBoolean());
+        return new Requester(arrived, arrived, () -> true, () -> false, consent -> standstills.guard(arrived, consent));
+    }
+
+    private static boolean isProposed(Function<BooleanSupplier, Requester> requester) throws Exception {
+        AtomicBoolean asked = new AtomicBoolean();
+        AtomicBoolean proposed = new AtomicBoolean();
+        try (var node = new DescribeDeletedTest.ScriptedNode(
+                        new ServerSocket(0, 0, InetAddress.getLoopbackAddress()), retain -> {
+                            asked.set(true);
+                            boolean proposal = retain.ifEpoch() == RECORD.epoch();
+                            proposed.compareAndSet(false, proposal);
+                            return new Response.Retained(
+                                    retain.id(), proposal ? RECORD.retaining(retain.wanted()) : RECORD, 0, 2, proposal);
+                        });
+                StreamliftClient client = StreamliftClient.connect(node.address())) {
+            Thread.ofPlatform().daemon().start(node::accept);
+            requester
+                    .apply(asked::get)
+                    .forChange(client, Duration.ofSeconds(90))
+                    .retention("s")
+                    .delete()
+                    .handle((_, _) -> true)
+                    .get(45, TimeUnit.SECONDS);
+        }
+        assertThat(asked).isTrue();
+        return proposed.get();
+    }
+}
