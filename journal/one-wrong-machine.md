@@ -23,6 +23,8 @@ The interval stays true for these reasons.
 - In an agreement at least three clocks stand behind each end, and at most two are wrong. In a cluster of one node both clocks do.
 - Votes are measured against the timer of the registry's leader, and name that leader. No step of its time of day moves them, and no failover.
 - Without an agreement a node carries the interval by its timer, and other nodes tell it theirs. If its own timer is the wrong one, theirs are right, so the wider interval holds the truth either way.
+- A machine that has stood still with both its clocks holds an interval that is too early, and cannot know it. So [a peer checks the time](bugs/woken-machine-stamps-early.md) before it stamps, and after it takes a stream over.
+  If that machine is the registry's, [its old votes are doubted](bugs/paused-registry-takes-the-time-back.md) until they have lapsed.
 - A node that boots without an agreement judges by the slowest clock, or by the last time that two machines had reached. The time that the registry has carried rests on one timer, so it is used only to stamp and to refuse.
 
 The hold on retries after a recovery [does not rest on the registry's timer alone](bugs/fast-registry-shortens-the-hold.md) either.

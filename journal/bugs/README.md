@@ -249,3 +249,14 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A recovery read the copies while the members were still acknowledging events](recovery-reads-before-the-members-stop.md)
 - [A node that was cut off from the registry alone honoured a revoked token for seconds](revocation-is-slow-beside-a-cut.md)
 - [After one slow election, a silent registry member was suspended only after 40 s](one-slow-election-puts-off-every-suspension.md)
+- [A machine that woke from a suspension stamped events early, and they expired young](woken-machine-stamps-early.md)
+- [A machine that woke from a suspension showed expired events again, or refused reads](woken-machine-shows-hidden-events.md)
+- [A registry whose machine had been paused took every node's time back](paused-registry-takes-the-time-back.md)
+- [After a step forward of all clocks, a failover refuses reads of streams with an age limit (open)](failover-after-a-step-refuses-reads.md)
+- [A leader gave up its streams because its followers paused in turn](followers-pauses-depose-their-leader.md)
+- [A node whose timer ran far too fast stored a retry twice](fast-timer-forgets-ids.md)
+- [A change of retention ended "unknown" though its leader knew that it had made it](made-change-ends-unknown.md)
+- [A machine that had been suspended ran an old HTTP deletion, and took later events](suspended-machine-runs-an-old-delete.md)
+- [A machine that had been suspended let in a token that was revoked meanwhile](suspended-machine-honours-a-revoked-token.md)
+- [Over HTTP, a deletion was made seconds after its token had been revoked](http-change-outlives-its-token.md)
+- [A node was called safe to wipe while repair was about to bring it streams at factor 2](safe-though-repair-brings-factor-2.md)

@@ -20,4 +20,4 @@ The record of such a stream is nine bytes longer, and the registry's state eight
 
 **Not chosen.** Holding for 240 s after every boot needs no time of day, but would last for the life of the stream.
 
-**Still open.** A node forgets ids by its own timer alone, so one that itself runs several times too fast stores a retry twice, with or without a recovery (`ClockIssues`).
+A node's own fast timer is [another entry](fast-timer-forgets-ids.md).

@@ -10,6 +10,8 @@ The status is fixed. The wait itself is still a known issue.
 
 **Fix.** They do now. The registry counts and lists the node's streams as waiting, and `stream list --waiting` says that a second node must start.
 
+A tester of the operator's tools found that the list still left them out: the command asks each replica, and dropped a stream whose replicas answer. A node's status now says whether it takes appends, and the command goes by that.
+
 **Test.** `AgreedTimeTest.theStreamsOfANodeThatLacksTheTimeAreShownAsWaiting`, and the seed.
 
 **Cost.** One more bit in a byte of the heartbeat. Old logs and states are read as before. If the registry has carried the time without a gap, the node refuses only streams with an age limit.

@@ -34,6 +34,7 @@ class RecoverCommandTest {
                 new UUID(0, id),
                 false,
                 readiness,
+                readiness != Readiness.FULL,
                 NodeList.EMPTY,
                 NodeList.EMPTY,
                 0,

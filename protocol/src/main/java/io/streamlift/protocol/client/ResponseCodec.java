@@ -62,9 +62,11 @@ final class ResponseCodec {
             Response.Retained made = redirect.made();
             out.bool(made != null);
             if (made != null) {
+                out.varint(made.id());
                 made.record().write(out);
                 out.varint(made.firstPosition());
                 out.varint(made.nextPosition());
+                out.bool(made.made());
             }
         } else if (response instanceof Response.Failure failure) {
             writeHead(FAILURE, response, out);
@@ -135,7 +137,8 @@ final class ResponseCodec {
                         in.varint(),
                         in.bool(),
                         in.bool()
-                                ? new Response.Retained(id, StreamRecord.read(in), in.varlong(), in.varlong(), true)
+                                ? new Response.Retained(
+                                        in.varlong(), StreamRecord.read(in), in.varlong(), in.varlong(), in.bool())
                                 : null);
             case FAILURE -> new Response.Failure(id, in.oneOf(CODES), in.string());
             case INSPECTED ->

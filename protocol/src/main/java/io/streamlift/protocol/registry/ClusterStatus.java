@@ -36,6 +36,7 @@ public record ClusterStatus(
      *
      * @param directory tells its data directory from others: see {@link #fingerprintOf}
      * @param readiness means something only while the node is up
+     * @param takesAppends whether it has room for them, and the time to stamp them by
      * @param unreachable the peers that it has lost touch with
      * @param unvouched once it is retired, the peers that still needed it to vouch for them
      * @param lossViewVersion once it is retired, the first version of the view that showed both that and those peers
@@ -48,6 +49,7 @@ public record ClusterStatus(
             UUID directory,
             boolean draining,
             Readiness readiness,
+            boolean takesAppends,
             NodeList unreachable,
             NodeList unvouched,
             long lossViewVersion,
@@ -77,6 +79,7 @@ public record ClusterStatus(
                     in.uuid(),
                     in.bool(),
                     in.oneOf(Readiness.values()),
+                    in.bool(),
                     NodeList.read(in),
                     NodeList.read(in),
                     in.varlong(),
@@ -92,6 +95,7 @@ public record ClusterStatus(
             out.uuid(directory);
             out.bool(draining);
             out.u8(readiness.ordinal());
+            out.bool(takesAppends);
             unreachable.write(out);
             unvouched.write(out);
             out.varint(lossViewVersion);

@@ -10,6 +10,7 @@ import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.work.Wave;
 import io.streamlift.registry.work.Waves;
+import io.streamlift.registry.work.Zones;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -114,6 +115,12 @@ final class RestartCheck {
         if (tables.globals.defaultFactor < 3) {
             return " New streams start at factor " + tables.globals.defaultFactor + ", and some will need the disk of '"
                     + self.name() + "'; drain it, or raise the default factor.";
+        }
+        Zones zones = new Zones(nodes, waves);
+        long crowded = tables.census.sum(shape -> isUnreplicated(shape) && zones.maySpreadTo(shape, node));
+        if (crowded > 0) {
+            return " " + crowded + " streams with two replicas span one zone, and repair may move them to '"
+                    + self.name() + "'; let it end, or drain the node.";
         }
         return waves.active().stream()
                 .filter(wave -> mayBringUnreplicated(tables, wave))

@@ -43,6 +43,13 @@ public final class Zones {
         return spanned.size() < quorum.size() && !spanned.containsAll(usableAmong(shape.chosen()));
     }
 
+    /** Whether a copy may be moved to that node to spread the quorum, now or once whatever holds that up has passed. */
+    public boolean maySpreadTo(Shape shape, int node) {
+        return isCrowded(shape)
+                && allows(shape.chosen(), node)
+                && !zonesOf(shape.quorum()).contains(zoneOf(node));
+    }
+
     /** Whether a move could spread the quorum now. A rebalance has a goal of its own, and the two would undo each other. */
     boolean canSpread(Shape shape, Placement placement) {
         return isCrowded(shape)

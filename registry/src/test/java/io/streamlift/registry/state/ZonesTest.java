@@ -3,8 +3,10 @@ package io.streamlift.registry.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.Rebalance;
 import io.streamlift.protocol.registry.AdminRequest.SetDefaultFactor;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
@@ -34,6 +36,20 @@ class ZonesTest {
         assertThat(scene.record(STREAM).quorum()).isEqualTo(NodeList.of(1, 2, 3));
         assertThat(scene.status().degraded()).isZero();
         assertThat(scene.wave(wave).state()).isEqualTo(WaveStatus.State.DONE);
+    }
+
+    @Test
+    void aNodeIsNotSafeToWipeWhileRepairMayBringItStreamsWithTwoCopies() {
+        scene.create(1, "s");
+        scene.move(STREAM, 1, 4);
+        scene.ask(new SetDefaultFactor(3));
+        scene.kill(1);
+
+        var probe = (RegistryReply.Probe) scene.ask(new AdminRequest.ProbePeers("n2"));
+        var safety = (RegistryReply.RestartSafety) scene.ask(new AdminRequest.CheckRestart("n2", probe.number()));
+
+        assertThat(safety.isSafe(false)).isFalse();
+        assertThat(safety.isSafe(true)).isTrue();
     }
 
     @Test

@@ -8,7 +8,6 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Quorums;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.ClusterStatus;
-import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.protocol.registry.StreamEntry;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -117,9 +116,9 @@ public record ReplicaReport(
                 return names(status, silent).stream().sorted().toList();
             }
         }
-        IntPredicate lacksRoom =
-                id -> needs.containsKey(id) && status.nodes().get(id - 1).readiness() == Readiness.FULL;
-        if (record.quorum().majority(id -> needs.containsKey(id) && !lacksRoom.test(id))
+        IntPredicate refusesAppends =
+                id -> needs.containsKey(id) && !status.nodes().get(id - 1).takesAppends();
+        if (record.quorum().majority(id -> needs.containsKey(id) && !refusesAppends.test(id))
                 && Quorums.canServe(
                         record.quorum(),
                         needs::containsKey,
@@ -128,7 +127,7 @@ public record ReplicaReport(
             return List.of();
         }
         NodeList absent = members.filter(id -> !needs.containsKey(id)
-                || lacksRoom.test(id)
+                || refusesAppends.test(id)
                 || needs.keySet().stream()
                         .anyMatch(peer -> unreachable.apply(peer).contains(id)));
         return names(status, absent).stream().sorted().toList();

@@ -13,6 +13,7 @@ import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.Readiness;
+import io.streamlift.server.inspect.ReplicaReport;
 import io.streamlift.sim.check.Append;
 import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimClient;
@@ -292,6 +293,10 @@ class AgreedTimeTest {
 
         cluster.statuses().requireWaitingShown();
         assertThat(cluster.registry().status().waiting()).isEqualTo(1);
+        var answering = new ReplicaReport("a", "leader", "up", 1, 0L, 0L, List.of(), "", null);
+        assertThat(ReplicaReport.awaited(cluster.registry().status(), stream.record(), List.of(answering)))
+                .as("what `stream list --waiting` goes by")
+                .containsExactly("a");
 
         cluster.node("b").start();
         stream.appendAndAwaitAck("beside another");

@@ -1,0 +1,18 @@
+# A machine that woke from a suspension stamped events early, and they expired young
+
+**Found by.** A tester who attacked the fix for [one wrong machine](../one-wrong-machine.md).
+
+**How it showed.** A virtual machine was paused for 50 s with both its clocks. An append that reached it just after it woke was stamped 50 s early, and so was hidden and freed 50 s before its age limit.
+
+**Cause.** Nothing on such a machine shows that time has passed. The node learnt it from the next pong or agreement, and stamped by the old time until then.
+
+**Fix.** An append is stamped only after a peer has answered a ping that left after the append arrived, and has not shown a later time (`TimeCheck`). One ping to each of two peers serves all the appends of a turn.
+If a peer is ahead, the node waits until a second machine or the registry settles who is right. If none does within a second, it stamps by the later time, which can only keep the event longer.
+The check is made for streams without an age limit too, since one may be set later.
+
+**Test.** `OneWrongClockTest.whatAMachineStampsAsItWakesFromAPauseOfBothItsClocksDoesNotExpireEarly`. Six older tests needed an append to be in a log at an exact moment. They now wait for that (`Door.appendUntilWritten`), and assert the same.
+
+**Cost.** Every append takes one more round trip between nodes. With `bin/streamlift bench`, three runs each, the append p50 at factor 3 went from 1.53 to 1.82 ms, and the appends per server CPU-second from 2,199 to 1,847.
+When the last peer that a node can reach dies, appends wait for up to a second, once. Pings and pongs are some bytes longer.
+
+**Not covered.** A node that reaches no peer which has had an agreement stamps unchecked. That is the known issue of a timer with nothing to check it against.
