@@ -6,9 +6,10 @@
 
 **Cause.** The votes from before the pause were still fresh by the leader's timer, so it answered that the clocks agreed on a time that was 40 s past. A node that booted also took the time that the registry had carried as exact.
 
-**Fix.** A node doubts an agreement that is over a second behind its own clock or its kept time, until such answers have outlasted every old vote, which takes 7 s (`StaleVotes`). The carried time no longer bounds what earlier leaders may have hidden.
+**Fix.** A node doubts an agreement that is over a second behind its own clock, its kept time or what a peer has just said, until such answers have outlasted every old vote, which takes 7 s (`StaleVotes`). The carried time no longer bounds what earlier leaders may have hidden.
 
 **Tests.** `OneWrongClockTest.aRegistryWhoseMachineWasPausedTakesNoNodesTimeBack` and `aRegistryWhoseMachineWasPausedShowsNoExpiredEventToANodeThatRestarts`. The second passed by luck of timing after the first fix, which covered only the carried time.
+`OneWrongMachineTest.aMachineThatIsSuspendedNowAndThen` explores the class. It showed that a node on the same machine as the registry's leader still believed the old votes, until its peers had a say in the doubt.
 
 **Cost.** A node whose clock is over 30 s fast starts 7 s later. One that is between 1 and 30 s fast has no agreement for its first 7 s, and may refuse reads of streams with an age limit meanwhile.
 A step back of most clocks is followed 7 s later. A node that boots with a fast clock and no agreement refuses reads of streams whose first event has expired by its clock alone.

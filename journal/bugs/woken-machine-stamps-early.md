@@ -7,7 +7,7 @@
 **Cause.** Nothing on such a machine shows that time has passed. The node learnt it from the next pong or agreement, and stamped by the old time until then.
 
 **Fix.** An append is stamped only after a peer has answered a ping that left after the append arrived, and has not shown a later time (`TimeCheck`). One ping to each of two peers serves all the appends of a turn.
-If a peer is ahead, the node waits until a second machine or the registry settles who is right. If none does within a second, it stamps by the later time, which can only keep the event longer.
+If a peer is ahead, the node waits until a second machine settles who is right. If none does within a second, it stamps by the later time, which can only keep the event longer.
 The check is made for streams without an age limit too, since one may be set later.
 
 **Test.** `OneWrongClockTest.whatAMachineStampsAsItWakesFromAPauseOfBothItsClocksDoesNotExpireEarly`. Six older tests needed an append to be in a log at an exact moment. They now wait for that (`Door.appendUntilWritten`), and assert the same.

@@ -12,7 +12,6 @@ final class Timekeeping {
 
     private final Shards shards;
     private final ShardContext home;
-    private final StaleVotes staleVotes = new StaleVotes();
     private SteadyClock.Reading last;
 
     /** How far the timer of the registry's leader is ahead of the monotonic clock. */
@@ -52,13 +51,9 @@ final class Timekeeping {
                 retriesSinceMillis,
                 home.steadyClock.kept(),
                 home.steadyClock.isConfirmed());
-        long ownMillis = Math.max(request.wallMillis(), request.kept().latestMillis());
         home.host.ask(request, reply -> {
             if (reply instanceof RegistryReply.Time(var time) && asked >= last.askedMillis()) {
-                var reading = new SteadyClock.Reading(
-                        staleVotes.mayBeBehind(time, ownMillis) ? time.withoutAgreement() : time,
-                        asked,
-                        SteadyClock.monotonicMillis(home.host));
+                var reading = new SteadyClock.Reading(time, asked, SteadyClock.monotonicMillis(home.host));
                 if (reading.isPrompt()) {
                     last = reading;
                     // Moved no further than this answer requires, so that a slow one does not blur this node's vote.

@@ -62,6 +62,7 @@ public final class SteadyClock {
     private record Worked(long registryMillis, long monotonicMillis) {}
 
     private final Host host;
+    private final StaleVotes staleVotes = new StaleVotes();
     private final SlidingMinimum earliest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum negatedLatest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum slowest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
@@ -136,7 +137,6 @@ public final class SteadyClock {
 
     private long agreedForMillis;
     private long agreedAtMillis;
-    private long agreedAskedMillis = NONE;
     private long setbacks;
 
     /** How much the monotonic clock has been found to have run ahead, in all, and when that last grew. */
@@ -154,7 +154,7 @@ public final class SteadyClock {
         sawFutureMillis = bootedMillis;
         gainedAtMillis = bootedMillis;
         lastTakeover = boot();
-        take(first);
+        believe(first);
     }
 
     public static long monotonicMillis(Host host) {
@@ -163,6 +163,18 @@ public final class SteadyClock {
 
     /** Takes what the registry says of the time. */
     public void take(Reading reading) {
+        long now = monotonicMillis(host);
+        long offset = Math.max(host.wallMillis() - now, agreed ? lastLatestOffset : NONE);
+        // This machine may have stood still together with the registry's leader.
+        offset = Math.max(offset, now - aheadAtMillis <= MAX_COUNTED_MILLIS ? aheadOffset : NONE);
+        believe(
+                staleVotes.mayBeBehind(reading.time(), reading.askedMillis() + offset)
+                        ? new Reading(
+                                reading.time().withoutAgreement(), reading.askedMillis(), reading.answeredMillis())
+                        : reading);
+    }
+
+    private void believe(Reading reading) {
         long now = monotonicMillis(host);
         long own = host.wallMillis() - now;
         long before = earliestOffset;
@@ -177,7 +189,6 @@ public final class SteadyClock {
             }
             agreedForMillis += agreed ? Math.min(now - agreedAtMillis, MAX_COUNTED_MILLIS) : 0;
             agreedAtMillis = now;
-            agreedAskedMillis = reading.askedMillis();
             agreed = true;
             followOtherNodes(time.judgedByOthersMillis(), low, reading);
             earliestOffset = earliest.add(low, agreedForMillis);
@@ -282,9 +293,9 @@ public final class SteadyClock {
         return agreed && peer.latestMillis() - stampMillis() > CLOSE_MILLIS;
     }
 
-    /** No peer has confirmed the time since then. If one is ahead, and no agreement has overruled it, stamping late is the lesser harm. */
+    /** No peer has confirmed the time since then. If one is ahead, stamping late is the lesser harm. */
     public void followLonePeer(long sinceMillis) {
-        if (aheadOffset > lastLatestOffset && aheadAtMillis >= sinceMillis && agreedAskedMillis <= sinceMillis) {
+        if (aheadOffset > lastLatestOffset && aheadAtMillis >= sinceMillis) {
             moveLateEndTo(aheadOffset);
         }
     }

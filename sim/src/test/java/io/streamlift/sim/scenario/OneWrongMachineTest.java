@@ -98,9 +98,68 @@ class OneWrongMachineTest {
         end();
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aMachineThatIsSuspendedNowAndThen(long seed) {
+        begin(seed, 2);
+        // A standstill of under a second is not looked for.
+        earlyMillis = 1_000 + DELAY_MILLIS;
+        for (int round = 0; round < 4; round++) {
+            workFor(dice.between(30, 200));
+            skewMillis = dice.chance(0.5) ? 0 : skewMillis;
+            workFor(dice.between(0, 100));
+            suspend(dice.between(20, 600), dice.chance(0.6));
+        }
+        workFor(300);
+        end();
+    }
+
+    /** One other node may die meanwhile, if a third is left. */
+    private void suspend(int steps, boolean clockStandsStill) {
+        SimNode other = dice.pick(cluster.nodes());
+        boolean dies = !other.equals(wrongNode) && cluster.nodes().size() > 2 && dice.chance(0.4);
+        if (wrongNode != null) {
+            wrongNode.pause();
+        }
+        if (memberLeads) {
+            cluster.nodes()
+                    .forEach(node ->
+                            cluster.cut(node.endpoint(), cluster.registry().endpoint()));
+        }
+        timerRate = 0;
+        wallRate = clockStandsStill ? 0 : 1;
+        int first = dice.between(0, steps);
+        workFor(first);
+        if (dies) {
+            other.killProcess();
+        }
+        workFor(steps - first);
+        timerRate = 1;
+        wallRate = 1;
+        setClocks();
+        cluster.network().heal();
+        if (wrongNode != null) {
+            wrongNode.resume();
+        }
+        if (dies) {
+            workFor(dice.between(0, 200));
+            other.start();
+        }
+    }
+
+    private void workFor(int steps) {
+        for (int step = 0; step < steps; step++) {
+            work();
+        }
+    }
+
     private void begin(long seed) {
+        begin(seed, 1);
+    }
+
+    private void begin(long seed, int leastNodes) {
         dice = new Dice(seed);
-        String[] names = Arrays.copyOf(new String[] {"a", "b", "c", "d"}, dice.between(1, 4));
+        String[] names = Arrays.copyOf(new String[] {"a", "b", "c", "d"}, dice.between(leastNodes, 4));
         cluster = SimulatedCluster.of(seed, names);
         stream = cluster.createStreamOn("a");
         if (names.length >= 3 && dice.chance(0.7)) {

@@ -1,4 +1,4 @@
-package io.streamlift.node.agent;
+package io.streamlift.node.replica;
 
 import io.streamlift.protocol.registry.ClusterTime;
 
@@ -6,7 +6,7 @@ import io.streamlift.protocol.registry.ClusterTime;
  * Doubts an agreement that would take this node's time back. If the machine of the registry's leader has stood still, the
  * votes from before then still look fresh to it, and agree on a time that is past. They lapse within seconds.
  */
-final class StaleVotes {
+public final class StaleVotes {
     private static final long CLOSE_MILLIS = 1_000;
 
     /** Votes that waited in a socket are taken a little after the leader goes on. */
@@ -18,8 +18,8 @@ final class StaleVotes {
     /** Since when every answer has been behind, by that leader's timer. */
     private long sinceMillis;
 
-    /** Takes each answer in turn, with the latest that the time may have been when it was asked for, by this node. */
-    boolean mayBeBehind(ClusterTime time, long ownMillis) {
+    /** Takes each answer in turn, with the latest that the time may have been when it was asked for, by this node or a peer. */
+    public boolean mayBeBehind(ClusterTime time, long ownMillis) {
         if (!behind || leader != time.leader()) {
             leader = time.leader();
             sinceMillis = time.registryMillis();
