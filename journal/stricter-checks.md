@@ -69,4 +69,4 @@ A fifth came in seed 3094480. The operator wiped a disk 4 ms after it had asked 
 **An open finding.** Asking all 12,000 streams of `StatusTest` at once fails. With an append sent to each member every 250 ms, whatever the answer, 7,625 streams still did not serve 12 s after the failover, and
 that number had not moved for 8 s. In the first 8 s, 24,664 elections failed. With one attempt a second, all served within 3 s and no election failed. So the status was true, but callers that do not back off can stall a mass failover.
 Both survivors are told to take over in each round, and most of the 96,000 requests a second are refused as overload. A task then waited 0.2 to 0.7 s in a loop's queue, behind up to 41,000 others that were nearly all requests about to be refused.
-An election passes through such a queue about eight times, and is given up after 1.2 s. A real node stops reading its clients' sockets at 1 MiB and one read for each connection, and the simulator has no such bound. It has [since been fixed](bugs/eager-callers-stall-a-failover.md).
+An election passes through such a queue about eight times, and is given up after 1.2 s. A real node stops reading its clients' sockets at 1 MiB and one read for each connection, and the simulator has no such bound. It has [since been fixed in part](bugs/eager-callers-stall-a-failover.md).

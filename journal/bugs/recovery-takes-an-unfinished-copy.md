@@ -16,8 +16,11 @@ Empty copies now never count, however many there are. Asking whether the survivo
 
 A tester who attacked the operator's tools then showed that the part which an aborted move leaves was taken unasked, and so was the directory of a sync node. 216 of 240 events were lost, though the owner's directory was intact.
 A copy that a record has left out now counts only if it ends in that move's joint ballot. A directory is known for a sync node's by its identity, of which the registry's status gives a fingerprint, or because it follows the sole member of a stream at factor 1.
-At a higher factor, a sync node's directory whose identity is damaged holds nothing that a lagging member's would not, and is used like one.
 
-**Tests.** `EmptySyncNodeTest`, `SalvageTest.theDirectoryOfASyncNodeIsNotTakenForAMembersAtFactorTwo` among the system tests, and `RecoveryPlanTest.theCopyOfASyncNodeIsUnfinishedUntilItHasTheJointMark`.
+Above factor 1 that left two holes, and each brought a stream back with 3 of its 100 events, unasked. One was a sync node's directory whose identity is damaged, which a reviewer found.
+The other was that of a sync node which died before its move was aborted, so that the registry's record no longer named it. A directory is now judged by the record that it holds itself.
+If that shows a move whose joint mark it lacks, it counts only if its identity shows that it was no sync node's (`OldDirectory.mayBeOfSyncNode`).
 
-**Cost.** Such a stream needs the option even if its sync node happens to hold everything. So does a lost stream that never had an event.
+**Tests.** `EmptySyncNodeTest`, `SalvageTest.theDirectoryOfASyncNodeIsNotTakenForAMembersAtFactorTwo` and the test after it among the system tests, and `RecoveryPlanTest.theCopyOfASyncNodeIsUnfinishedUntilItHasTheJointMark`.
+
+**Cost.** Such a stream needs the option even if its sync node happens to hold everything. So does a lost stream that never had an event, and one above factor 1 that was being moved, if all that is left is a member's directory with a damaged identity.

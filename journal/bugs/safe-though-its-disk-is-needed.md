@@ -22,4 +22,4 @@ It also missed a witness that a crashed owner needs because another witness is d
 **A third hole**, which a tester suspected and its developer then showed. A stream at factor 1 had moved, and its new owner's copy was damaged. The stream counted as neither lost nor waiting, so the node with the only sound copy was called safe.
 The registry cannot know of such damage, so every left copy of a stream at factor 1 now counts as unreplicated until it is freed, which is after its new owner has read the stream back.
 A drained node that had such streams is therefore safe to wipe some 30 s later than before. `SafeToWipeTest` has the case. Its two older tests of left copies now run at factor 2 as well, and at factor 1 they check the reason, since the verdict there is always "not safe".
-`node retire` does not wait for this: it deletes nothing, and a drained node is meant to be retired at once. Damage to the only disk of a stream at factor 1 is then a loss like any other at that factor.
+`node retire` at first did not wait for this, and [now does](retirement-gives-up-a-left-copy.md).

@@ -42,6 +42,20 @@ class RetiredDiskTest {
         }
     }
 
+    @Test
+    void aNodeThatWasDrainedAtFactorOneIsRetiredOnceTheWatchHasEnded() throws Exception {
+        try (TestCluster cluster = new TestCluster("retired-drained", 3)) {
+            cluster.appendToEach(List.of("chat/1"));
+            LocalProcess owner = cluster.homeOf("chat/1");
+
+            cluster.cli("node drain " + owner.name() + " --watch").succeeded();
+            owner.stop();
+            cluster.cli("node retire " + owner.name()).succeeded();
+
+            assertThat(cluster.readAll("chat/1")).hasSize(1);
+        }
+    }
+
     /** As when every node waits at its start for a witness that is gone. */
     @Test
     void aNodeIsRetiredThoughNoNodeServes() throws Exception {

@@ -8,6 +8,7 @@ import io.streamlift.client.AppendResult;
 import io.streamlift.client.Events;
 import io.streamlift.client.Kept;
 import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.Selection;
@@ -21,8 +22,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** A stream at factor 1 is lost when its node's disk is set aside. An operator can bring back what that disk holds. */
 class SalvageTest {
@@ -130,6 +133,7 @@ class SalvageTest {
     }
 
     @Test
+    @Timeout(value = 8, unit = TimeUnit.MINUTES)
     void aStreamWithACountIsRecoveredOnlyInTheWayThatTheOperatorChooses() throws Exception {
         try (TestCluster cluster = new TestCluster("salvage-count", 1)) {
             LocalProcess node = cluster.local.process("node-1");
@@ -143,6 +147,7 @@ class SalvageTest {
             cluster.cli("stream recover shown" + options).failedSaying("see --on-count");
             cluster.cli("stream recover shown --on-count show" + options).succeeded();
             cluster.cli("stream recover hidden --on-count hide" + options).succeeded();
+            long holdEndsNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Limits.ID_MEMORY_MILLIS);
 
             assertThat(cluster.blocking.read("shown", 0, 10))
                     .map(StoredEvent::position)
@@ -150,8 +155,7 @@ class SalvageTest {
             assertThat(cluster.blocking.read("hidden", 0, 10)).isEmpty();
             assertThat(cluster.blocking.append("hidden", 3, TestCluster.oneEvent()))
                     .isEqualTo(new AppendResult.WrongPosition(2));
-            // It may be the retry of a hidden event. The simulator's RetentionTest waits the four minutes until it is
-            // taken.
+            // It may be the retry of a hidden event.
             eventually("an append is refused for that reason", () -> isHeldOff(cluster, "hidden", 2));
             assertThat(cluster.client.retention("hidden").get().join())
                     .extracting(Kept::firstPosition, Kept::nextPosition)
@@ -159,6 +163,13 @@ class SalvageTest {
             assertThat(cluster.blocking.read("hidden", 0, 10)).isEmpty();
             assertThat(cluster.blocking.append("shown", 2, TestCluster.oneEvent()))
                     .isInstanceOf(AppendResult.Appended.class);
+
+            Thread.sleep(Duration.ofNanos(holdEndsNanos - System.nanoTime()));
+            assertThat(cluster.blocking.append("hidden", 2, TestCluster.oneEvent()))
+                    .isInstanceOf(AppendResult.Appended.class);
+            assertThat(cluster.blocking.read("hidden", 0, 10))
+                    .map(StoredEvent::position)
+                    .containsExactly(2L);
         }
     }
 
@@ -226,26 +237,35 @@ class SalvageTest {
     @Test
     void theDirectoryOfASyncNodeIsNotTakenForAMembersAtFactorTwo() throws Exception {
         try (TestCluster cluster = new TestCluster("salvage-sync-node", 4)) {
-            for (int i = 0; i < 100; i++) {
-                cluster.blocking.append("s", List.of(Events.json("big", '"' + "x".repeat(50_000) + '"')));
-            }
-            // The first owner stays a member, or it would keep a whole copy that has left.
-            LocalProcess owner = cluster.homeOf("s");
-            List<LocalProcess> dead = Stream.concat(Stream.of(owner), cluster.local.nodes().stream())
-                    .distinct()
-                    .limit(3)
-                    .toList();
-            List<String> names = dead.stream().map(LocalProcess::name).toList();
-            cluster.wave("", 2, names.get(0), names.get(1));
-            WaveSpec slowly =
-                    WaveSpec.of(Selection.EVERYTHING, 3).withOnto(names).withCap(50_000);
-            var _ = cluster.client.admin().startWave(slowly).join();
-            eventually(
-                    "a part has been copied",
-                    () -> cluster.client.inspect(names.getLast(), "s").join().end() > 0);
+            List<LocalProcess> dead = beginToGrowFromTwoToThree(cluster);
             cluster.local.kill(dead);
             dead.forEach(node -> cluster.cli("node retire " + node.name() + " --force --accept-data-loss")
                     .succeeded());
+            String from = "stream recover s --accept-data-loss --from-dir ";
+
+            Path ofSyncNode = dead.getLast().dataDir().resolve("node");
+            cluster.cli(from + ofSyncNode).failedSaying("s stays lost: no copy survives");
+            Files.writeString(ofSyncNode.resolve("identity"), "rot");
+            cluster.cli(from + ofSyncNode).failedSaying("s stays lost: no copy survives");
+
+            cluster.cli(from + dead.getFirst().dataDir().resolve("node")).succeeded();
+            assertThat(cluster.readAll("s")).hasSize(100);
+        }
+    }
+
+    @Test
+    void norIsThatOfASyncNodeWhichDiedBeforeItsMoveWasAborted() throws Exception {
+        try (TestCluster cluster = new TestCluster("salvage-aborted", 4)) {
+            List<LocalProcess> dead = beginToGrowFromTwoToThree(cluster);
+            dead.getLast().kill();
+            cluster.cli("wave cancel 2").succeeded();
+            cluster.cli("node retire " + dead.getLast().name() + " --force --accept-data-loss")
+                    .succeeded();
+            eventually("the move is aborted", () -> cluster.status().syncing() == 0);
+            cluster.local.kill(dead.subList(0, 2));
+            dead.subList(0, 2)
+                    .forEach(node -> cluster.cli("node retire " + node.name() + " --force --accept-data-loss")
+                            .succeeded());
             String from = "stream recover s --accept-data-loss --from-dir ";
 
             cluster.cli(from + dead.getLast().dataDir().resolve("node")).failedSaying("s stays lost: no copy survives");
@@ -302,6 +322,27 @@ class SalvageTest {
             cluster.cli("stream recover --all").failedSaying("s stays lost: node-2 is");
             cluster.cli("stream recover s").failedSaying("s stays lost: node-2 is");
         }
+    }
+
+    /** Returns the two members of stream s, and last its sync node, which has been sent a part of its 100 events. */
+    private static List<LocalProcess> beginToGrowFromTwoToThree(TestCluster cluster) throws Exception {
+        for (int i = 0; i < 100; i++) {
+            cluster.blocking.append("s", List.of(Events.json("big", '"' + "x".repeat(50_000) + '"')));
+        }
+        // The first owner stays a member, or it would keep a whole copy that has left.
+        LocalProcess owner = cluster.homeOf("s");
+        List<LocalProcess> nodes = Stream.concat(Stream.of(owner), cluster.local.nodes().stream())
+                .distinct()
+                .limit(3)
+                .toList();
+        List<String> names = nodes.stream().map(LocalProcess::name).toList();
+        cluster.wave("", 2, names.get(0), names.get(1));
+        WaveSpec slowly = WaveSpec.of(Selection.EVERYTHING, 3).withOnto(names).withCap(50_000);
+        var _ = cluster.client.admin().startWave(slowly).join();
+        eventually(
+                "a part has been copied",
+                () -> cluster.client.inspect(names.getLast(), "s").join().end() > 0);
+        return nodes;
     }
 
     /** Fails on any other answer, but for that of an attempt which the deadline has caught on its way. */

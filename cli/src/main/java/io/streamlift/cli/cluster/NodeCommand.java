@@ -8,11 +8,13 @@ import io.streamlift.cli.session.Target;
 import io.streamlift.cli.wave.Cap;
 import io.streamlift.cli.wave.Watch;
 import io.streamlift.client.BlockingClient;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.RegistryReply;
 import java.io.Console;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -27,6 +29,11 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "node", header = "Run a storage node, or look after the cluster's.", subcommands = RunNodeCommand.class)
 public final class NodeCommand {
+    /** How long a drain's watch goes on while the node frees no copy. */
+    private static final Duration FREEING_PATIENCE = Duration.ofMillis(3 * Limits.LEFT_COPY_MILLIS);
+
+    private static final Duration FREEING_POLL = Duration.ofSeconds(2);
+
     record Listing(
             boolean healthy,
             List<Entry> nodes,
@@ -138,7 +145,8 @@ public final class NodeCommand {
     @Command(
             header = "Move everything off a node.",
             description =
-                    "Starts a wave that keeps each stream's factor. When it is done, stop the node and retire it.")
+                    "Starts a wave that keeps each stream's factor. When it is done, and streams at factor 1 have been read"
+                            + " back on their new nodes, stop the node and retire it. --watch waits for both.")
     int drain(
             @Parameters(paramLabel = "NODE") String node,
             @Mixin Cap cap,
@@ -146,7 +154,46 @@ public final class NodeCommand {
             @Mixin Target target,
             @Mixin Output output)
             throws InterruptedException {
-        return watch.show(target, new AdminRequest.Drain(UUID.randomUUID(), node, cap.bytesPerSecond()), output);
+        int exitCode =
+                watch.show(target, new AdminRequest.Drain(UUID.randomUUID(), node, cap.bytesPerSecond()), output);
+        if (exitCode != 0 || !watch.isEnabled()) {
+            return exitCode;
+        }
+        try (Session session = target.connect()) {
+            return awaitLeftCopies(session, node, output) ? 0 : 1;
+        }
+    }
+
+    /** A node that is stopped before it has freed its copies of streams at factor 1 can be retired only by force. */
+    private static boolean awaitLeftCopies(Session session, String name, Output output) throws InterruptedException {
+        long fewest = Long.MAX_VALUE;
+        long dueNanos = 0;
+        while (true) {
+            ClusterStatus status = session.status();
+            long copies = status.nodes().stream()
+                    .filter(node -> node.info().name().equals(name))
+                    .mapToLong(ClusterStatus.NodeStatus::toDrop)
+                    .sum();
+            if (copies == 0 || status.streamsByFactor().stream().limit(1).allMatch(streams -> streams == 0)) {
+                return true;
+            }
+            RegistryReply.RestartSafety safety =
+                    BlockingClient.await(session.client().admin().checkRestart(name));
+            if (safety.unreplicated() == 0) {
+                return true;
+            }
+            if (fewest == Long.MAX_VALUE) {
+                output.warn("Waiting until " + name + " has freed the copies that have left it.");
+            }
+            if (copies < fewest) {
+                fewest = copies;
+                dueNanos = System.nanoTime() + FREEING_PATIENCE.toNanos();
+            } else if (System.nanoTime() - dueNanos >= 0) {
+                output.warn("The drain is done, but the disk of " + name + " is still needed. " + safety.reason());
+                return false;
+            }
+            Thread.sleep(FREEING_POLL);
+        }
     }
 
     @Command(

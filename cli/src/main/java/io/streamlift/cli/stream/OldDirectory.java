@@ -2,6 +2,7 @@ package io.streamlift.cli.stream;
 
 import io.streamlift.node.log.RecoveryPlan;
 import io.streamlift.node.log.Salvage;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.ClusterStatus.NodeStatus;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.DamagedException;
@@ -49,6 +50,15 @@ final class OldDirectory implements AutoCloseable {
     /** Whether it is known to be that node's. It is not if its identity is damaged. */
     boolean isOf(NodeStatus node) {
         return node.directory().equals(fingerprint);
+    }
+
+    /** Whether it ended in the midst of a move, whatever became of that, and is not known to be a member's. */
+    boolean mayBeOfSyncNode(StreamName stream, List<NodeStatus> nodes) {
+        NodeList syncNodes = salvage.syncNodesOf(stream);
+        return !syncNodes.isEmpty()
+                && nodes.stream()
+                        .noneMatch(node ->
+                                isOf(node) && !syncNodes.contains(node.info().id()));
     }
 
     <T> List<RecoveryPlan.Copy<T>> copiesOf(StreamName stream, T holder) {

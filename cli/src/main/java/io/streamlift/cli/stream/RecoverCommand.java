@@ -246,10 +246,10 @@ final class RecoverCommand implements Callable<Integer> {
                 .filter(id -> ReplicaReport.infoOf(status, id).state() != NodeInfo.State.RETIRED)
                 .union(formerHolders(session, status, stream));
         RecoveryPlan<Holder> plan = plan(session, status, stream, survivors);
-        if (emptyOn == null && plan.restsOnUnfinishedCopies(holder -> isSyncNode(holder, status, stream.record()))) {
+        if (emptyOn == null && plan.restsOnUnfinishedCopies(holder -> mayBeSyncNode(holder, status, stream))) {
             return failed(
                     stream,
-                    "no copy survives but one that had not caught up, with " + keptBy(plan)
+                    "no copy survives but one that may not have caught up, with " + keptBy(plan)
                             + "; see --from-dir, or accept that with --empty-on",
                     replicas);
         }
@@ -341,7 +341,11 @@ final class RecoverCommand implements Callable<Integer> {
         return plan;
     }
 
-    private static boolean isSyncNode(Holder holder, ClusterStatus status, StreamRecord record) {
+    private static boolean mayBeSyncNode(Holder holder, ClusterStatus status, StreamEntry stream) {
+        if (holder instanceof InDirectory(OldDirectory old) && old.mayBeOfSyncNode(stream.stream(), status.nodes())) {
+            return true;
+        }
+        StreamRecord record = stream.record();
         return status.nodes().stream()
                 .filter(node -> record.next().contains(node.info().id())
                         && !record.quorum().contains(node.info().id()))

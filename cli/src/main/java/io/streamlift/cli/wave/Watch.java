@@ -22,6 +22,10 @@ public final class Watch {
 
     private record Sample(long nanos, long upgraded) {}
 
+    public boolean isEnabled() {
+        return enabled;
+    }
+
     /** Makes a request that is answered by a wave. When watching, fails unless every stream reaches the goal. */
     public int show(Target target, AdminRequest request, Output output) throws InterruptedException {
         try (Session session = target.connect()) {

@@ -2,6 +2,7 @@ package io.streamlift.node.log;
 
 import io.streamlift.node.log.RecoveryPlan.Copy;
 import io.streamlift.node.log.RecoveryPlan.Hidden;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
@@ -97,7 +98,7 @@ public final class Salvage {
      * nothing. It reads all the events. Once replay is over, any thread may ask.
      */
     public <T> List<Copy<T>> copiesOf(StreamName stream, T holder, int partBytes) {
-        Trail trail = replayed.containsKey(stream) ? replayed.get(stream) : new Trail(stream);
+        Trail trail = trailOf(stream);
         List<Remnant> remnants = trail.remnants();
         List<Copy<T>> copies = new ArrayList<>();
         for (int i = 0; i < remnants.size(); i++) {
@@ -118,6 +119,23 @@ public final class Salvage {
             }
         }
         return copies;
+    }
+
+    /**
+     * The sync nodes of a move that this disk had not seen the joint mark of. If it is the disk of one of them, its copy may
+     * lack any part of the stream. At factor 1 there are none, since there the copy itself shows that.
+     */
+    public NodeList syncNodesOf(StreamName stream) {
+        ReplicaState state = trailOf(stream).state;
+        if (state == null || RecoveryPlan.endsInJointBallot(state.log().last(), state.copyEpoch())) {
+            return NodeList.EMPTY;
+        }
+        NodeList quorum = state.record().quorum();
+        return quorum.size() == 1 ? NodeList.EMPTY : state.record().next().filter(node -> !quorum.contains(node));
+    }
+
+    private Trail trailOf(StreamName stream) {
+        return replayed.containsKey(stream) ? replayed.get(stream) : new Trail(stream);
     }
 
     private Run read(StreamName stream, Remnant remnant, long from, int partBytes) {

@@ -108,9 +108,10 @@ final class Boots {
                         + " start again. If the disk is gone for good, "
                         + (replacesLostDisk ? "" : "start once with --replace-lost-disk, or ")
                         + "run `streamlift node retire " + old.name() + " --force` first");
-        // What a lost disk had witnessed is gone, whether or not its id is retired.
+        // What a lost disk had witnessed or kept is gone, whether or not its id is retired.
         require(
-                dependents.total() == dependents.doomed + (replacesLostDisk ? dependents.witnessed : 0),
+                dependents.total()
+                        == dependents.doomed + (replacesLostDisk ? dependents.witnessed + dependents.unconfirmed : 0),
                 "this is not the data directory that node '" + old.name() + "' last ran on, and that one is needed: "
                         + dependents.describe()
                         + ". If its volume is not mounted, mount it and start again. If the disk"

@@ -84,7 +84,7 @@ final class ClusterCommands {
     private static String consequences(Dependents dependents, boolean acceptDataLoss) {
         long goingOn = dependents.unasked + dependents.witnessed + (acceptDataLoss ? dependents.unproven : 0);
         long waiting = dependents.stranded + (acceptDataLoss ? 0 : dependents.unproven);
-        long lost = dependents.total() - goingOn - waiting;
+        long lost = dependents.total() - goingOn - waiting - dependents.unconfirmed;
         return (lost == 0
                         ? ""
                         : ". " + lost + " of its streams are lost; keep its disk for `streamlift stream recover`")
@@ -94,7 +94,11 @@ final class ClusterCommands {
                                 + " of its streams wait for `streamlift stream recover`; keep its disk for that")
                 + (goingOn == 0
                         ? ""
-                        : ". " + goingOn + " streams go on without its word, and may lack acknowledged events");
+                        : ". " + goingOn + " streams go on without its word, and may lack acknowledged events")
+                + (dependents.unconfirmed == 0
+                        ? ""
+                        : ". It may have the best copy of " + dependents.unconfirmed
+                                + " streams that had left it; keep its disk until they have been read in full");
     }
 
     private void requireHarmless(NodeEntry node, Dependents dependents) {
@@ -107,6 +111,10 @@ final class ClusterCommands {
                 dependents.unfenced == 0 || !dependents.isReached(),
                 "node '" + node.name() + "' is cut off from the registry, but still answers its peers, and holds "
                         + held + " streams; stop it first, or retire it by force");
+        require(
+                dependents.unconfirmed == 0 || dependents.total() > dependents.unconfirmed,
+                dependents.describe() + ". Let it run beside those nodes until it has freed them, which takes about a"
+                        + " minute, or retire it by force");
         require(
                 dependents.total() == 0,
                 dependents.describe() + ". Bring it back and drain it, or retire it by force"

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -42,7 +43,10 @@ final class Dependents {
     /** Lost streams that it still has a copy of, from before they left it. */
     long leftOver;
 
-    /** Whether {@link #unproven} and {@link #unasked} cannot be told until the peers have reported on the probe. */
+    /** Other streams that have left it, and whose copies it has not freed, of which fewer than two sound ones may remain. */
+    long unconfirmed;
+
+    /** Whether {@link #unproven}, {@link #unasked} and {@link #unconfirmed} cannot be told until the peers have reported on the probe. */
     boolean pending;
 
     /** Streams that the node may still be acknowledging events of, since too few of their other members have shunned it. */
@@ -67,10 +71,13 @@ final class Dependents {
         this.probe = probe;
         tables.census.forEach(this::add);
         leftOver = tables.drops.count(node.id(), lostElsewhere::contains);
+        Predicate<NodeList> looksHeld = quorum -> !lostElsewhere.contains(quorum) && isHeldBy(quorum, this::mayBeSound);
+        unconfirmed = tables.drops.count(node.id(), looksHeld.negate()) - leftOver;
+        pending |= tables.drops.count(node.id(), looksHeld.and(quorum -> !isHeldBy(quorum, this::isShownSound))) > 0;
     }
 
     long total() {
-        return doomed + lost + stranded + unproven + unasked + witnessed + leftOver;
+        return doomed + lost + stranded + unproven + unasked + witnessed + leftOver + unconfirmed;
     }
 
     /** The members of the {@link #unproven} streams that need the node's word. */
@@ -122,6 +129,10 @@ final class Dependents {
                     + (lostElsewhere.stream().allMatch(nodes::isLost) ? " lost" : " lost or waiting")
                     + " streams that had left it, which `streamlift stream recover` can use");
         }
+        if (unconfirmed > 0) {
+            counts.add(name + " still has copies of " + unconfirmed
+                    + " streams that have left it, and whose new nodes are down or have yet to read theirs back");
+        }
         return String.join("; ", counts);
     }
 
@@ -164,6 +175,19 @@ final class Dependents {
             unfenced += isPartner(owner) ? streams : 0;
             addIfWitnessed(quorum, streams);
         }
+    }
+
+    /** Nobody may have met the damage in a single copy, so that stands in for a left one only once it has been read back. */
+    private boolean isHeldBy(NodeList quorum, Predicate<NodeEntry> holds) {
+        return quorum.size() > 1 && quorum.majority(id -> holds.test(nodes.get(id)));
+    }
+
+    private boolean mayBeSound(NodeEntry peer) {
+        return peer.isUp() && (!hasReported(peer) || peer.health.isProven());
+    }
+
+    private boolean isShownSound(NodeEntry peer) {
+        return peer.isUp() && hasReported(peer) && peer.health.isProven();
     }
 
     /** An owner that runs replaces a witness that is leaving, and its heartbeat shows when it has changed over. */

@@ -15,8 +15,12 @@ import java.util.function.LongSupplier;
  * <p>How much is too much depends on how fast the loops are. An election passes through a loop about a dozen times, each
  * time behind all the input that was let in, so the limit shrinks while markers are late.
  */
-final class Intake {
+public final class Intake {
     private static final int MARKERS_PER_LIMIT = 4;
+    private static final int FROM_CLIENTS_BYTES = 1 << 20;
+
+    /** While the loops are late. It is about two hundred small requests. */
+    private static final int LEAST_FROM_CLIENTS_BYTES = 64 << 10;
 
     /** A dozen passes of this length fit twice into the time that an election is given. */
     private static final long LATE_NANOS = 50_000_000;
@@ -40,8 +44,12 @@ final class Intake {
         this.all = all;
     }
 
+    public static Intake fromClients(Executor own, List<? extends Executor> all, LongSupplier clock) {
+        return new Intake(own, all, clock, LEAST_FROM_CLIENTS_BYTES, FROM_CLIENTS_BYTES);
+    }
+
     /** Counts input that has just been given to the core. */
-    void handedOut(int bytes) {
+    public void handedOut(int bytes) {
         unmarkedBytes += bytes;
         if (unmarkedBytes < limitBytes / MARKERS_PER_LIMIT) {
             return;
@@ -64,7 +72,7 @@ final class Intake {
     }
 
     /** If there is no room, remembers to run {@code resume} once there is. */
-    boolean hasRoom(Runnable resume) {
+    public boolean hasRoom(Runnable resume) {
         if (!isFull()) {
             return true;
         }

@@ -28,11 +28,6 @@ public final class NativePort {
     private static final int READ_BYTES = 256 << 10;
 
     /** What may wait for the loops. Clients get less, since what peers send finishes work that has been begun. */
-    private static final int FROM_CLIENTS_BYTES = 1 << 20;
-
-    /** While the loops are late. It is about two hundred small requests. */
-    private static final int LEAST_FROM_CLIENTS_BYTES = 64 << 10;
-
     private static final int FROM_PEERS_BYTES = 4 << 20;
 
     private final List<Lane> lanes;
@@ -54,7 +49,7 @@ public final class NativePort {
         lanes = loops.stream()
                 .map(loop -> new Lane(
                         loop,
-                        new Intake(loop, loops, System::nanoTime, LEAST_FROM_CLIENTS_BYTES, FROM_CLIENTS_BYTES),
+                        Intake.fromClients(loop, loops, System::nanoTime),
                         new Intake(loop, loops, System::nanoTime, FROM_PEERS_BYTES, FROM_PEERS_BYTES)))
                 .toList();
         memory = new Budget(clientBytes);

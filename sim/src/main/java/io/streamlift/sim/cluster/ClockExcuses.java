@@ -4,7 +4,6 @@ import static io.streamlift.sim.check.WrongClocks.TOLERANCE_MILLIS;
 
 import io.streamlift.node.log.Run;
 import io.streamlift.node.peer.StreamMessage;
-import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.ClusterTime;
@@ -23,9 +22,7 @@ import java.util.stream.Stream;
  * has told its node what a majority of the clocks says.
  */
 final class ClockExcuses {
-    /** A node's time spans all that was agreed within the memory of ids. The rest is for its shards to hear of it. */
-    static final Duration AGREEMENT_KEPT =
-            Duration.ofMillis(Limits.ID_MEMORY_MILLIS).plusSeconds(5);
+    static final Duration AGREEMENT_KEPT = Duration.ofMillis(WrongClocks.AGREEMENT_KEPT_MILLIS);
 
     /** How long a clock's vote may outlast its correction. */
     private static final long VOTE_MILLIS = 15_000;

@@ -1,5 +1,7 @@
 package io.streamlift.sim.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.node.peer.Connectivity;
 import io.streamlift.node.peer.Continuity;
 import io.streamlift.node.peer.PeerFrame;
@@ -13,6 +15,7 @@ import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.sim.world.Clock;
 import io.streamlift.sim.world.Dice;
 import io.streamlift.sim.world.Network;
+import io.streamlift.sim.world.SimProcess;
 import io.streamlift.sim.world.Violation;
 import io.streamlift.sim.world.World;
 import io.streamlift.storage.memory.MemoryDisk;
@@ -189,10 +192,15 @@ public final class SimNode implements CopyHolder {
         skewClock(gain.plusMillis(clock.skewMillis()));
     }
 
+    /** The process that runs now. Its first loop reads the sockets. */
+    public SimProcess process() {
+        return requireNonNull(life).process;
+    }
+
     /** Makes the monotonic clock run at this rate, where 1 is right. */
     public void runTimerAt(double rate) {
         clock.runTimerAt(rate);
-        cluster.streams().forEach(stream -> stream.history().clocks().timerRunsAt(rate));
+        cluster.streams().forEach(stream -> stream.history().clocks().timerRunsAt(name(), rate));
     }
 
     /** Copies the disk as a power cut would leave it at this moment. */

@@ -17,6 +17,7 @@ public final class SimProcess {
     private final List<Loop> loops = new ArrayList<>();
     private boolean alive = true;
     private boolean paused;
+    private int slowdown = 1;
 
     /** {@code onEscape} is given any exception that escapes a task. */
     public SimProcess(World world, Dice dice, Consumer<RuntimeException> onEscape) {
@@ -49,6 +50,15 @@ public final class SimProcess {
         loops.forEach(Loop::wake);
     }
 
+    /** From now on each task takes this many times as long, as on a machine that is short of processor time. */
+    public void slowDown(int times) {
+        slowdown = times;
+    }
+
+    public List<Loop> loops() {
+        return List.copyOf(loops);
+    }
+
     public void kill() {
         alive = false;
         loops.forEach(loop -> loop.tasks.clear());
@@ -77,7 +87,8 @@ public final class SimProcess {
                 awake = true;
                 // Now and then a thread loses its core, which lets input pile up and other threads overtake it.
                 world.afterNanos(
-                        dice.chance(0.005) ? dice.between(100_000, 3_000_000) : dice.between(500, 20_000), turn);
+                        dice.chance(0.005) ? dice.between(100_000, 3_000_000) : slowdown * dice.between(500, 20_000),
+                        turn);
             }
         }
 

@@ -67,6 +67,33 @@ class KeepingTest {
         breaks("expired", () -> keeping.read(keeping.outset(), 0, 1, false, events.subList(0, 1)));
     }
 
+    @Test
+    void aWrongTimerExcusesOnlyWhatItHasDrifted() {
+        change(limits(100_000, Retention.UNLIMITED), new Retention(0, 100_000, Retention.UNLIMITED, false));
+        history.clocks().timerRunsAt("a", 3);
+        history.clocks().timerRunsAt("b", 1);
+        world.runFor(Duration.ofSeconds(20));
+        history.clocks().timerRunsAt("a", 1);
+
+        world.runFor(Duration.ofSeconds(120));
+        keeping.read(keeping.outset(), 0, 1, false, events.subList(0, 1));
+        world.runFor(Duration.ofSeconds(5));
+        breaks("expired", () -> keeping.read(keeping.outset(), 0, 1, false, events.subList(0, 1)));
+    }
+
+    @Test
+    void aTimerThatHasLongBeenRightExcusesNothing() {
+        change(limits(100_000, Retention.UNLIMITED), new Retention(0, 100_000, Retention.UNLIMITED, false));
+        history.clocks().timerRunsAt("a", 10);
+        world.runFor(Duration.ofSeconds(100));
+        history.clocks().timerRunsAt("a", 1);
+        world.runFor(Duration.ofMinutes(5));
+        append();
+
+        world.runFor(Duration.ofSeconds(105));
+        breaks("expired", () -> keeping.read(keeping.outset(), END, 1, false, events.subList(END, END + 1)));
+    }
+
     /** The events are so close to their limit that by their age alone they may be shown or skipped. */
     @Test
     void whatAReadHasSkippedIsShownOnlyToACallThatBeganBefore() {

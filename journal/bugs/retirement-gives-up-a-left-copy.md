@@ -1,0 +1,16 @@
+# A retirement without force gave up a left copy that was the only readable one
+
+**Found by.** A reviewer of the [fix to `safe-to-restart`](safe-though-its-disk-is-needed.md), which waited for left copies while `node retire` did not.
+
+**How it showed.** A stream at factor 1 had moved, and its new owner's copy was damaged. The node that it had left would have mended that within a minute, but was retired without force, or by a start on an empty directory.
+A node was also retired without force while all the new nodes of a stream that had left it were dead, at any factor.
+
+**Cause.** A retirement counted a left copy only if its stream was lost already.
+
+**Fix.** A left copy that has not been freed now counts unless its stream has two members or more, and a majority of them is proven and has reported on the retirement's probe (`Dependents`).
+A single copy never stands in for it, since only reading that back shows damage. Force counts these streams, and `--replace-lost-disk` still passes, since that disk is gone.
+So that a drained node can still be stopped and retired at once, `node drain --watch` now waits until the node has freed its copies of streams at factor 1. It exits 1 if none is freed for 90 s.
+
+**Tests.** `LeftCopyRetirementTest`, and `RetiredDiskTest.aNodeThatWasDrainedAtFactorOneIsRetiredOnceTheWatchHasEnded` among the system tests. The model does not cover the operator's commands.
+
+**Cost.** The watch of a drain at factor 1 takes some 30 s longer. A node that dies within that time needs `--force`. Retiring a node with left copies takes about a second more, for the probe.
