@@ -231,7 +231,6 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A dead node's late heartbeat let its peer be retired without force](late-heartbeat-vouches-for-the-dead.md)
 - [A retirement took a node's last heartbeat for the time of its death](retirement-trusts-the-last-heartbeat.md)
 - [`stream recover --all` skipped the streams that wait for a retired disk, and reported success](recovery-trusts-a-stale-view.md)
-- [A retirement takes a node's last heartbeat for the time of its death (open)](retirement-trusts-the-last-heartbeat.md)
 - [A machine that was put back with its memory passed for one that had only paused](machine-put-back-with-its-memory.md)
 - [A stream at factor 1 froze in mid-move when its machine rebooted and a target was down](rebooted-owner-waits-for-a-dead-target.md)
 - [A witness forgot all that it knew after one wrong read](witness-forgets-after-one-wrong-read.md)

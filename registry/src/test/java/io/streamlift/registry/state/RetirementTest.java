@@ -236,7 +236,7 @@ class RetirementTest {
         scene.retire(4);
         scene.kill(3);
 
-        assertThat(scene.ask(scene.bootOf(new Scene.Node(scene.token(), "n3", ""))))
+        assertThat(scene.askUntilAnswered(scene.bootOf(new Scene.Node(scene.token(), "n3", ""))))
                 .isInstanceOf(Booted.class);
     }
 
