@@ -75,7 +75,7 @@ class KeepingTest {
         world.runFor(Duration.ofSeconds(20));
         history.clocks().timerRunsAt("a", 1);
 
-        world.runFor(Duration.ofSeconds(120));
+        world.runFor(Duration.ofMinutes(2));
         keeping.read(keeping.outset(), 0, 1, false, events.subList(0, 1));
         world.runFor(Duration.ofSeconds(5));
         breaks("expired", () -> keeping.read(keeping.outset(), 0, 1, false, events.subList(0, 1)));
