@@ -40,7 +40,7 @@ class LossyNodeTest {
 
     @Test
     void aLeaderWhoseFollowersPauseInTurnKeepsItsStreams() {
-        SimStream stream = writtenStream();
+        SimStream _ = writtenStream();
 
         for (int turn = 0; turn < 20; turn++) {
             var follower = cluster.node(turn % 2 == 0 ? "b" : "c");
