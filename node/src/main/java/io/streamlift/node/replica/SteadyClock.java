@@ -38,8 +38,8 @@ public final class SteadyClock {
     /** How long the monotonic clock is trusted alone, after another machine has confirmed the time. */
     private static final long CONFIRMED_MILLIS = 5_000;
 
-    /** How far the nodes' readings of one agreement differ. */
-    private static final long JITTER_MILLIS = 50;
+    /** The most that one correction of the timer counts for. Corrections are at most this far apart while any peer answers. */
+    private static final long MAX_GAIN_MILLIS = 2 * CONFIRMED_MILLIS;
 
     private static final long NONE = Long.MIN_VALUE;
 
@@ -64,7 +64,6 @@ public final class SteadyClock {
     private final Host host;
     private final SlidingMinimum earliest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum negatedLatest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
-    private final SlidingMinimum lowestLatest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum slowest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum backed = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum worked = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
@@ -78,9 +77,6 @@ public final class SteadyClock {
     /** The late end of the last agreement alone. */
     private long lastLatestOffset;
 
-    /** While every node holds back from a step forward of the clocks, none judges ages by a later time than this. */
-    private long heldBackOffset = Long.MAX_VALUE;
-
     /** The machine that has last told the latest time that it has both kept and reached, and that time. */
     private int aheadNode;
 
@@ -90,8 +86,10 @@ public final class SteadyClock {
     /** How long the monotonic clock has been found to have stood still, which the early end has yet to make up. */
     private long lostMillis;
 
-    /** When it was last found to have stood still. */
+    /** When the late end was last found to be too early, and since when it may have been. */
     private long foundBehindMillis = NONE;
+
+    private long behindSinceMillis;
 
     /** The latest time that ages were judged by before {@link #earliestMillis} went back. */
     private long takenBackFromMillis;
@@ -138,7 +136,13 @@ public final class SteadyClock {
 
     private long agreedForMillis;
     private long agreedAtMillis;
+    private long agreedAskedMillis = NONE;
     private long setbacks;
+
+    /** How much the monotonic clock has been found to have run ahead, in all, and when that last grew. */
+    private long gainedMillis;
+
+    private long gainedAtMillis;
     private long stampedOffset;
     private long sawFutureMillis;
 
@@ -148,6 +152,7 @@ public final class SteadyClock {
         this.inheritedSinceMillis = inheritedSinceMillis;
         bootedMillis = monotonicMillis(host);
         sawFutureMillis = bootedMillis;
+        gainedAtMillis = bootedMillis;
         lastTakeover = boot();
         take(first);
     }
@@ -167,13 +172,15 @@ public final class SteadyClock {
         corroborated |= time.corroborated();
         takeWorkedTime(reading, now);
         if (time.agreed() && reading.isPrompt()) {
+            if (agreed && high - lastLatestOffset > CLOSE_MILLIS) {
+                noteBehind(now);
+            }
             agreedForMillis += agreed ? Math.min(now - agreedAtMillis, MAX_COUNTED_MILLIS) : 0;
             agreedAtMillis = now;
+            agreedAskedMillis = reading.askedMillis();
             agreed = true;
-            followOtherNodes(time.judgedByOthers(), low, reading);
+            followOtherNodes(time.judgedByOthersMillis(), low, reading);
             earliestOffset = earliest.add(low, agreedForMillis);
-            holdBack(time.judgedByOthers(), high, reading);
-            foundBehindMillis = high - lastLatestOffset > CLOSE_MILLIS ? now : foundBehindMillis;
             lostMillis = 0;
             latestOffset = -negatedLatest.add(-high, agreedForMillis);
             lastLatestOffset = high;
@@ -213,20 +220,11 @@ public final class SteadyClock {
      * The early end holds back from a step of all clocks. A node whose monotonic clock has stood still, as in a suspended machine,
      * sees such a step too. But then the other nodes have seen none, and already judge ages by the later time.
      */
-    private void followOtherNodes(KeptTime judged, long low, Reading reading) {
-        long reached = Math.min(low, judged.earliestMillis() - reading.answeredMillis());
-        if (judged.exists() && reached - CLOSE_MILLIS > earliestOffset) {
+    private void followOtherNodes(long judgedMillis, long low, Reading reading) {
+        long reached = Math.min(low, judgedMillis - reading.answeredMillis());
+        if (judgedMillis != 0 && reached - CLOSE_MILLIS > earliestOffset) {
             earliest.raiseTo(reached);
         }
-    }
-
-    /** After a step of all clocks the late end is far ahead of any time that ages are judged by, and no reason to refuse reads. */
-    private void holdBack(KeptTime judged, long high, Reading reading) {
-        long before = lowestLatest.add(high, agreedForMillis);
-        heldBackOffset = judged.exists() && high - before > CLOSE_MILLIS
-                ? Math.max(Math.max(before, earliestOffset), judged.latestMillis() - reading.askedMillis())
-                        + JITTER_MILLIS
-                : Long.MAX_VALUE;
     }
 
     private void takeWorkedTime(Reading reading, long now) {
@@ -245,11 +243,11 @@ public final class SteadyClock {
         return agreed && monotonicMillis(host) - agreedAtMillis > MAX_COUNTED_MILLIS;
     }
 
-    /** Takes the time that a peer has kept, from its answer to a ping that was sent at that moment. */
-    public void heardBack(int node, KeptTime peer, long askedMillis) {
+    /** Takes the time that a peer has kept, and that by which it judges ages, from its answer to a ping that was sent at that moment. */
+    public void heardBack(int node, KeptTime peer, long judgedMillis, long askedMillis) {
         long now = monotonicMillis(host);
         if (agreed && peer.exists()) {
-            makeUpForAStandstill(node, peer.latestMillis() - now, now);
+            makeUpForAStandstill(node, peer.latestMillis() - now, judgedMillis - now, now);
         }
         if (goesByItsTimer() && now - askedMillis <= MAX_COUNTED_MILLIS) {
             long before = earliestOffset;
@@ -259,7 +257,7 @@ public final class SteadyClock {
     }
 
     /** A time that two machines have reached has come. If it is past the late end, this one's monotonic clock has stood still. */
-    private void makeUpForAStandstill(int node, long offset, long now) {
+    private void makeUpForAStandstill(int node, long offset, long judgedOffset, long now) {
         boolean second = node != aheadNode && now - aheadAtMillis <= MAX_COUNTED_MILLIS;
         long reached = Math.min(offset, Math.max(host.wallMillis() - now, second ? aheadOffset : NONE));
         if (offset - lastLatestOffset > CLOSE_MILLIS) {
@@ -269,22 +267,44 @@ public final class SteadyClock {
         }
         if (reached - lastLatestOffset > CLOSE_MILLIS) {
             lostMillis += reached - lastLatestOffset;
-            foundBehindMillis = now;
             moveLateEndTo(reached);
         }
-        // An agreement would soon tell this from a step of all clocks, which the others have only heard of first.
-        if (lostMillis > 0 && goesByItsTimer()) {
-            earliestOffset += lostMillis;
+        // It may be a step of all clocks, which the others have only heard of first. They then hold back from it too.
+        long madeUp = Math.min(lostMillis, judgedOffset - earliestOffset);
+        if (madeUp > CLOSE_MILLIS && goesByItsTimer()) {
+            earliestOffset += madeUp;
             earliest.raiseTo(earliestOffset);
-            heldBackOffset = Long.MAX_VALUE;
-            lostMillis = 0;
+            lostMillis -= madeUp;
         }
     }
 
+    public boolean stampsEarlierThan(KeptTime peer) {
+        return agreed && peer.latestMillis() - stampMillis() > CLOSE_MILLIS;
+    }
+
+    /** No peer has confirmed the time since then. If one is ahead, and no agreement has overruled it, stamping late is the lesser harm. */
+    public void followLonePeer(long sinceMillis) {
+        if (aheadOffset > lastLatestOffset && aheadAtMillis >= sinceMillis && agreedAskedMillis <= sinceMillis) {
+            moveLateEndTo(aheadOffset);
+        }
+    }
+
+    /** Whether other machines have shown, since that moment, that more time had passed than the monotonic clock said. */
+    public boolean wasFoundBehindSince(long monotonicMillis) {
+        return foundBehindMillis >= monotonicMillis;
+    }
+
+    private void noteBehind(long now) {
+        if (foundBehindMillis == NONE || now - foundBehindMillis > Limits.ID_MEMORY_MILLIS) {
+            behindSinceMillis = lateEndConfirmedAtMillis - CONFIRMED_MILLIS;
+        }
+        foundBehindMillis = now;
+    }
+
     private void moveLateEndTo(long offset) {
+        noteBehind(monotonicMillis(host));
         lastLatestOffset = offset;
         latestOffset = Math.max(latestOffset, offset);
-        heldBackOffset = Long.MAX_VALUE;
     }
 
     /**
@@ -319,6 +339,11 @@ public final class SteadyClock {
         setbacks += earliestOffset < beforeOffset - CLOSE_MILLIS ? 1 : 0;
         if (earliestOffset < beforeOffset && beforeOffset != Long.MAX_VALUE) {
             takenBackFromMillis = Math.max(takenBackFromMillis, now + beforeOffset);
+            // A timer cannot have gained more than it has run. The rest is a step of the clocks.
+            gainedMillis += agreed
+                    ? Math.min(beforeOffset - earliestOffset, Math.min(now - gainedAtMillis, MAX_GAIN_MILLIS))
+                    : 0;
+            gainedAtMillis = now;
         }
         // What was hidden far too early must show again. For a little, it is better to wait until it has expired.
         takenBackFromMillis = Math.min(takenBackFromMillis, now + atMostOffset() + CONFIRMED_MILLIS);
@@ -397,11 +422,10 @@ public final class SteadyClock {
      */
     public long mayHaveHiddenByMillis(Takeover takeover) {
         // What was known at the takeover may have been from before a standstill that had yet to be found.
-        boolean misled = foundBehindMillis >= takeover.monotonicMillis()
-                && foundBehindMillis - takeover.monotonicMillis() <= CONFIRMED_MILLIS;
+        boolean misled =
+                takeover.monotonicMillis() >= behindSinceMillis && takeover.monotonicMillis() <= foundBehindMillis;
         long byOthers = Math.min(
-                misled ? Long.MAX_VALUE : takeover.latestMillis(),
-                takeover.monotonicMillis() + Math.min(atMostOffset(), heldBackOffset));
+                misled ? Long.MAX_VALUE : takeover.latestMillis(), takeover.monotonicMillis() + atMostOffset());
         return Math.max(byOthers, takenBackFromMillis);
     }
 
@@ -438,6 +462,11 @@ public final class SteadyClock {
         }
         stampedOffset = offset;
         return now + offset;
+    }
+
+    /** The time by which ids are forgotten: that moment of the monotonic clock, less what other machines have shown it to gain. */
+    public long forIds(long monotonicMillis) {
+        return monotonicMillis - gainedMillis;
     }
 
     /** Whatever was stored within {@link Limits#ID_MEMORY_MILLIS} has a stamp from this time on, whichever clock was right. */

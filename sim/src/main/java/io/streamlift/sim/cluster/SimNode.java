@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -384,6 +385,11 @@ public final class SimNode implements CopyHolder {
     public RegistryReply askToRetire(boolean force) {
         cluster.excuses().diskLost(id);
         return cluster.registry().administer(new AdminRequest.Retire(name, force));
+    }
+
+    /** What its ports would be told of a request that they read now. */
+    public CompletableFuture<Boolean> hasJustStoodStill() {
+        return requireNonNull(life).node.hasStoodStillSince(clock.nanoTime());
     }
 
     /** The node's counters and gauges in its present life. */

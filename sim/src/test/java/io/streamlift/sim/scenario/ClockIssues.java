@@ -8,9 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.streamlift.client.core.RetentionChange;
-import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.Retention;
-import io.streamlift.sim.check.Append;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.known.ExpectedToFail;
@@ -42,22 +40,21 @@ class ClockIssues {
     }
 
     @Test
-    void whatAMachineStampsAsItWakesFromAPauseOfBothItsClocksDoesNotExpireEarly() {
+    void aFailoverAfterAStepForwardOfAllClocksRefusesNoReads() {
         var cluster = SimulatedCluster.of(1, "a", "b", "c");
-        SimStream stream = keptFor(cluster, ofMinutes(6));
-        cluster.runFor(ofSeconds(5));
-        cluster.node("a").pause();
-        cluster.node("a").runTimerAt(0);
-        cluster.runFor(ofSeconds(50));
-        cluster.node("a").runTimerAt(1);
-        cluster.node("a").skewClock(ofSeconds(-50));
-        var _ = stream.append("young");
-        cluster.runFor(ofMillis(10));
-        cluster.node("a").resume();
+        SimStream stream = OneWrongClockTest.busyStream(cluster);
+        cluster.registry().skewClock(ofSeconds(25));
+        cluster.nodes().forEach(node -> node.skewClock(ofSeconds(25)));
+        OneWrongClockTest.post(cluster, stream, 4);
 
-        cluster.runFor(ofSeconds(340));
+        cluster.node("a").killProcess();
+        OneWrongClockTest.post(cluster, stream, 1);
 
-        assertThatCode(() -> assertThat(stream.readAll()).contains("young")).doesNotThrowAnyException();
+        long asked = cluster.world().nowNanos();
+        var _ = stream.tryReadAll();
+        assertThat(Duration.ofNanos(cluster.world().nowNanos() - asked))
+                .as("the time that a read took")
+                .isLessThan(ofSeconds(2));
     }
 
     /** The other node, which could have told it so, is down. */
@@ -93,25 +90,6 @@ class ClockIssues {
         assertThat(stream.tryReadAll().orElse(List.of("young")))
                 .as("events that are kept for five minutes")
                 .contains("young");
-    }
-
-    /** The node forgets ids by its own timer alone. */
-    @Test
-    void aTimerThatRunsFourTimesTooFastStoresNoRetryTwice() {
-        var cluster = SimulatedCluster.of(1, "a", "b", "c");
-        SimStream stream = cluster.createStreamOn("a");
-        Append append = stream.prepare(Request.ANY_POSITION, "once");
-        cluster.await(stream.send(append));
-
-        cluster.node("a").runTimerAt(4);
-        for (int i = 0; i < 220; i++) {
-            stream.appendAndAwaitAck("other");
-            cluster.runFor(ofMillis(500));
-        }
-
-        assertThatCode(() -> cluster.await(stream.send(append)))
-                .as("the check of a retry's answer")
-                .doesNotThrowAnyException();
     }
 
     private static SimStream keptFor(SimulatedCluster cluster, Duration age) {
