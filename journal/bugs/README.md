@@ -260,3 +260,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A machine that had been suspended let in a token that was revoked meanwhile](suspended-machine-honours-a-revoked-token.md)
 - [Over HTTP, a deletion was made seconds after its token had been revoked](http-change-outlives-its-token.md)
 - [A node was called safe to wipe while repair was about to bring it streams at factor 2](safe-though-repair-brings-factor-2.md)
+- [One epoch was described with two lists of nodes](new-node-has-no-name.md)

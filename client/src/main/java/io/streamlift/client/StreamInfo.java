@@ -1,7 +1,8 @@
 package io.streamlift.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.protocol.cluster.ClusterView;
-import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import java.util.List;
@@ -21,10 +22,7 @@ public record StreamInfo(int epoch, int factor, List<String> nodes, List<String>
 
     private static List<String> names(NodeList nodes, ClusterView view) {
         return nodes.stream()
-                .mapToObj(id -> {
-                    NodeInfo node = view.node(id);
-                    return node == null ? "#" + id : node.name();
-                })
+                .mapToObj(id -> requireNonNull(view.node(id)).name())
                 .toList();
     }
 }

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -49,6 +50,8 @@ public final class StreamliftClient implements AutoCloseable {
 
     /** As the start of a backward read or of a subscription: wherever the stream ends. */
     public static final long END = Request.END;
+
+    private static final long VIEW_PAUSE_MILLIS = 100;
 
     private final List<Lane> lanes;
     private final ClientOptions options;
@@ -193,6 +196,7 @@ public final class StreamliftClient implements AutoCloseable {
 
     /** Asks the registry where the stream lives. */
     public CompletableFuture<StreamInfo> describe(String stream) {
+        long dueNanos = System.nanoTime() + options.deadline().toNanos();
         return withName(stream, name -> admin().send(new AdminRequest.Describe(name), RegistryReply.Records.class))
                 .thenCompose(reply -> {
                     StreamRecord record = reply.records().stream()
@@ -200,8 +204,7 @@ public final class StreamliftClient implements AutoCloseable {
                             .findFirst()
                             .orElseThrow(() ->
                                     new StreamliftException(ErrorCode.NO_SUCH_STREAM, "no stream is named " + stream));
-                    return viewThat(view -> record.nodes().all(node -> view.node(node) != null))
-                            .thenApply(view -> StreamInfo.of(record, view));
+                    return withNames(record, dueNanos);
                 });
     }
 
@@ -366,6 +369,24 @@ public final class StreamliftClient implements AutoCloseable {
                                 consent,
                                 (core, timeout, to) -> core.read(name, from, limit, backward, maxBytes, timeout, to),
                                 answer -> Answers.toEvents(answer, backward)));
+    }
+
+    /** A record can list a node that has joined so lately that the others have yet to hear of it. */
+    private CompletableFuture<StreamInfo> withNames(StreamRecord record, long dueNanos) {
+        Predicate<ClusterView> namesAll = view -> record.nodes().all(node -> view.node(node) != null);
+        return viewThat(namesAll).thenCompose(view -> {
+            if (namesAll.test(view)) {
+                return CompletableFuture.completedFuture(StreamInfo.of(record, view));
+            }
+            Duration left = Duration.ofNanos(dueNanos - System.nanoTime()).minusMillis(VIEW_PAUSE_MILLIS);
+            if (left.toMillis() <= 0) {
+                throw new StreamliftException(
+                        ErrorCode.REFUSED, "the stream has a node that the others have yet to hear of");
+            }
+            return CompletableFuture.runAsync(
+                            () -> {}, CompletableFuture.delayedExecutor(VIEW_PAUSE_MILLIS, TimeUnit.MILLISECONDS))
+                    .thenCompose(paused -> withDeadline(left).withNames(record, dueNanos));
+        });
     }
 
     /** The view at hand if it is good enough, or else a fresh one, whatever that is like. */

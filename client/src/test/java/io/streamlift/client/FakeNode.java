@@ -34,6 +34,9 @@ final class FakeNode implements AutoCloseable {
 
     final CountDownLatch keptAlive = new CountDownLatch(1);
 
+    /** From this time on, its view has a second node. */
+    volatile long hearsOfAnotherNanos = System.nanoTime() + Long.MAX_VALUE;
+
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
     private final Supplier<Function<Request, List<Response>>> scripts;
@@ -105,7 +108,10 @@ final class FakeNode implements AutoCloseable {
         if (request instanceof Request.FetchView) {
             NodeInfo self = new NodeInfo(1, "only", "z", address(), "", NodeInfo.State.UP);
             List<NodeList> slots = Collections.nCopies(StreamName.SLOTS, NodeList.of(1));
-            return List.of(new Response.View(request.id(), new ClusterView(CLUSTER, 1, List.of(self), slots)));
+            List<NodeInfo> nodes = System.nanoTime() - hearsOfAnotherNanos < 0
+                    ? List.of(self)
+                    : List.of(self, new NodeInfo(2, "new", "z", "127.0.0.1:1", "", NodeInfo.State.DOWN));
+            return List.of(new Response.View(request.id(), new ClusterView(CLUSTER, nodes.size(), nodes, slots)));
         }
         return script.apply(request);
     }

@@ -7,7 +7,9 @@ import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StoredEvent;
@@ -51,6 +53,23 @@ class SocketsTest {
             }
 
             assertThat(wrong.get()).isEmpty();
+        }
+    }
+
+    @Test
+    void aRecordIsDescribedOnlyOnceAllItsNodesCanBeNamed() throws Exception {
+        var records = new RegistryReply.Records(List.of(new StreamRecord(2, NodeList.of(1), NodeList.of(1, 2))));
+        try (FakeNode node = new FakeNode(() -> request -> List.of(new Response.Administered(request.id(), records)));
+                StreamliftClient client = StreamliftClient.connect(node.address())) {
+            client.view().join();
+            assertThatThrownBy(() -> client.withDeadline(Duration.ofMillis(500))
+                            .blocking()
+                            .describe("s"))
+                    .isInstanceOf(StreamliftException.class);
+
+            node.hearsOfAnotherNanos = System.nanoTime() + 300_000_000;
+
+            assertThat(client.blocking().describe("s").nodes()).containsExactly("only", "new");
         }
     }
 
