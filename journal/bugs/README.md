@@ -196,7 +196,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Two deletions that expected the stream to exist both succeeded](two-deletions-both-succeed.md)
 - [An event that expired while its age limit was being lifted showed again](lifted-age-brings-back.md)
 - [HTTP answered late on a node that had just started](http-deadline-starts-late.md)
-- [Callers that did not back off stalled a mass failover](eager-callers-stall-a-failover.md)
+- [Callers that do not back off slow a mass failover (partly open)](eager-callers-stall-a-failover.md)
 - [At factor 1, a slightly old disk passed for a good one](old-disk-passes-for-good.md)
 - [A sound witness was given up without force, and an old disk then passed for a good one](retirement-throws-away-a-testimony.md)
 - [A process that a copy of its disk had displaced could still answer, or keep a tail silent](displaced-process-slips-past-its-fence.md)
@@ -231,7 +231,6 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A dead node's late heartbeat let its peer be retired without force](late-heartbeat-vouches-for-the-dead.md)
 - [A retirement took a node's last heartbeat for the time of its death](retirement-trusts-the-last-heartbeat.md)
 - [`stream recover --all` skipped the streams that wait for a retired disk, and reported success](recovery-trusts-a-stale-view.md)
-- [A retirement takes a node's last heartbeat for the time of its death (open)](retirement-trusts-the-last-heartbeat.md)
 - [A machine that was put back with its memory passed for one that had only paused](machine-put-back-with-its-memory.md)
 - [A stream at factor 1 froze in mid-move when its machine rebooted and a target was down](rebooted-owner-waits-for-a-dead-target.md)
 - [A witness forgot all that it knew after one wrong read](witness-forgets-after-one-wrong-read.md)
@@ -249,6 +248,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A recovery read the copies while the members were still acknowledging events](recovery-reads-before-the-members-stop.md)
 - [A node that was cut off from the registry alone honoured a revoked token for seconds](revocation-is-slow-beside-a-cut.md)
 - [After one slow election, a silent registry member was suspended only after 40 s](one-slow-election-puts-off-every-suspension.md)
+- [A retirement without force gave up a left copy that was the only readable one](retirement-gives-up-a-left-copy.md)
 - [A machine that woke from a suspension stamped events early, and they expired young](woken-machine-stamps-early.md)
 - [A machine that woke from a suspension showed expired events again, or refused reads](woken-machine-shows-hidden-events.md)
 - [A registry whose machine had been paused took every node's time back](paused-registry-takes-the-time-back.md)
@@ -260,3 +260,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A machine that had been suspended let in a token that was revoked meanwhile](suspended-machine-honours-a-revoked-token.md)
 - [Over HTTP, a deletion was made seconds after its token had been revoked](http-change-outlives-its-token.md)
 - [A node was called safe to wipe while repair was about to bring it streams at factor 2](safe-though-repair-brings-factor-2.md)
+- [One epoch was described with two lists of nodes](new-node-has-no-name.md)
