@@ -11,6 +11,7 @@ The status is fixed. The wait itself is still a known issue.
 **Fix.** They do now. The registry counts and lists the node's streams as waiting, and `stream list --waiting` says that a second node must start.
 
 A tester of the operator's tools found that the list still left them out: the command asks each replica, and dropped a stream whose replicas answer. A node's status now says whether it takes appends, and the command goes by that.
+That also lists the streams of a full node that is unproven, whose one readiness hid that it was full, and keeps a recovery from choosing such a node.
 
 **Test.** `AgreedTimeTest.theStreamsOfANodeThatLacksTheTimeAreShownAsWaiting`, and the seed.
 

@@ -9,8 +9,11 @@
 **Fix.** Each time that a change of retention from HTTP or gRPC has been fitted to how its stream stands, the node [asks its peers for the time](woken-machine-stamps-early.md) before it proposes it.
 If it turns out to have stood still since about when the request came, the request is refused. An administrative change over HTTP is checked once, before it is sent. This works whether or not the time of day stood still as well.
 
-**Tests.** `WithdrawnChangeTest.theMachineStandsStill` and `OneWrongClockTest.aNodeLearnsFromItsPeersWhetherARequestIsFromBeforeAStandstill`.
+**Two mistakes in the first fix,** which a second tester found. It was content with one peer's answer, so two guests of one host that were suspended together vouched for each other. It now waits for a majority of the nodes, and one that is ahead is enough to refuse.
+And it timed every append of a `BatchAppend` from the start of that call, so after one standstill such a call could never set limits again.
 
-**Cost.** Such a change takes a round trip and some milliseconds more. It is refused within about two seconds of a step forward of most clocks, which looks the same.
+**Tests.** `WithdrawnChangeTest.theMachineStandsStill`, `SlowArrivalTest.aStandstillBeforeAnAppendOfABatchBeganIsNotHeldAgainstIt`, `OneWrongClockTest.twoMachinesOfFiveThatStoodStillTogetherDoNotVouchForEachOther` and `OneWrongClockTest.aNodeLearnsFromItsPeersWhetherARequestIsFromBeforeAStandstill`.
+
+**Cost.** Such a change takes a round trip and some milliseconds more. It is refused within about two seconds of a step forward of most clocks, which looks the same, and while a peer that is cut off from the registry has run over a second ahead with both its clocks.
 
 **Not covered.** An append is not checked in this way, since its ids guard it for four minutes. After a longer suspension it is like [one that the network has held up](held-up-request-looks-new.md).

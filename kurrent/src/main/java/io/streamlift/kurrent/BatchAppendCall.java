@@ -114,7 +114,9 @@ final class BatchAppendCall implements Receiver {
         }
         Duration left = Duration.ofNanos(append.deadlineNanos() - System.nanoTime());
         CompletableFuture<Streams.Outcome> outcome = left.isPositive()
-                ? append.draft().submit(streams.within(Optional.of(left)).forChangeIn(call, append.deadlineNanos()))
+                ? append.draft()
+                        .submit(streams.within(Optional.of(left))
+                                .forChangeIn(call, append.draft().begunNanos(), append.deadlineNanos()))
                 : CompletableFuture.failedFuture(tooLate());
         Target target = append.draft().target();
         BatchAnswer.Builder answer = answerTo(append);

@@ -53,12 +53,12 @@ record Streams(StreamliftClient client, Pass pass) {
         if (System.nanoTime() - dueNanos >= 0) {
             throw Problem.refused("its deadline passed before it could be started");
         }
-        return forChangeIn(call, dueNanos);
+        return forChangeIn(call, call.begunNanos(), dueNanos);
     }
 
-    /** No step of the change is attempted after that time, or once the caller has given up. */
-    Streams forChangeIn(Call call, long dueNanos) {
-        return new Streams(client.withConsent(call.consentUntil(dueNanos)), pass);
+    /** No step of the change, which began to arrive at the first time, is attempted after the second, or once the caller has given up. */
+    Streams forChangeIn(Call call, long begunNanos, long dueNanos) {
+        return new Streams(client.withConsent(call.consentUntil(begunNanos, dueNanos)), pass);
     }
 
     void require(Right right, String stream) {

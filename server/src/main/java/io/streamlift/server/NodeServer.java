@@ -131,8 +131,14 @@ public final class NodeServer {
                 this::ownClient,
                 this::isServing,
                 this::stats,
-                node::hasStoodStillSince,
+                this::hasStoodStillSince,
                 kurrent::adopt);
+    }
+
+    private CompletableFuture<Boolean> hasStoodStillSince(long nanos) {
+        CompletableFuture<Boolean> answer = new CompletableFuture<>();
+        node.askIfStoodStillSince(nanos, answer::complete);
+        return answer;
     }
 
     /** Returns at once. The node serves when it has replayed its journal and the registry has answered. */

@@ -16,7 +16,6 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
-import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.StreamCondition;
 import io.streamlift.protocol.registry.StreamEntry;
@@ -498,7 +497,7 @@ final class RecoverCommand implements Callable<Integer> {
      */
     static @Nullable NodeInfo heirOf(ClusterStatus status, StreamEntry stream, NodeList survivors) {
         List<NodeInfo> able = status.nodes().stream()
-                .filter(node -> !node.draining() && node.readiness() != Readiness.FULL)
+                .filter(node -> !node.draining() && node.takesAppends())
                 .map(ClusterStatus.NodeStatus::info)
                 .filter(node -> node.state() == NodeInfo.State.UP && !survivors.contains(node.id()))
                 .toList();

@@ -88,8 +88,8 @@ public final class Call {
     }
 
     /** Lets a change be attempted until that time, and only while the caller is known to be waiting for it. */
-    public Consent consentUntil(long dueNanos) {
-        return Standstills.guard(stream.parent(), begunNanos, () -> {
+    public Consent consentUntil(long changeBegunNanos, long dueNanos) {
+        return Standstills.guard(stream.parent(), changeBegunNanos, () -> {
             // In this order, since the thread becomes alert only after it has seen what ended the call.
             boolean alert = watch.isAlert();
             if (ended || stream.closeFuture().isDone() || System.nanoTime() - dueNanos >= 0) {

@@ -54,6 +54,7 @@ public final class Peers {
         boolean full;
         boolean reachesRegistry;
         boolean keepsTime = true;
+        long answeredTimeQuestion;
         Fitness fitness = Fitness.FIT;
         Connectivity connectivity = Connectivity.UNKNOWN;
         final Stalls stalls = new Stalls();
@@ -288,9 +289,10 @@ public final class Peers {
         return watched(node).echoedMillis > sentMillis;
     }
 
-    public void pong(int node, long pingedMillis, boolean keepsTime) {
+    public void pong(int node, long pingedMillis, boolean keepsTime, long answeredTimeQuestion) {
         Peer peer = peer(node);
         peer.keepsTime = keepsTime;
+        peer.answeredTimeQuestion = answeredTimeQuestion;
         peer.echoedMillis = pingedMillis;
         peer.heardAt = awakeMillis;
         peer.everAnswered = true;
@@ -389,7 +391,19 @@ public final class Peers {
 
     /** Whether a peer has kept the time, as far as is known, and is alive or was so less than that long ago. */
     public boolean mayTellTheTime(long millis) {
-        return others().anyMatch(peer -> peer.keepsTime && (!peer.down || awakeMillis - peer.changedAt < millis));
+        return timekeepers(millis).findAny().isPresent();
+    }
+
+    /** Whether the peers that have answered the question are, with this node, a majority of those that {@link #mayTellTheTime}. */
+    public boolean haveMostToldTheTime(long question, long millis) {
+        long answered = timekeepers(millis)
+                .filter(peer -> peer.answeredTimeQuestion >= question)
+                .count();
+        return 2 * (answered + 1) > timekeepers(millis).count() + 1;
+    }
+
+    private Stream<Peer> timekeepers(long millis) {
+        return others().filter(peer -> peer.keepsTime && (!peer.down || awakeMillis - peer.changedAt < millis));
     }
 
     /** Pings so many peers at once. Those that are down are being pinged anyway. */

@@ -62,7 +62,8 @@ public final class SteadyClock {
     private record Worked(long registryMillis, long monotonicMillis) {}
 
     private final Host host;
-    private final StaleVotes staleVotes = new StaleVotes();
+    private final StaleVotes byClock = new StaleVotes();
+    private final StaleVotes byKeptTime = new StaleVotes();
     private final SlidingMinimum earliest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum negatedLatest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum slowest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
@@ -164,11 +165,16 @@ public final class SteadyClock {
     /** Takes what the registry says of the time. */
     public void take(Reading reading) {
         long now = monotonicMillis(host);
-        long offset = Math.max(host.wallMillis() - now, agreed ? lastLatestOffset : NONE);
-        // This machine may have stood still together with the registry's leader.
-        offset = Math.max(offset, now - aheadAtMillis <= MAX_COUNTED_MILLIS ? aheadOffset : NONE);
+        long asked = reading.askedMillis();
+        // Apart, since a clock that is always a little fast has long used up its doubt.
+        boolean doubted = byClock.mayBeBehind(reading.time(), asked + host.wallMillis() - now);
+        if (agreed) {
+            // This machine may have stood still together with the registry's leader.
+            long offset = Math.max(lastLatestOffset, now - aheadAtMillis <= MAX_COUNTED_MILLIS ? aheadOffset : NONE);
+            doubted |= byKeptTime.mayBeBehind(reading.time(), asked + offset);
+        }
         believe(
-                staleVotes.mayBeBehind(reading.time(), reading.askedMillis() + offset)
+                doubted
                         ? new Reading(
                                 reading.time().withoutAgreement(), reading.askedMillis(), reading.answeredMillis())
                         : reading);
@@ -184,7 +190,7 @@ public final class SteadyClock {
         corroborated |= time.corroborated();
         takeWorkedTime(reading, now);
         if (time.agreed() && reading.isPrompt()) {
-            if (agreed && high - lastLatestOffset > CLOSE_MILLIS) {
+            if (agreed && time.latestMillis() - reading.answeredMillis() - lastLatestOffset > CLOSE_MILLIS) {
                 noteBehind(now);
             }
             agreedForMillis += agreed ? Math.min(now - agreedAtMillis, MAX_COUNTED_MILLIS) : 0;
@@ -300,9 +306,9 @@ public final class SteadyClock {
         }
     }
 
-    /** Whether other machines have shown, since that moment, that more time had passed than the monotonic clock said. */
+    /** Whether any other machine has said, since that moment, that more time had passed than the monotonic clock showed. */
     public boolean wasFoundBehindSince(long monotonicMillis) {
-        return foundBehindMillis >= monotonicMillis;
+        return foundBehindMillis >= monotonicMillis || (aheadOffset != NONE && aheadAtMillis >= monotonicMillis);
     }
 
     private void noteBehind(long now) {

@@ -24,9 +24,11 @@ public final class TimeCheck {
     private final SteadyClock clock;
     private final Turn turn;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+    private final ArrayDeque<Waiter> waitersForMost = new ArrayDeque<>();
     private long passed;
     private long passedAskedMillis = Long.MIN_VALUE;
     private boolean due;
+    private boolean dueToAll;
 
     /** Advances by ticks, so that a node which was itself paused does not blame its peers. */
     private long awakeMillis;
@@ -51,6 +53,14 @@ public final class TimeCheck {
         return question;
     }
 
+    /** Runs the task once a majority of the nodes has told the time, or has had the time to. A minority may stand still together. */
+    public void askMost(Runnable task) {
+        waitersForMost.add(new Waiter(peers.nextTimeQuestion(), turn.nowMillis(), awakeMillis, task));
+        dueToAll = true;
+        turn.open();
+        releaseWaitersForMost();
+    }
+
     public boolean hasPassed(long question) {
         return question <= passed;
     }
@@ -67,10 +77,12 @@ public final class TimeCheck {
                 passNext();
             }
         }
+        releaseWaitersForMost();
     }
 
     public void tick(long elapsedMillis) {
         awakeMillis += elapsedMillis;
+        releaseWaitersForMost();
         while (!waiters.isEmpty()
                 && (awakeMillis - waiters.element().sinceAwakeMillis() >= PATIENCE_MILLIS
                         || !peers.mayTellTheTime(PATIENCE_MILLIS))) {
@@ -83,9 +95,18 @@ public final class TimeCheck {
     }
 
     void flush() {
-        if (due) {
+        if (due || dueToAll) {
+            peers.putTimeQuestion(dueToAll ? Integer.MAX_VALUE : PEERS_AT_FIRST);
             due = false;
-            peers.putTimeQuestion(PEERS_AT_FIRST);
+            dueToAll = false;
+        }
+    }
+
+    private void releaseWaitersForMost() {
+        while (!waitersForMost.isEmpty()
+                && (awakeMillis - waitersForMost.element().sinceAwakeMillis() >= PATIENCE_MILLIS
+                        || peers.haveMostToldTheTime(waitersForMost.element().question(), PATIENCE_MILLIS))) {
+            waitersForMost.remove().passed().run();
         }
     }
 

@@ -389,7 +389,9 @@ public final class SimNode implements CopyHolder {
 
     /** What its ports would be told of a request that they read now. */
     public CompletableFuture<Boolean> hasJustStoodStill() {
-        return requireNonNull(life).node.hasStoodStillSince(clock.nanoTime());
+        CompletableFuture<Boolean> answer = new CompletableFuture<>();
+        requireNonNull(life).node.askIfStoodStillSince(clock.nanoTime(), answer::complete);
+        return answer;
     }
 
     /** The node's counters and gauges in its present life. */

@@ -14,10 +14,12 @@ import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import io.streamlift.sim.world.Wire;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -494,10 +496,11 @@ class OneWrongClockTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"12, 3", "40, 3", "40, 5"})
-    void aRegistryWhoseMachineWasPausedTakesNoNodesTimeBack(int seconds, int nodes) {
+    @CsvSource({"12, 3, 0", "40, 3, 0", "40, 5, 0", "20, 5, 3"})
+    void aRegistryWhoseMachineWasPausedTakesNoNodesTimeBack(int seconds, int nodes, int twoAreFastBy) {
         var cluster = SimulatedCluster.of(
                 1, List.of("a", "b", "c", "d", "e").subList(0, nodes).toArray(String[]::new));
+        cluster.nodes().subList(0, 2).forEach(node -> node.skewClock(ofSeconds(twoAreFastBy)));
         SimStream stream = busyStream(cluster);
         cluster.nodes()
                 .forEach(node -> cluster.cut(node.endpoint(), cluster.registry().endpoint()));
@@ -535,6 +538,29 @@ class OneWrongClockTest {
         assertThat(cluster.await(a.hasJustStoodStill())).isEqualTo(seconds > 0);
         cluster.runFor(ofSeconds(5));
         assertThat(cluster.await(a.hasJustStoodStill())).isFalse();
+    }
+
+    @Test
+    void twoMachinesOfFiveThatStoodStillTogetherDoNotVouchForEachOther() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c", "d", "e");
+        List<SimNode> guests = cluster.nodes().subList(0, 2);
+        cluster.runFor(ofSeconds(5));
+        guests.forEach(SimNode::pause);
+        guests.forEach(node -> node.runTimerAt(0));
+        cluster.runFor(ofSeconds(15));
+        guests.forEach(node -> node.runTimerAt(1));
+        guests.forEach(node -> node.skewClock(ofSeconds(-15)));
+        Stream.concat(
+                        Stream.of(cluster.registry().endpoint()),
+                        cluster.nodes().stream().skip(2).map(SimNode::endpoint))
+                .forEach(far -> guests.forEach(node -> far.to(node.endpoint()).cut(Wire.Cut.HOLDS)));
+        guests.forEach(SimNode::resume);
+
+        var answer = guests.getFirst().hasJustStoodStill();
+        cluster.runFor(ofMillis(100));
+        cluster.network().heal();
+
+        assertThat(cluster.await(answer)).isTrue();
     }
 
     @Test
