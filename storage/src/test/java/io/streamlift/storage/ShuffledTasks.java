@@ -46,6 +46,10 @@ public final class ShuffledTasks implements Executor, Scheduler {
         };
     }
 
+    public boolean hasReady() {
+        return !ready.isEmpty();
+    }
+
     public void step() {
         if (!ready.isEmpty()) {
             ready.remove(random.nextInt(ready.size())).run();

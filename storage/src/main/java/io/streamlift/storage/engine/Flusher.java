@@ -36,6 +36,8 @@ final class Flusher {
         void spilled(boolean awaited);
 
         boolean isCrowded();
+
+        boolean isMakingRoom();
     }
 
     private final SealedStore store;
@@ -72,7 +74,7 @@ final class Flusher {
     }
 
     synchronized void consider() {
-        if (spilling || !hasWork()) {
+        if (spilling || !hasWork() || listener.isMakingRoom()) {
             return;
         }
         if (flushed == null || (isDue(flushed) && !listener.isCrowded())) {

@@ -1,11 +1,13 @@
 package io.streamlift.storage.engine;
 
 import io.streamlift.storage.sealed.SealedStore;
+import io.streamlift.storage.upkeep.StateRoom;
 import java.util.function.LongSupplier;
 
 /**
  * Divides the end of the disk, so that it does not fill. As free space shrinks, first new appends are refused, then
- * events from other leaders, and then merges are given up. What remains is for spilling and for a restart.
+ * events from other leaders, and then merges are given up. What remains is for spilling and for a restart. Events
+ * never get the {@link StateRoom}, since what goes on without them writes states.
  */
 final class Room {
     /** The journal's next segment, the copy of one that a restart makes, and one for what is in flight. */
@@ -15,12 +17,14 @@ final class Room {
     private final SealedStore store;
     private final LongSupplier journalEnd;
     private final EngineSettings settings;
+    private final StateRoom stateRoom;
 
     Room(Volume volume, SealedStore store, LongSupplier journalEnd, EngineSettings settings) {
         this.volume = volume;
         this.store = store;
         this.journalEnd = journalEnd;
         this.settings = settings;
+        stateRoom = new StateRoom(store);
     }
 
     /** Appends stop first, so that followers with disks like their leader's can still take all that it has taken. */
@@ -37,14 +41,17 @@ final class Room {
     long spareBytes() {
         long unspilled =
                 Math.max(journalEnd.getAsLong() - store.durableProgress().replayFrom(), store.bufferedBytes());
+        return spareBytesWhileSpillsWait() - unspilled;
+    }
+
+    long spareBytesWhileSpillsWait() {
         return volume.freeBytes()
-                - unspilled
                 - (long) RESERVED_SEGMENTS * settings.geometry().segmentBytes();
     }
 
     /** A backlog is written twice, to the journal and to a table. */
     private long spareBytesAfter(long backlogBytes) {
-        return spareBytes() - 2 * backlogBytes;
+        return spareBytes() - stateRoom.bytes() - 2 * backlogBytes;
     }
 
     /** Deleted history gives its space back only when its table is rewritten. */

@@ -11,7 +11,7 @@ final class Running implements Flusher.Listener {
     final Sealer sealer;
     final Flusher flusher;
     final Upkeep upkeep;
-    final Room room;
+    private final Room room;
 
     Running(
             Journal journal,
@@ -32,7 +32,18 @@ final class Running implements Flusher.Listener {
                 clock,
                 room::spareBytes,
                 flusher::consider);
+        if (!room.isEnoughForAppends(0)) {
+            upkeep.makeRoom(room::spareBytesWhileSpillsWait);
+        }
         flusher.consider();
+    }
+
+    boolean hasRoomForAppends(long backlogBytes) {
+        return !upkeep.isStarved() && room.isEnoughForAppends(backlogBytes);
+    }
+
+    boolean hasRoomForReplication(long backlogBytes) {
+        return !upkeep.isStarved() && room.isEnoughForReplication(backlogBytes);
     }
 
     @Override
@@ -45,11 +56,17 @@ final class Running implements Flusher.Listener {
         upkeep.spilled(awaited);
         if (!room.isEnoughForAppends(0)) {
             journal.shrink();
+            upkeep.makeRoom(room::spareBytesWhileSpillsWait);
         }
     }
 
     @Override
     public boolean isCrowded() {
         return upkeep.isCrowded();
+    }
+
+    @Override
+    public boolean isMakingRoom() {
+        return upkeep.isMakingRoom();
     }
 }

@@ -33,7 +33,7 @@ final class Shard implements ShardStorage {
     private final Sealer sealer;
     private final Flusher flusher;
     private final Upkeep upkeep;
-    private final Room room;
+    private final Running running;
     private final Holds holds;
     private final States states;
     private final History history;
@@ -51,7 +51,7 @@ final class Shard implements ShardStorage {
         sealer = running.sealer;
         flusher = running.flusher;
         upkeep = running.upkeep;
-        room = running.room;
+        this.running = running;
         this.workers = workers;
         holds = sealer.addShard();
         states = new States(store);
@@ -73,12 +73,12 @@ final class Shard implements ShardStorage {
 
     @Override
     public boolean hasRoomForAppends(long backlogBytes) {
-        return room.isEnoughForAppends(backlogBytes);
+        return running.hasRoomForAppends(backlogBytes);
     }
 
     @Override
     public boolean hasRoomForReplication(long backlogBytes) {
-        return room.isEnoughForReplication(backlogBytes);
+        return running.hasRoomForReplication(backlogBytes);
     }
 
     @Override

@@ -16,6 +16,7 @@ import io.streamlift.storage.sealed.History;
 import io.streamlift.storage.sealed.Progress;
 import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.States;
+import io.streamlift.storage.upkeep.StateRoom;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.UUID;
@@ -193,7 +194,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
 
     /** Makes the seals so far durable, which shortens the next replay. No worker may be running a task. */
     public synchronized void flush() {
-        if (store != null && running != null && !fuse.hasFailed()) {
+        if (store != null && running != null && !fuse.hasFailed() && !running.isMakingRoom()) {
             store.spillNow(clock.millis());
         }
     }
@@ -239,11 +240,14 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         check(running == null, "once shards are open, only they seal");
         Recovery recovery = requireNonNull(replayed, "nothing is sealed before the journal is replayed");
         store().apply(seals, replayFrom, recovery.end());
-        // A running node can wait for room to spill, and serves reads meanwhile.
-        boolean fits = volume.freeBytes() >= store().bufferedBytes() + settings.reserveBytes();
-        if (store().fullness() >= (fits ? 1 : MAX_UNSPILLED_BUFFERS)) {
+        // A running node can merge its states first, or wait for room to spill, and serves reads meanwhile.
+        if (store().fullness() >= MAX_UNSPILLED_BUFFERS || (store().fullness() >= 1 && hasRoomToSpill())) {
             store().spillNow(clock.millis());
         }
+    }
+
+    private boolean hasRoomToSpill() {
+        return volume.freeBytes() >= store().bufferedBytes() + settings.reserveBytes() + new StateRoom(store()).bytes();
     }
 
     private Running start(Recovery recovery) {

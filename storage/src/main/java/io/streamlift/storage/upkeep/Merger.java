@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The merges under way may need at most half of the spare room. If that runs out all the same, they are abandoned.
  * So is one that meets a chunk which it cannot read: see {@link Obstacles}.
+ *
+ * <p>A spill may wait for a merge, but never for room to merge, since it may hold the deletions that would make the room.
  */
 final class Merger {
     /** How long a crowded tree waits before it looks for room again. */
@@ -64,7 +67,9 @@ final class Merger {
         }
 
         boolean isBehind() {
-            return merge.passedBytes() < LEAD * (store.bytesSealed(tree) - sealedAtStart) || hasRuns(HURRY);
+            return merge.passedBytes() < LEAD * (store.bytesSealed(tree) - sealedAtStart)
+                    || hasRuns(HURRY)
+                    || isUrgent();
         }
 
         /** So that it does not make up in one burst for the time that it was held back. */
@@ -73,9 +78,20 @@ final class Merger {
         }
     }
 
-    /** Is told, on the lane, whenever a merge ends. */
+    private static final class Urgent {
+        final BooleanSupplier isDue;
+        final LongSupplier roomBytes;
+        boolean tried;
+
+        Urgent(BooleanSupplier isDue, LongSupplier roomBytes) {
+            this.isDue = isDue;
+            this.roomBytes = roomBytes;
+        }
+    }
+
+    /** Is told, on the lane, whenever a merge ends, and whenever spills need wait no longer. */
     interface Listener {
-        /** If {@code missedCuts}, history was deleted while it ran, which it may have copied all the same. */
+        /** If {@code missedCuts}, it may have left deleted history behind: that was deleted while it ran, or it was abandoned. */
         void merged(boolean missedCuts);
     }
 
@@ -85,6 +101,7 @@ final class Merger {
     private final InstantSource clock;
     private final Findings findings;
     private final LongSupplier spareBytes;
+    private final LongSupplier keptBytes;
     private final Listener listener;
     private final Obstacles obstacles;
     private final List<Job> jobs = new ArrayList<>();
@@ -94,6 +111,13 @@ final class Merger {
     private boolean awaitingRoom;
     private int holds;
 
+    /** Set once a crowded tree has had no room for any merge, and until it is no longer crowded. */
+    private volatile boolean starved;
+
+    /** Set while spills wait for {@link #mergeAllBeforeSpilling}. */
+    private volatile @Nullable Urgent urgent;
+
+    /** {@code keptBytes} is the part of {@code spareBytes} that no merge may count on, though a rewrite may use it. */
     Merger(
             SealedStore store,
             Tree tree,
@@ -101,6 +125,7 @@ final class Merger {
             InstantSource clock,
             Findings findings,
             LongSupplier spareBytes,
+            LongSupplier keptBytes,
             Listener listener) {
         this.store = store;
         this.tree = tree;
@@ -108,13 +133,33 @@ final class Merger {
         this.clock = clock;
         this.findings = findings;
         this.spareBytes = spareBytes;
+        this.keptBytes = keptBytes;
         this.listener = listener;
         obstacles = new Obstacles(store, lane, this::rewrite);
     }
 
-    /** Callable from any thread. A crowded tree always has a merge running, or about to, or waiting for room. */
+    /** Callable from any thread. A crowded tree always has a merge running, or about to, unless it is starved. */
     boolean isCrowded() {
         return hasRuns(CROWDED);
+    }
+
+    /** Callable from any thread. */
+    boolean isStarved() {
+        return starved;
+    }
+
+    /** Callable from any thread. */
+    boolean isUrgent() {
+        return urgent != null;
+    }
+
+    /**
+     * Merges all the runs at full speed, if that is still due when the merges under way have ended. It is tried once,
+     * whatever room it may need, and abandoned if {@code roomBytes} runs out. Callable from any thread, between spills.
+     */
+    void mergeAllBeforeSpilling(BooleanSupplier isDue, LongSupplier roomBytes) {
+        urgent = new Urgent(isDue, roomBytes);
+        lane.execute(this::consider);
     }
 
     /** Starts whatever is due. */
@@ -157,12 +202,19 @@ final class Merger {
         boolean deleted = store.files(tree)
                 .deleteSome((long) DELETED_PIECES * store.sizes().pieceBytes());
         List<Job> ready = jobs.stream().filter(Job::mayStep).toList();
+        Urgent awaited = urgent;
         if (ready.isEmpty() && !deleted) {
             running = false;
-            awaitRoomIfCrowded();
+            if (awaited == null) {
+                awaitRoomIfCrowded();
+            } else {
+                beginOrEnd(awaited);
+            }
             return;
         }
-        if (!ready.isEmpty()) {
+        LongSupplier roomBytes = awaited == null ? spareBytes : awaited.roomBytes;
+        // An urgent merge has no room to write while the files that it has replaced are still there.
+        if (!ready.isEmpty() && !(deleted && awaited != null)) {
             Job job = ready.stream().filter(Job::isBehind).findFirst().orElse(ready.getFirst());
             jobs.remove(job);
             if (job.merge.step(job.isBehind() && hasRuns(BEHIND))) {
@@ -170,14 +222,26 @@ final class Merger {
                 listener.merged(store.spillsWithCuts() != job.cutsAtStart);
             } else if (job.merge.obstacle() != null) {
                 goRound(job.merge, requireNonNull(job.merge.obstacle()));
-            } else if (job.merge.uncommittedBytes() > store.sizes().pieceBytes() && spareBytes.getAsLong() < 0) {
+            } else if (job.merge.uncommittedBytes() > store.sizes().pieceBytes() && roomBytes.getAsLong() < 0) {
                 job.merge.abandon();
                 plan();
+                listener.merged(true);
             } else {
                 jobs.add(job);
             }
         }
         lane.after(jobs.stream().anyMatch(job -> job.mayStep() && job.isBehind()) ? 0 : REST_MILLIS, this::step);
+    }
+
+    private void beginOrEnd(Urgent awaited) {
+        if (!awaited.tried && awaited.isDue.getAsBoolean() && awaited.roomBytes.getAsLong() > 0) {
+            awaited.tried = true;
+            start(store.runs(tree), null);
+        } else {
+            urgent = null;
+            listener.merged(false);
+        }
+        consider();
     }
 
     private void goRound(Merge stopped, Entry unreadable) {
@@ -187,10 +251,12 @@ final class Merger {
         listener.merged(false);
     }
 
-    /** Nothing is spilled into a crowded tree, so nothing else would have it planned again. */
+    /** There may be no more spills, and then nothing else would have it planned again. */
     private void awaitRoomIfCrowded() {
         if (isCrowded() && jobs.isEmpty() && !awaitingRoom) {
             awaitingRoom = true;
+            starved = true;
+            listener.merged(false);
             lane.after(PAUSE_MILLIS, () -> {
                 awaitingRoom = false;
                 consider();
@@ -200,7 +266,7 @@ final class Merger {
 
     private boolean hasRoomFor(List<SortedRun> inputs) {
         long promised = jobs.stream().mapToLong(job -> job.roomBytes).sum();
-        return promised + Merge.roomFor(inputs, store.sizes()) <= spareBytes.getAsLong() / 2;
+        return promised + Merge.roomFor(inputs, store.sizes()) <= (spareBytes.getAsLong() - keptBytes.getAsLong()) / 2;
     }
 
     private boolean isHeldBack() {
@@ -214,6 +280,10 @@ final class Merger {
     }
 
     private void plan() {
+        starved = starved && isCrowded();
+        if (isUrgent()) {
+            return;
+        }
         if (wantsOneRun && jobs.isEmpty()) {
             wantsOneRun = false;
             if (store.runs(tree).size() > 1 && hasRoomFor(store.runs(tree))) {

@@ -12,7 +12,7 @@ import java.util.List;
  */
 final class StateTidier {
     /** It is worth a merge once this share of the oldest run's states may have been replaced. */
-    private static final int REPLACED_SHARE = 8;
+    static final int REPLACED_SHARE = 8;
 
     /** Ordinary traffic replaces states all the time, and most of those are merged away without help. */
     private static final int PATIENCE = 10;
@@ -53,7 +53,10 @@ final class StateTidier {
     }
 
     private boolean isMuchReplaced() {
-        List<SortedRun> runs = store.runs(Tree.STATES);
+        return isMuchReplaced(store.runs(Tree.STATES));
+    }
+
+    static boolean isMuchReplaced(List<SortedRun> runs) {
         return runs.size() > 1
                 && entries(runs.subList(0, runs.size() - 1)) * REPLACED_SHARE
                         >= runs.getLast().entries();

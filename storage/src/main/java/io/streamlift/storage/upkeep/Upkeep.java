@@ -17,6 +17,7 @@ public final class Upkeep {
     private final Findings findings;
     private final Merger stateMerger;
     private final Merger historyMerger;
+    private final StateRoom stateRoom;
     private final StateTidier tidier;
     private final Reclaimer reclaimer;
     private final Scrubber stateScrubber;
@@ -40,7 +41,7 @@ public final class Upkeep {
      *
      * @param executor may run two tasks at once, one for each tree
      * @param spareBytes how much more of the disk merges may use
-     * @param afterMerge told whenever the store may have ceased to be {@link #isCrowded crowded}
+     * @param afterMerge told whenever the store may have ceased to be {@link #isCrowded crowded}, or {@link #isMakingRoom making room}
      */
     public Upkeep(
             SealedStore store,
@@ -55,8 +56,11 @@ public final class Upkeep {
         stateLane = new Lane(executor, scheduler);
         historyLane = new Lane(executor, scheduler);
         findings = new Findings(store, historyLane, times.firstScrubMillis());
-        stateMerger = new Merger(store, Tree.STATES, stateLane, clock, findings, spareBytes, _ -> afterMerge.run());
-        historyMerger = new Merger(store, Tree.HISTORY, historyLane, clock, findings, spareBytes, this::historyMerged);
+        stateRoom = new StateRoom(store);
+        stateMerger =
+                new Merger(store, Tree.STATES, stateLane, clock, findings, spareBytes, () -> 0, _ -> afterMerge.run());
+        historyMerger = new Merger(
+                store, Tree.HISTORY, historyLane, clock, findings, spareBytes, stateRoom::bytes, this::historyMerged);
         tidier = new StateTidier(store, stateMerger, stateLane, times.reclaimMillis());
         reclaimer = new Reclaimer(store, historyMerger, historyLane, times.reclaimMillis());
         stateScrubber = new Scrubber(store, Tree.STATES, stateMerger, findings, stateLane, times);
@@ -99,7 +103,29 @@ public final class Upkeep {
 
     /** Whether merging has fallen so far behind that no more runs should be added. */
     public boolean isCrowded() {
-        return stateMerger.isCrowded() || historyMerger.isCrowded();
+        return (stateMerger.isCrowded() && !stateMerger.isStarved())
+                || (historyMerger.isCrowded() && !historyMerger.isStarved());
+    }
+
+    /** Whether there are too many runs and too little room to merge them. Then no events should be taken, but spills go on. */
+    public boolean isStarved() {
+        return stateMerger.isStarved() || historyMerger.isStarved();
+    }
+
+    /**
+     * Says, between two spills, that the disk is almost full. If many states may have been replaced they are merged now.
+     *
+     * @param roomBytes how much more of the disk that merge may use, given that spills wait for it
+     */
+    public void makeRoom(LongSupplier roomBytes) {
+        if (stateRoom.isMergeDue()) {
+            stateMerger.mergeAllBeforeSpilling(stateRoom::isMergeDue, roomBytes);
+        }
+    }
+
+    /** Whether no spill may begin, since it would take the room of the merge that {@link #makeRoom} has asked for. */
+    public boolean isMakingRoom() {
+        return stateMerger.isUrgent();
     }
 
     private void historyMerged(boolean missedCuts) {
