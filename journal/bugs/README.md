@@ -249,3 +249,5 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A recovery read the copies while the members were still acknowledging events](recovery-reads-before-the-members-stop.md)
 - [A node that was cut off from the registry alone honoured a revoked token for seconds](revocation-is-slow-beside-a-cut.md)
 - [After one slow election, a silent registry member was suspended only after 40 s](one-slow-election-puts-off-every-suspension.md)
+- [Reads or a wave took an almost full node to 0 bytes free, for good](rewritten-states-fill-the-disk.md)
+- [A node with too many runs and no room to merge them could not free deleted history](too-many-runs-block-deletions.md)
