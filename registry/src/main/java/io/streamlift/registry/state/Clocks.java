@@ -11,7 +11,6 @@ import io.streamlift.registry.table.NodeTable;
 import io.streamlift.registry.table.Tables;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.stream.LongStream;
 
@@ -25,8 +24,6 @@ import java.util.stream.LongStream;
 final class Clocks {
     /** A vote that took longer to arrive says nothing. */
     private static final long MAX_DELAY_MILLIS = 3_000;
-
-    private static final long VOTE_MILLIS = 5_000;
 
     /** Two of three votes may come from one machine. */
     private static final int LEAST_MAJORITY = 3;
@@ -147,14 +144,14 @@ final class Clocks {
                 .reduce(KeptTime.NONE, KeptTime::and);
     }
 
-    private KeptTime judgedByOthersThan(int node) {
-        LongSummaryStatistics times = Arrays.stream(voters())
+    private long judgedByOthersThan(int node) {
+        return Arrays.stream(voters())
                 .filter(other -> other != node && hasVoted(other))
                 .mapToObj(other -> requireNonNull(votes.get(other)))
                 .filter(vote -> vote.kept().exists())
                 .mapToLong(vote -> vote.judgedMillis() + timerMillis - vote.atMillis())
-                .summaryStatistics();
-        return times.getCount() == 0 ? KeptTime.NONE : new KeptTime(times.getMin(), times.getMax());
+                .min()
+                .orElse(0);
     }
 
     private KeptTime keptByLeader() {
@@ -176,7 +173,7 @@ final class Clocks {
     }
 
     ClusterTime time() {
-        return time(KeptTime.NONE, KeptTime.NONE);
+        return time(KeptTime.NONE, 0);
     }
 
     private int[] voters() {
@@ -186,7 +183,7 @@ final class Clocks {
                 .toArray();
     }
 
-    private ClusterTime time(KeptTime keptByOthers, KeptTime judgedByOthers) {
+    private ClusterTime time(KeptTime keptByOthers, long judgedByOthers) {
         int[] voters = voters();
         LongStream voted = Arrays.stream(voters).filter(this::hasVoted).mapToLong(this::clockOf);
         long[] times =
@@ -215,7 +212,7 @@ final class Clocks {
             boolean corroborated,
             long backed,
             KeptTime keptByOthers,
-            KeptTime judgedByOthers) {
+            long judgedByOthers) {
         long carried = globals.agreedAheadMillis == 0 ? 0 : globals.nowMillis + globals.agreedAheadMillis;
         return new ClusterTime(
                 author,
@@ -249,6 +246,6 @@ final class Clocks {
 
     private boolean hasVoted(int node) {
         Vote vote = votes.get(node);
-        return vote != null && timerMillis - vote.atMillis() <= VOTE_MILLIS;
+        return vote != null && timerMillis - vote.atMillis() <= ClusterTime.VOTE_MILLIS;
     }
 }

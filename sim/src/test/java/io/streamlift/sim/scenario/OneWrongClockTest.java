@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.sim.check.Append;
 import io.streamlift.sim.cluster.SimClient;
@@ -409,20 +410,169 @@ class OneWrongClockTest {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"a b, a, false", "a b c, a, false", "a b c, a, true", "a b c, a b, true"})
+    void whatAMachineStampsAsItWakesFromAPauseOfBothItsClocksDoesNotExpireEarly(
+            String nodes, String quorum, boolean registryIsDown) {
+        var cluster = SimulatedCluster.of(1, nodes.split(" "));
+        SimStream stream = cluster.createStreamOn("a");
+        if (quorum.length() > 1) {
+            stream.moveAndAwaitSettled(quorum.split(" "));
+        }
+        stream.appendAndAwaitAck("old");
+        cluster.runFor(ofSeconds(5));
+        if (registryIsDown) {
+            cluster.registry().stop();
+        }
+        SimNode a = cluster.node("a");
+        a.pause();
+        a.runTimerAt(0);
+        cluster.runFor(ofSeconds(50));
+        a.runTimerAt(1);
+        a.skewClock(ofSeconds(-50));
+        var answer = a.door().append(stream, stream.prepare(Request.ANY_POSITION, "young"), true);
+        cluster.runFor(ofMillis(10));
+        a.resume();
+
+        assertThat(cluster.await(answer)).isInstanceOf(Response.Appended.class);
+        cluster.runFor(ofSeconds(20));
+        cluster.heal();
+        cluster.runFor(ofSeconds(10));
+        stream.retainAndAwait(limit(ofMinutes(2).toMillis()));
+        cluster.runFor(ofSeconds(70));
+
+        assertThat(stream.readAll()).contains("young");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, false", "4, true", "20, false", "20, true"})
+    void aTimerThatRunsFarTooFastStoresNoRetryTwice(int rate, boolean registryIsDown) {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = cluster.createStreamOn("a");
+        cluster.runFor(ofSeconds(5));
+        Append append = stream.prepare(Request.ANY_POSITION, "once");
+        cluster.await(stream.send(append));
+        if (registryIsDown) {
+            cluster.registry().stop();
+        }
+
+        cluster.node("a").runTimerAt(rate);
+        for (int i = 0; i < 220; i++) {
+            stream.appendAndAwaitAck("other");
+            cluster.runFor(ofMillis(500));
+        }
+        cluster.await(stream.send(append));
+
+        assertThat(stream.readAll()).containsOnlyOnce("once");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"47, false", "47, true", "22, false", "22, true"})
+    void aMachineThatWakesWhileAnotherNodeIsDownShowsNoHiddenEventAgain(int seconds, boolean clockIsSetRight) {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = busyStream(cluster);
+        SimNode a = cluster.node("a");
+        a.pause();
+        a.runTimerAt(0);
+        post(cluster, stream, seconds - 7);
+        String first = stream.readAll().getFirst();
+        cluster.node("b").killProcess();
+        cluster.runFor(ofSeconds(7));
+        a.runTimerAt(1);
+        a.skewClock(ofSeconds(-seconds));
+        a.resume();
+
+        for (int step = 0; step < 100; step++) {
+            a.skewClock(ofSeconds(clockIsSetRight && step >= 15 ? 0 : -seconds));
+            a.door().readOne(stream, 0, false, true);
+            cluster.runFor(ofMillis(200));
+        }
+        post(cluster, stream, 1);
+
+        assertThat(stream.tryReadAll().orElse(List.of()))
+                .allSatisfy(event -> assertThat(event).isGreaterThanOrEqualTo(first));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12, 3", "40, 3", "40, 5"})
+    void aRegistryWhoseMachineWasPausedTakesNoNodesTimeBack(int seconds, int nodes) {
+        var cluster = SimulatedCluster.of(
+                1, List.of("a", "b", "c", "d", "e").subList(0, nodes).toArray(String[]::new));
+        SimStream stream = busyStream(cluster);
+        cluster.nodes()
+                .forEach(node -> cluster.cut(node.endpoint(), cluster.registry().endpoint()));
+        cluster.registry().runTimerAt(0);
+        for (int second = 1; second <= seconds; second++) {
+            post(cluster, stream, 1);
+            cluster.registry().skewClock(ofSeconds(-second));
+        }
+        String first = stream.readAll().getFirst();
+        cluster.registry().runTimerAt(1);
+        cluster.network().heal();
+
+        for (int second = 0; second < 15; second++) {
+            post(cluster, stream, 1);
+            long asked = cluster.world().nowNanos();
+            assertThat(stream.readAll().getFirst()).isGreaterThanOrEqualTo(first);
+            assertThat(Duration.ofNanos(cluster.world().nowNanos() - asked)).isLessThan(ofSeconds(2));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "15, false", "15, true"})
+    void aNodeLearnsFromItsPeersWhetherARequestIsFromBeforeAStandstill(int seconds, boolean clockStoodStill) {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimNode a = cluster.node("a");
+        cluster.runFor(ofSeconds(5));
+        a.pause();
+        cluster.runFor(ofSeconds(5));
+        a.runTimerAt(0);
+        cluster.runFor(ofSeconds(seconds));
+        a.runTimerAt(1);
+        a.skewClock(ofSeconds(clockStoodStill ? -seconds : 0));
+        a.resume();
+
+        assertThat(cluster.await(a.hasJustStoodStill())).isEqualTo(seconds > 0);
+        cluster.runFor(ofSeconds(5));
+        assertThat(cluster.await(a.hasJustStoodStill())).isFalse();
+    }
+
     @Test
-    void aFailoverAfterAStepForwardOfAllClocksRefusesNoReads() {
+    void aNodeThatMissesTheRegistryDuringAShortStepOfAllClocksHidesNoYoungEvent() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = keptFor(cluster, ofMinutes(10));
+        stream.appendAndAwaitAck("young");
+        cluster.runFor(ofSeconds(15));
+
+        cluster.cut(cluster.node("a").endpoint(), cluster.registry().endpoint());
+        cluster.registry().skewClock(ofMinutes(60));
+        cluster.nodes().forEach(node -> node.skewClock(ofMinutes(60)));
+        cluster.runFor(ofSeconds(6));
+        cluster.network().heal();
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(stream.readAll()).containsExactly("young");
+    }
+
+    @Test
+    void whatANodeHidAfterItRestartedInAStepOfAllClocksDoesNotShowAgainWhenItDies() {
         var cluster = SimulatedCluster.of(1, "a", "b", "c");
         SimStream stream = busyStream(cluster);
         cluster.registry().skewClock(ofSeconds(25));
         cluster.nodes().forEach(node -> node.skewClock(ofSeconds(25)));
-        post(cluster, stream, 4);
+        post(cluster, stream, 3);
+        cluster.node("a").stop();
+        cluster.runUntil(() -> !cluster.node("a").isRunning());
+        cluster.node("a").start();
+        post(cluster, stream, 20);
+        assertThat(stream.inspectOn("a").leading()).isTrue();
+        String first = stream.readAll().getFirst();
 
         cluster.node("a").killProcess();
-        post(cluster, stream, 1);
+        post(cluster, stream, 7);
 
-        long asked = cluster.world().nowNanos();
-        assertThat(stream.readAll()).isNotEmpty();
-        assertThat(Duration.ofNanos(cluster.world().nowNanos() - asked)).isLessThan(ofSeconds(2));
+        assertThat(stream.tryReadAll().orElse(List.of()))
+                .allSatisfy(event -> assertThat(event).isGreaterThanOrEqualTo(first));
     }
 
     @ParameterizedTest
@@ -453,7 +603,7 @@ class OneWrongClockTest {
     }
 
     /** At factor 3, with an event for each of the last ten seconds. */
-    private static SimStream busyStream(SimulatedCluster cluster) {
+    static SimStream busyStream(SimulatedCluster cluster) {
         SimStream stream = keptFor(cluster, ofSeconds(10));
         stream.moveAndAwaitSettled("a", "b", "c");
         post(cluster, stream, 15);
@@ -461,7 +611,7 @@ class OneWrongClockTest {
     }
 
     /** The events' texts rise. */
-    private static void post(SimulatedCluster cluster, SimStream stream, int seconds) {
+    static void post(SimulatedCluster cluster, SimStream stream, int seconds) {
         for (int second = 0; second < seconds; second++) {
             var _ = stream.append("%020d".formatted(cluster.world().nowNanos()));
             cluster.runFor(ofSeconds(1));
