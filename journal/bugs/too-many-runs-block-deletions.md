@@ -2,7 +2,7 @@
 
 **Found by.** A tester who kept a node almost full while it took gigabytes of events.
 
-**How it showed.** With no room to merge, each spill added a run. At 160 runs the node took nothing more, and deletions freed nothing.
+**How it showed.** With no room to merge, each spill added a run. At 160 runs the node refused large appends as overloaded, deleting 1 GB freed nothing, and the cluster was shown as healthy.
 
 **Cause.** At 160 runs spills wait for a merge. The merge waited for room, and the deletions that would have made the room waited to be spilled.
 Also, a rewrite of a table that was abandoned for lack of room was forgotten until the next deletion or scrub.
