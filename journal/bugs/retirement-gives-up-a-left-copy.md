@@ -14,3 +14,6 @@ So that a drained node can still be stopped and retired at once, `node drain --w
 **Tests.** `LeftCopyRetirementTest`, and `RetiredDiskTest.aNodeThatWasDrainedAtFactorOneIsRetiredOnceTheWatchHasEnded` among the system tests. The model does not cover the operator's commands.
 
 **Cost.** The watch of a drain at factor 1 takes some 30 s longer. A node that dies within that time needs `--force`. Retiring a node with left copies takes about a second more, for the probe.
+
+**A bug in the fix.** A tester found that after a power cut a dead node with a left copy could never be retired, even by force. The retirement waited for reports from members that were themselves waiting for that node's word.
+Such a member now counts as unsound at once. The test is `LeftCopyRetirementTest.forceEndsTheWaitAfterAPowerCutThatItDidNotSurvive`.

@@ -11,9 +11,10 @@ If it turns out to have stood still since about when the request came, the reque
 
 **Two mistakes in the first fix,** which a second tester found. It was content with one peer's answer, so two guests of one host that were suspended together vouched for each other. It now waits for a majority of the nodes, and one that is ahead is enough to refuse.
 And it timed every append of a `BatchAppend` from the start of that call, so after one standstill such a call could never set limits again.
+A third tester found that silence passed for an answer after a second, so the deletion still ran if the machine's network came back late. The change now waits for the peers or the registry, and is refused if neither answers.
 
-**Tests.** `WithdrawnChangeTest.theMachineStandsStill`, `SlowArrivalTest.aStandstillBeforeAnAppendOfABatchBeganIsNotHeldAgainstIt`, `OneWrongClockTest.twoMachinesOfFiveThatStoodStillTogetherDoNotVouchForEachOther` and `OneWrongClockTest.aNodeLearnsFromItsPeersWhetherARequestIsFromBeforeAStandstill`.
+**Tests.** `WithdrawnChangeTest.theMachineStandsStill`, `SlowArrivalTest.aStandstillBeforeAnAppendOfABatchBeganIsNotHeldAgainstIt`, `OneWrongClockTest.twoMachinesOfFiveThatStoodStillTogetherDoNotVouchForEachOther`, `aMachineWhoseNetworkReturnsSecondsAfterItWakesTakesSilenceForNoAnswer` and `OneWrongClockTest.aNodeLearnsFromItsPeersWhetherARequestIsFromBeforeAStandstill`.
 
-**Cost.** Such a change takes a round trip and some milliseconds more. It is refused within about two seconds of a step forward of most clocks, which looks the same, and while a peer that is cut off from the registry has run over a second ahead with both its clocks.
+**Cost.** Such a change takes a round trip and some milliseconds more, or up to 7 s at a node that cannot reach most of those that are up. It is refused within about two seconds of a step forward of most clocks, which looks the same, and while a peer that is cut off from the registry has run over a second ahead with both its clocks.
 
-**Not covered.** An append is not checked in this way, since its ids guard it for four minutes. After a longer suspension it is like [one that the network has held up](held-up-request-looks-new.md).
+**Not covered.** A suspension that begins in the moment between that check and the sending of an administrative change is not noticed. An append is not checked in this way, since its ids guard it for four minutes. After a longer suspension it is like [one that the network has held up](held-up-request-looks-new.md).

@@ -7,12 +7,13 @@
 **Cause.** Nothing on such a machine shows that time has passed. The node learnt it from the next pong or agreement, and stamped by the old time until then.
 
 **Fix.** An append is stamped only after a peer has answered a ping that left after the append arrived, and has not shown a later time (`TimeCheck`). One ping to each of two peers serves all the appends of a turn.
-If a peer is ahead, the node waits until a second machine settles who is right. If none does within a second, it stamps by the later time, which can only keep the event longer.
+If a peer is ahead, the node waits until a second machine settles who is right. If none does within half a second, it stamps by the later time, which can only keep the event longer.
+If no peer answers, the registry's next answer will do. Silence will not, as long as the registry has a peer for up: the first fix gave up after a second, and a machine's network can return later than that.
 The check is made for streams without an age limit too, since one may be set later.
 
-**Test.** `OneWrongClockTest.whatAMachineStampsAsItWakesFromAPauseOfBothItsClocksDoesNotExpireEarly`. Six older tests needed an append to be in a log at an exact moment. They now wait for that (`Door.appendUntilWritten`), and assert the same.
+**Test.** `OneWrongClockTest.whatAMachineStampsAsItWakesFromAPauseOfBothItsClocksDoesNotExpireEarly` and `aMachineWhoseNetworkReturnsSecondsAfterItWakesTakesSilenceForNoAnswer`. Seven older tests needed an append to be in a log at an exact moment. They now wait for that (`Door.appendUntilWritten`), and assert the same.
 
 **Cost.** Every append takes one more round trip between nodes. With `bin/streamlift bench`, three runs each, the append p50 at factor 3 went from 1.53 to 1.82 ms, and the appends per server CPU-second from 2,199 to 1,847.
-When the last peer that a node can reach dies, appends wait for up to a second, once. Pings and pongs are some bytes longer.
+While no peer answers, though the registry has one for up, each append waits for half a second to a second. That lasts five seconds after the death of the last peer, and as long as a node is cut off from all its peers or its only peer keeps stalling. Pings and pongs are some bytes longer.
 
-**Not covered.** A node that reaches no peer which has had an agreement stamps unchecked. That is the known issue of a timer with nothing to check it against.
+**Not covered.** A node with no peer that is up and has had an agreement stamps unchecked, and so does one that hears only a registry that stood still with it. That is the known issue of a timer with nothing to check it against.

@@ -1,5 +1,7 @@
 package io.streamlift.node.batch;
 
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.node.host.Host;
 import io.streamlift.node.peer.Connectivity;
 import io.streamlift.node.peer.PeerFrame;
@@ -389,26 +391,31 @@ public final class Peers {
         return ++timeQuestion;
     }
 
-    /** Whether a peer has kept the time, as far as is known, and is alive or was so less than that long ago. */
-    public boolean mayTellTheTime(long millis) {
-        return timekeepers(millis).findAny().isPresent();
+    /** Whether some peer has kept the time, as far as is known, and answers or is up by the registry. */
+    public boolean mayTellTheTime() {
+        return timekeepers().findAny().isPresent();
     }
 
     /** Whether the peers that have answered the question are, with this node, a majority of those that {@link #mayTellTheTime}. */
-    public boolean haveMostToldTheTime(long question, long millis) {
-        long answered = timekeepers(millis)
+    public boolean haveMostToldTheTime(long question) {
+        long answered = timekeepers()
                 .filter(peer -> peer.answeredTimeQuestion >= question)
                 .count();
-        return 2 * (answered + 1) > timekeepers(millis).count() + 1;
+        return answered == 0
+                ? others().findAny().isEmpty()
+                : 2 * (answered + 1) > timekeepers().count() + 1;
     }
 
-    private Stream<Peer> timekeepers(long millis) {
-        return others().filter(peer -> peer.keepsTime && (!peer.down || awakeMillis - peer.changedAt < millis));
+    private Stream<Peer> timekeepers() {
+        return others().filter(peer -> peer.keepsTime
+                && ((peer.everAnswered && !peer.down)
+                        || requireNonNull(membership.view().node(peer.id)).state() == NodeInfo.State.UP));
     }
 
     /** Pings so many peers at once. Those that are down are being pinged anyway. */
     public void putTimeQuestion(int count) {
-        others().filter(peer -> peer.keepsTime && !peer.down)
+        timekeepers()
+                .filter(peer -> !peer.down)
                 .sorted(Comparator.comparingInt(peer -> (peer.id - membership.self()) & Integer.MAX_VALUE))
                 .limit(count)
                 .forEach(peer ->

@@ -206,7 +206,7 @@ final class Keeper {
         if (shard.timeCheck.hasPassedSince(takeover.monotonicMillis())) {
             return true;
         }
-        if (!takeover.equals(questioned)) {
+        if (!takeover.equals(questioned) || shard.timeCheck.hasLapsed(timeQuestion)) {
             questioned = takeover;
             timeQuestion = shard.timeCheck.ask(leader::progressed);
         }

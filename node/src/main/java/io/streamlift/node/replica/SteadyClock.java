@@ -41,6 +41,9 @@ public final class SteadyClock {
     /** The most that one correction of the timer counts for. Corrections are at most this far apart while any peer answers. */
     private static final long MAX_GAIN_MILLIS = 2 * CONFIRMED_MILLIS;
 
+    /** A machine whose time the registry has passed on. */
+    private static final int UNNAMED = 0;
+
     private static final long NONE = Long.MIN_VALUE;
 
     /** The registry's answer, with the times on the monotonic clock between which it was true. */
@@ -138,6 +141,7 @@ public final class SteadyClock {
 
     private long agreedForMillis;
     private long agreedAtMillis;
+    private long registryAskedMillis = NONE;
     private long setbacks;
 
     /** How much the monotonic clock has been found to have run ahead, in all, and when that last grew. */
@@ -188,6 +192,12 @@ public final class SteadyClock {
         long low = offsetOf(time.earliestMillis(), reading, own, reading.answeredMillis());
         long high = offsetOf(time.latestMillis(), reading, own, reading.askedMillis());
         corroborated |= time.corroborated();
+        if (reading.isPrompt()) {
+            registryAskedMillis = reading.askedMillis();
+        }
+        if (!time.agreed() && time.keptByOthers().exists()) {
+            noteIfAhead(UNNAMED, time.keptByOthers().latestMillis() - now, now);
+        }
         takeWorkedTime(reading, now);
         if (time.agreed() && reading.isPrompt()) {
             if (agreed && time.latestMillis() - reading.answeredMillis() - lastLatestOffset > CLOSE_MILLIS) {
@@ -265,6 +275,8 @@ public final class SteadyClock {
         long now = monotonicMillis(host);
         if (agreed && peer.exists()) {
             makeUpForAStandstill(node, peer.latestMillis() - now, judgedMillis - now, now);
+        } else if (peer.exists()) {
+            noteIfAhead(node, peer.latestMillis() - now, now);
         }
         if (goesByItsTimer() && now - askedMillis <= MAX_COUNTED_MILLIS) {
             long before = earliestOffset;
@@ -275,13 +287,9 @@ public final class SteadyClock {
 
     /** A time that two machines have reached has come. If it is past the late end, this one's monotonic clock has stood still. */
     private void makeUpForAStandstill(int node, long offset, long judgedOffset, long now) {
-        boolean second = node != aheadNode && now - aheadAtMillis <= MAX_COUNTED_MILLIS;
+        boolean second = node != aheadNode && aheadNode != UNNAMED && now - aheadAtMillis <= MAX_COUNTED_MILLIS;
         long reached = Math.min(offset, Math.max(host.wallMillis() - now, second ? aheadOffset : NONE));
-        if (offset - lastLatestOffset > CLOSE_MILLIS) {
-            aheadNode = node;
-            aheadOffset = offset;
-            aheadAtMillis = now;
-        }
+        noteIfAhead(node, offset, now);
         if (reached - lastLatestOffset > CLOSE_MILLIS) {
             lostMillis += reached - lastLatestOffset;
             moveLateEndTo(reached);
@@ -295,13 +303,26 @@ public final class SteadyClock {
         }
     }
 
+    private void noteIfAhead(int node, long offset, long now) {
+        if (offset - (agreed ? lastLatestOffset : latestOffset) > CLOSE_MILLIS) {
+            aheadNode = node;
+            aheadOffset = offset;
+            aheadAtMillis = now;
+        }
+    }
+
+    /** Whether the registry has told the time in answer to a question that left after that moment. */
+    public boolean hasHeardRegistrySince(long monotonicMillis) {
+        return registryAskedMillis > monotonicMillis;
+    }
+
     public boolean stampsEarlierThan(KeptTime peer) {
-        return agreed && peer.latestMillis() - stampMillis() > CLOSE_MILLIS;
+        return peer.latestMillis() - stampMillis() > CLOSE_MILLIS;
     }
 
     /** No peer has confirmed the time since then. If one is ahead, stamping late is the lesser harm. */
     public void followLonePeer(long sinceMillis) {
-        if (aheadOffset > lastLatestOffset && aheadAtMillis >= sinceMillis) {
+        if (aheadOffset > (agreed ? lastLatestOffset : latestOffset) && aheadAtMillis >= sinceMillis) {
             moveLateEndTo(aheadOffset);
         }
     }

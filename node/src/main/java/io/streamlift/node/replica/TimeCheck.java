@@ -2,23 +2,35 @@ package io.streamlift.node.replica;
 
 import io.streamlift.node.batch.Peers;
 import io.streamlift.node.batch.Turn;
+import io.streamlift.protocol.registry.ClusterTime;
 import io.streamlift.protocol.registry.KeptTime;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 
 /**
  * Has another machine look at the time before an event is stamped, and after a takeover. A machine that was suspended with both its clocks cannot
  * notice that by itself, and on waking would stamp events early, or show again what another leader has hidden.
+ *
+ * <p>Its network may come back seconds after it does. So silence passes no question while the registry has a peer for up.
  */
 public final class TimeCheck {
-    /** Long enough to connect again, and short enough for the call to be served all the same. */
-    private static final long PATIENCE_MILLIS = 1_000;
-
     /** It takes two machines to show that this one's clocks have stood still, and one slow peer should delay nothing. */
     private static final int PEERS_AT_FIRST = 2;
 
     private static final int PEERS_WHEN_LATE = 8;
 
-    private record Waiter(long question, long askedMillis, long sinceAwakeMillis, Runnable passed) {}
+    /** After this the registry's answer will do, or that of a single peer that is ahead. */
+    private static final long PATIENCE_MILLIS = 500;
+
+    /** Whoever asked has timed out by then. */
+    private static final long LAPSE_MILLIS = 2_000;
+
+    private static final long LAPSE_FOR_MOST_MILLIS = 10_000;
+
+    /** The registry may have stood still with this machine. Its answer rests on no vote from before that once these have lapsed. */
+    private static final long FRESH_VOTES_MILLIS = ClusterTime.VOTE_MILLIS + 500;
+
+    private record Waiter(long question, long askedMillis, long sinceAwakeMillis, Consumer<Boolean> passed) {}
 
     private final Peers peers;
     private final SteadyClock clock;
@@ -26,6 +38,7 @@ public final class TimeCheck {
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private final ArrayDeque<Waiter> waitersForMost = new ArrayDeque<>();
     private long passed;
+    private long lapsed;
     private long passedAskedMillis = Long.MIN_VALUE;
     private boolean due;
     private boolean dueToAll;
@@ -39,23 +52,23 @@ public final class TimeCheck {
         this.turn = turn;
     }
 
-    /** Returns the number of a question that leaves after now. The task runs when that has passed, unless it has already. */
+    /** Returns the number of a question that leaves after now. The task runs when that passes or lapses, unless it has passed already. */
     public long ask(Runnable task) {
         long question = peers.nextTimeQuestion();
-        if (waiters.isEmpty() && !peers.mayTellTheTime(PATIENCE_MILLIS)) {
+        if (waiters.isEmpty() && !peers.mayTellTheTime()) {
             passed = question;
             passedAskedMillis = turn.nowMillis();
         } else {
-            waiters.add(new Waiter(question, turn.nowMillis(), awakeMillis, task));
+            waiters.add(new Waiter(question, turn.nowMillis(), awakeMillis, _ -> task.run()));
             due = true;
             turn.open();
         }
         return question;
     }
 
-    /** Runs the task once a majority of the nodes has told the time, or has had the time to. A minority may stand still together. */
-    public void askMost(Runnable task) {
-        waitersForMost.add(new Waiter(peers.nextTimeQuestion(), turn.nowMillis(), awakeMillis, task));
+    /** Says whether a majority of the nodes, or else the registry, has told the time soon enough. A minority may stand still together. */
+    public void askMost(Consumer<Boolean> told) {
+        waitersForMost.add(new Waiter(peers.nextTimeQuestion(), turn.nowMillis(), awakeMillis, told));
         dueToAll = true;
         turn.open();
         releaseWaitersForMost();
@@ -63,6 +76,11 @@ public final class TimeCheck {
 
     public boolean hasPassed(long question) {
         return question <= passed;
+    }
+
+    /** Whether nobody answered the question in time, so that it must be asked again. */
+    public boolean hasLapsed(long question) {
+        return question > passed && question <= lapsed;
     }
 
     /** Whether a question has passed that was asked after that moment of the monotonic clock. */
@@ -83,14 +101,22 @@ public final class TimeCheck {
     public void tick(long elapsedMillis) {
         awakeMillis += elapsedMillis;
         releaseWaitersForMost();
-        while (!waiters.isEmpty()
-                && (awakeMillis - waiters.element().sinceAwakeMillis() >= PATIENCE_MILLIS
-                        || !peers.mayTellTheTime(PATIENCE_MILLIS))) {
-            clock.followLonePeer(waiters.element().askedMillis());
-            passNext();
-        }
-        if (!waiters.isEmpty() && awakeMillis - waiters.element().sinceAwakeMillis() > elapsedMillis) {
-            peers.putTimeQuestion(PEERS_WHEN_LATE);
+        while (!waiters.isEmpty()) {
+            Waiter first = waiters.element();
+            boolean heard =
+                    clock.hasHeardRegistrySince(first.askedMillis()) || clock.wasFoundBehindSince(first.askedMillis());
+            if (!peers.mayTellTheTime() || (heard && waitedMillis(first) >= PATIENCE_MILLIS)) {
+                clock.followLonePeer(first.askedMillis());
+                passNext();
+            } else if (waitedMillis(first) >= LAPSE_MILLIS) {
+                lapsed = waiters.remove().question();
+                first.passed().accept(false);
+            } else {
+                if (waitedMillis(first) > elapsedMillis) {
+                    peers.putTimeQuestion(PEERS_WHEN_LATE);
+                }
+                return;
+            }
         }
     }
 
@@ -103,17 +129,26 @@ public final class TimeCheck {
     }
 
     private void releaseWaitersForMost() {
-        while (!waitersForMost.isEmpty()
-                && (awakeMillis - waitersForMost.element().sinceAwakeMillis() >= PATIENCE_MILLIS
-                        || peers.haveMostToldTheTime(waitersForMost.element().question(), PATIENCE_MILLIS))) {
-            waitersForMost.remove().passed().run();
+        while (!waitersForMost.isEmpty()) {
+            Waiter first = waitersForMost.element();
+            boolean told = peers.haveMostToldTheTime(first.question())
+                    || clock.hasHeardRegistrySince(
+                            first.askedMillis() + (peers.mayTellTheTime() ? FRESH_VOTES_MILLIS : 0));
+            if (!told && waitedMillis(first) < LAPSE_FOR_MOST_MILLIS) {
+                return;
+            }
+            waitersForMost.remove().passed().accept(told);
         }
+    }
+
+    private long waitedMillis(Waiter waiter) {
+        return awakeMillis - waiter.sinceAwakeMillis();
     }
 
     private void passNext() {
         Waiter waiter = waiters.remove();
         passed = waiter.question();
         passedAskedMillis = waiter.askedMillis();
-        waiter.passed().run();
+        waiter.passed().accept(true);
     }
 }

@@ -183,7 +183,7 @@ final class Dependents {
     }
 
     private boolean mayBeSound(NodeEntry peer) {
-        return peer.isUp() && (!hasReported(peer) || peer.health.isProven());
+        return peer.isUp() && !needsWordOf(node.id(), peer) && (!hasReported(peer) || peer.health.isProven());
     }
 
     private boolean isShownSound(NodeEntry peer) {

@@ -51,7 +51,7 @@ class ClockIssues {
         OneWrongClockTest.post(cluster, stream, 1);
 
         long asked = cluster.world().nowNanos();
-        var _ = stream.tryReadAll();
+        assertThat(stream.readAll()).isNotEmpty();
         assertThat(Duration.ofNanos(cluster.world().nowNanos() - asked))
                 .as("the time that a read took")
                 .isLessThan(ofSeconds(2));

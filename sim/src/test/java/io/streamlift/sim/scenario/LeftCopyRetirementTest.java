@@ -87,6 +87,18 @@ class LeftCopyRetirementTest {
     }
 
     @Test
+    void forceEndsTheWaitAfterAPowerCutThatItDidNotSurvive() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        stream.moveAndAwaitSettled("b", "c", "d");
+        cluster.createStreamOn("a").moveAndAwaitSettled("a", "b", "c");
+        cluster.nodes().forEach(SimNode::crash);
+        cluster.nodes().stream().skip(1).forEach(SimNode::start);
+        cluster.runFor(ofSeconds(15));
+
+        assertThat(askToRetireA(true)).isInstanceOf(RegistryReply.Done.class);
+    }
+
+    @Test
     void aDiskThatIsSaidToBeLostIsReplaced() {
         stream.moveAndAwaitSettled("b");
 

@@ -540,6 +540,35 @@ class OneWrongClockTest {
         assertThat(cluster.await(a.hasJustStoodStill())).isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource({"a b", "a b c"})
+    void aMachineWhoseNetworkReturnsSecondsAfterItWakesTakesSilenceForNoAnswer(String nodes) {
+        var cluster = SimulatedCluster.of(1, nodes.split(" "));
+        SimStream stream = keptFor(cluster, ofMinutes(2));
+        cluster.runFor(ofSeconds(5));
+        SimNode a = cluster.node("a");
+        a.pause();
+        a.runTimerAt(0);
+        cluster.isolate("a");
+        cluster.cut(a.endpoint(), cluster.registry().endpoint());
+        cluster.runFor(ofSeconds(50));
+        a.runTimerAt(1);
+        a.skewClock(ofSeconds(-50));
+        a.resume();
+
+        var stoodStill = a.hasJustStoodStill();
+        Append append = stream.prepare(Request.ANY_POSITION, "young");
+        a.door().append(stream, append, true);
+        cluster.runFor(ofSeconds(3));
+        cluster.network().heal();
+
+        assertThat(cluster.await(stoodStill)).isTrue();
+        cluster.await(stream.send(append));
+        cluster.heal();
+        cluster.runFor(ofSeconds(100));
+        assertThat(stream.readAll()).contains("young");
+    }
+
     @Test
     void twoMachinesOfFiveThatStoodStillTogetherDoNotVouchForEachOther() {
         var cluster = SimulatedCluster.of(1, "a", "b", "c", "d", "e");

@@ -29,10 +29,10 @@ class UnopposedTest {
         move.runTo(Move.Step.PROMOTE);
         Wire news = cluster.registry().endpoint().to(a.endpoint());
         news.cut(Wire.Cut.HOLDS);
+        a.door().appendUntilWritten(stream, stream.prepare(Request.ANY_POSITION, "only on a"), false);
         cluster.isolate("a");
         cluster.cut(a.endpoint(), cluster.client().endpoint());
         move.runToTheEnd();
-        a.door().append(stream, stream.prepare(Request.ANY_POSITION, "only on a"), false);
         stream.appendAndAwaitAck("without the owner");
 
         news.mend();

@@ -326,9 +326,12 @@ class WitnessesTest {
     @Test
     void withNeitherNothingIsAcknowledgedOrReadUntilOneIsBack() {
         cluster.registry().stop();
+        var written = stream.append("written");
+        long before = a.stats().getOrDefault("appends_total", 0L);
+        cluster.runUntil(() -> a.stats().getOrDefault("appends_total", 0L) > before);
         cluster.isolate("a");
 
-        assertThat(cluster.await(stream.append("written"))).isEqualTo(SimClient.Outcome.UNKNOWN);
+        assertThat(cluster.await(written)).isEqualTo(SimClient.Outcome.UNKNOWN);
         assertThat(cluster.await(a.door().append(stream, stream.prepare(Request.ANY_POSITION, "turned away"), false)))
                 .isInstanceOfSatisfying(
                         Response.Failure.class,
