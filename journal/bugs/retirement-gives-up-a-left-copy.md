@@ -17,3 +17,5 @@ So that a drained node can still be stopped and retired at once, `node drain --w
 
 **A bug in the fix.** A tester found that after a power cut a dead node with a left copy could never be retired, even by force. The retirement waited for reports from members that were themselves waiting for that node's word.
 Such a member now counts as unsound at once. The test is `LeftCopyRetirementTest.forceEndsTheWaitAfterAPowerCutThatItDidNotSurvive`.
+
+The fault run's drain episode stopped the node the moment that the wave was done, and retired it without force, which is now refused. It still stops the node then, and checks that every stream serves. It then lets the node free its copies, and retires it.

@@ -80,6 +80,13 @@ final class Maintenance {
             stage.stop(node);
             List<StreamEntry> left = operator.streamsOn(id);
             stage.recorder.expect(Promise.WAVES, left.isEmpty(), "a drain left no stream, not " + left.size());
+            survey.allStreamsServe(Promise.WAVES);
+            // Its copies of streams at factor 1 are kept until their new nodes have read theirs back.
+            stage.start(node);
+            stage.await(
+                    node + " has freed its copies",
+                    () -> operator.shows(status -> status.nodes().get(id - 1).toDrop() == 0));
+            stage.stop(node);
             // Without force, the registry refuses if a stream would be lost. No harm is recorded, so none may be.
             retire(node, false);
             stage.cluster.remove(node);
