@@ -14,11 +14,20 @@ public final class StaleVotes {
 
     private boolean behind;
     private long leader;
+    private long gapMillis;
 
     /** Since when every answer has been behind, by that leader's timer. */
     private long sinceMillis;
 
-    /** Takes each answer in turn, with the latest that the time may have been when it was asked for, by this node or a peer. */
+    /** As {@link #mayBeBehind}, for a node that has kept an agreed time. Each sudden loss against that is doubted anew, since a timer only drifts. */
+    boolean mayBeBehindKeptTime(ClusterTime time, long keptMillis) {
+        long gap = keptMillis - time.latestMillis();
+        behind &= gap - gapMillis <= CLOSE_MILLIS;
+        gapMillis = gap;
+        return mayBeBehind(time, keptMillis);
+    }
+
+    /** Takes each answer in turn, with what this machine's clock showed when it was asked for. */
     public boolean mayBeBehind(ClusterTime time, long ownMillis) {
         if (!behind || leader != time.leader()) {
             leader = time.leader();

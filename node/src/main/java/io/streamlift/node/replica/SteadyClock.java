@@ -65,8 +65,7 @@ public final class SteadyClock {
     private record Worked(long registryMillis, long monotonicMillis) {}
 
     private final Host host;
-    private final StaleVotes byClock = new StaleVotes();
-    private final StaleVotes byKeptTime = new StaleVotes();
+    private final StaleVotes staleVotes = new StaleVotes();
     private final SlidingMinimum earliest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum negatedLatest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum slowest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
@@ -81,6 +80,13 @@ public final class SteadyClock {
 
     /** The late end of the last agreement alone. */
     private long lastLatestOffset;
+
+    private long lastEarliestOffset;
+
+    /** The latest time by which a peer has lately said that it judges ages. */
+    private long peersJudgedOffset = NONE;
+
+    private long peersJudgedAtMillis;
 
     /** The machine that has last told the latest time that it has both kept and reached, and that time. */
     private int aheadNode;
@@ -170,13 +176,13 @@ public final class SteadyClock {
     public void take(Reading reading) {
         long now = monotonicMillis(host);
         long asked = reading.askedMillis();
-        // Apart, since a clock that is always a little fast has long used up its doubt.
-        boolean doubted = byClock.mayBeBehind(reading.time(), asked + host.wallMillis() - now);
-        if (agreed) {
-            // This machine may have stood still together with the registry's leader.
-            long offset = Math.max(lastLatestOffset, now - aheadAtMillis <= MAX_COUNTED_MILLIS ? aheadOffset : NONE);
-            doubted |= byKeptTime.mayBeBehind(reading.time(), asked + offset);
-        }
+        // A peer has a say, since this machine may have stood still together with the registry's leader.
+        long reached = Math.max(
+                Math.max(earliestOffset, lastEarliestOffset),
+                now - peersJudgedAtMillis <= MAX_COUNTED_MILLIS ? peersJudgedOffset : NONE);
+        boolean doubted = agreed
+                ? staleVotes.mayBeBehindKeptTime(reading.time(), asked + reached)
+                : staleVotes.mayBeBehind(reading.time(), asked + host.wallMillis() - now);
         believe(
                 doubted
                         ? new Reading(
@@ -211,6 +217,7 @@ public final class SteadyClock {
             lostMillis = 0;
             latestOffset = -negatedLatest.add(-high, agreedForMillis);
             lastLatestOffset = high;
+            lastEarliestOffset = low;
             comparedOffset = own;
             confirm(now);
             lateEndConfirmedAtMillis = now;
@@ -273,6 +280,10 @@ public final class SteadyClock {
     /** Takes the time that a peer has kept, and that by which it judges ages, from its answer to a ping that was sent at that moment. */
     public void heardBack(int node, KeptTime peer, long judgedMillis, long askedMillis) {
         long now = monotonicMillis(host);
+        if (peer.exists() && (judgedMillis - now >= peersJudgedOffset || now - peersJudgedAtMillis > CLOSE_MILLIS)) {
+            peersJudgedOffset = judgedMillis - now;
+            peersJudgedAtMillis = now;
+        }
         if (agreed && peer.exists()) {
             makeUpForAStandstill(node, peer.latestMillis() - now, judgedMillis - now, now);
         } else if (peer.exists()) {

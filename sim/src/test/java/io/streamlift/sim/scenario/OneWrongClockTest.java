@@ -502,22 +502,26 @@ class OneWrongClockTest {
                 1, List.of("a", "b", "c", "d", "e").subList(0, nodes).toArray(String[]::new));
         cluster.nodes().subList(0, 2).forEach(node -> node.skewClock(ofSeconds(twoAreFastBy)));
         SimStream stream = busyStream(cluster);
-        cluster.nodes()
-                .forEach(node -> cluster.cut(node.endpoint(), cluster.registry().endpoint()));
-        cluster.registry().runTimerAt(0);
-        for (int second = 1; second <= seconds; second++) {
-            post(cluster, stream, 1);
-            cluster.registry().skewClock(ofSeconds(-second));
-        }
-        String first = stream.readAll().getFirst();
-        cluster.registry().runTimerAt(1);
-        cluster.network().heal();
+        for (int pause = 0; pause < 2; pause++) {
+            cluster.nodes()
+                    .forEach(node ->
+                            cluster.cut(node.endpoint(), cluster.registry().endpoint()));
+            cluster.registry().runTimerAt(0);
+            for (int second = 1; second <= seconds; second++) {
+                post(cluster, stream, 1);
+                cluster.registry().skewClock(ofSeconds(-second));
+            }
+            String first = stream.readAll().getFirst();
+            cluster.registry().runTimerAt(1);
+            cluster.network().heal();
 
-        for (int second = 0; second < 15; second++) {
-            post(cluster, stream, 1);
-            long asked = cluster.world().nowNanos();
-            assertThat(stream.readAll().getFirst()).isGreaterThanOrEqualTo(first);
-            assertThat(Duration.ofNanos(cluster.world().nowNanos() - asked)).isLessThan(ofSeconds(2));
+            for (int second = 0; second < 14; second++) {
+                cluster.registry().skewClock(ofSeconds(second < 9 ? -seconds : 0));
+                post(cluster, stream, 1);
+                long asked = cluster.world().nowNanos();
+                assertThat(stream.readAll().getFirst()).isGreaterThanOrEqualTo(first);
+                assertThat(Duration.ofNanos(cluster.world().nowNanos() - asked)).isLessThan(ofSeconds(2));
+            }
         }
     }
 
@@ -567,6 +571,23 @@ class OneWrongClockTest {
         cluster.heal();
         cluster.runFor(ofSeconds(100));
         assertThat(stream.readAll()).contains("young");
+    }
+
+    @Test
+    void aClockThatIsALittleFastHoldsUpNoChangeForLongAfterTheRegistryRestarts() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        cluster.node("a").skewClock(ofSeconds(3));
+        cluster.runFor(ofSeconds(20));
+
+        for (int restart = 0; restart < 10; restart++) {
+            cluster.registry().stop();
+            cluster.runFor(ofMillis(3_100));
+            cluster.registry().start();
+            cluster.runFor(ofSeconds(6));
+            for (SimNode node : cluster.nodes()) {
+                assertThat(cluster.await(node.hasJustStoodStill())).isFalse();
+            }
+        }
     }
 
     @Test
