@@ -15,6 +15,6 @@ A third tester found that silence passed for an answer after a second, so the de
 
 **Tests.** `WithdrawnChangeTest.theMachineStandsStill`, `SlowArrivalTest.aStandstillBeforeAnAppendOfABatchBeganIsNotHeldAgainstIt`, `OneWrongClockTest.twoMachinesOfFiveThatStoodStillTogetherDoNotVouchForEachOther`, `aMachineWhoseNetworkReturnsSecondsAfterItWakesTakesSilenceForNoAnswer` and `OneWrongClockTest.aNodeLearnsFromItsPeersWhetherARequestIsFromBeforeAStandstill`.
 
-**Cost.** Such a change takes a round trip and some milliseconds more, or up to 7 s at a node that cannot reach most of those that are up. It is refused within about two seconds of a step forward of most clocks, which looks the same, and while a peer that is cut off from the registry has run over a second ahead with both its clocks.
+**Cost.** Such a change takes a round trip and some milliseconds more, or up to 7 s at a node that cannot reach most of those that are up. It is refused within about two seconds of a step forward of most clocks, which looks the same. So does, for a few seconds after a restart of the registry, a clock that is over a second fast. It is also refused while a peer that is cut off from the registry has run over a second ahead with both its clocks.
 
 **Not covered.** A suspension that begins in the moment between that check and the sending of an administrative change is not noticed. An append is not checked in this way, since its ids guard it for four minutes. After a longer suspension it is like [one that the network has held up](held-up-request-looks-new.md).

@@ -577,13 +577,17 @@ class OneWrongClockTest {
     void aClockThatIsALittleFastHoldsUpNoChangeForLongAfterTheRegistryRestarts() {
         var cluster = SimulatedCluster.of(1, "a", "b", "c");
         cluster.node("a").skewClock(ofSeconds(3));
-        cluster.runFor(ofSeconds(20));
+        SimStream stream = busyStream(cluster);
 
-        for (int restart = 0; restart < 10; restart++) {
+        for (int restart = 0; restart < 3; restart++) {
+            // Until the last node votes, the agreement reaches as far as the fast clock.
             cluster.registry().stop();
-            cluster.runFor(ofMillis(3_100));
+            cluster.cut(cluster.node("c").endpoint(), cluster.registry().endpoint());
+            post(cluster, stream, 3);
             cluster.registry().start();
-            cluster.runFor(ofSeconds(6));
+            post(cluster, stream, 3);
+            cluster.network().heal();
+            post(cluster, stream, 6);
             for (SimNode node : cluster.nodes()) {
                 assertThat(cluster.await(node.hasJustStoodStill())).isFalse();
             }
