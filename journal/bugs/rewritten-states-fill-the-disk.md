@@ -18,4 +18,6 @@ It is tried once for each spill, so a spill never waits for room to merge. What 
 The addition is at most 2.125 times the size of the states. An almost full node rewrites all its states whenever an eighth have changed, and its spills wait meanwhile.
 A clean stop during that merge leaves its buffer to the next start's replay.
 
-**Not covered.** The room is kept only from Streamlift's own events. It is not there if another program takes it, or if an earlier build filled the disk. The merge is then tried all the same, and abandoned if it does not fit.
+**Not covered.** The room is kept only from Streamlift's own events. It is not there if another program takes it, or if an earlier build filled the disk. The merge is then tried all the same, but leaves the room of one table's rewrite.
+The first fix let it take that too. A tester found that what it had written stayed when it was abandoned, and took the room that deletions need (`AlmostFullTest.aMergeOfStatesThatCannotEndDoesNotTakeTheLastRoom`).
+Not beginning such a merge at all failed: the estimate is an upper bound, and a merge that would have fitted was put off until the disk was full.

@@ -55,7 +55,7 @@ final class Room {
     }
 
     /** Deleted history gives its space back only when its table is rewritten. */
-    private long rewriteBytes() {
+    long rewriteBytes() {
         return Math.max(settings.store().tableBytes(), store.largestTableBytes());
     }
 }

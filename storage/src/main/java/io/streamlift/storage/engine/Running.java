@@ -33,7 +33,7 @@ final class Running implements Flusher.Listener {
                 room::spareBytes,
                 flusher::consider);
         if (!room.isEnoughForAppends(0)) {
-            upkeep.makeRoom(room::spareBytesWhileSpillsWait);
+            upkeep.makeRoom(room::spareBytesWhileSpillsWait, room.rewriteBytes());
         }
         flusher.consider();
     }
@@ -56,7 +56,7 @@ final class Running implements Flusher.Listener {
         upkeep.spilled(awaited);
         if (!room.isEnoughForAppends(0)) {
             journal.shrink();
-            upkeep.makeRoom(room::spareBytesWhileSpillsWait);
+            upkeep.makeRoom(room::spareBytesWhileSpillsWait, room.rewriteBytes());
         }
     }
 

@@ -40,15 +40,23 @@ public final class StateRoom {
         return runs.size() > 1 && (bytesUntilDue(runs) == 0 || StateTidier.isMuchReplaced(runs));
     }
 
+    boolean isMergeSureToFit(long roomBytes) {
+        return mergeBytes(store.runs(Tree.STATES)) <= roomBytes;
+    }
+
+    /** With one table of output, since a stream has one state and so cannot make a table twice as long. */
+    private long mergeBytes(List<SortedRun> runs) {
+        long total = MergePolicy.bytesOf(runs);
+        return Math.min(total, Overlap.mostBytes(runs) + RunWriter.tableBytes(store.sizes(), total));
+    }
+
     private long bytesFor(List<SortedRun> runs) {
         if (runs.isEmpty()) {
             return 0;
         }
         long total = MergePolicy.bytesOf(runs);
-        // One table of output, since a stream has one state and so cannot make a table twice as long.
-        long merge = Math.min(total, Overlap.mostBytes(runs) + RunWriter.tableBytes(store.sizes(), total));
         long spill = Math.min(total, store.sizes().bufferBytes());
-        return bytesUntilDue(runs) + spill + merge;
+        return bytesUntilDue(runs) + spill + mergeBytes(runs);
     }
 
     private static long bytesUntilDue(List<SortedRun> runs) {

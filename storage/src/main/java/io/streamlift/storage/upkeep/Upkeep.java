@@ -116,10 +116,13 @@ public final class Upkeep {
      * Says, between two spills, that the disk is almost full. If many states may have been replaced they are merged now.
      *
      * @param roomBytes how much more of the disk that merge may use, given that spills wait for it
+     * @param rewriteBytes how much of that deletions need, which a merge that may not fit must leave
      */
-    public void makeRoom(LongSupplier roomBytes) {
+    public void makeRoom(LongSupplier roomBytes, long rewriteBytes) {
         if (stateRoom.isMergeDue()) {
-            stateMerger.mergeAllBeforeSpilling(stateRoom::isMergeDue, roomBytes);
+            // What an abandoned merge has written stays, beside the tables that it has not passed.
+            long keptBytes = stateRoom.isMergeSureToFit(roomBytes.getAsLong()) ? 0 : rewriteBytes;
+            stateMerger.mergeAllBeforeSpilling(stateRoom::isMergeDue, () -> roomBytes.getAsLong() - keptBytes);
         }
     }
 

@@ -116,6 +116,25 @@ class AlmostFullTest {
         await(() -> disk.usedBytes() < before * 3 / 4);
     }
 
+    @Test
+    void aMergeOfStatesThatCannotEndDoesNotTakeTheLastRoom() {
+        writeStates(2_000, 0);
+        awaitDurable();
+        long before = disk.usedBytes();
+        disk.setCapacity(before + 3 * SEGMENT_BYTES + 5 * TABLE_BYTES / 2);
+        disk.crash(random);
+
+        storage = open();
+        storage.replay(_ -> {});
+        storage.finishReplay();
+        shard = storage.openShard(tasks.newLoop());
+        tasks.runFor(60_000);
+
+        assertThat(disk.freeBytes())
+                .as("room to rewrite a table")
+                .isGreaterThanOrEqualTo(3 * SEGMENT_BYTES + TABLE_BYTES);
+    }
+
     private void fill(int streams) {
         writeStates(streams, 0);
         awaitDurable();
