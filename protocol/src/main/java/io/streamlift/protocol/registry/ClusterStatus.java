@@ -36,7 +36,7 @@ public record ClusterStatus(
      *
      * @param directory tells its data directory from others: see {@link #fingerprintOf}
      * @param readiness means something only while the node is up
-     * @param takesAppends whether it has room for them, and the time to stamp them by
+     * @param takesAppends whether it has room for them, the time to stamp them by, and witnesses or the registry within reach
      * @param unreachable the peers that it has lost touch with
      * @param unvouched once it is retired, the peers that still needed it to vouch for them
      * @param lossViewVersion once it is retired, the first version of the view that showed both that and those peers

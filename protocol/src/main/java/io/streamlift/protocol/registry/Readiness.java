@@ -4,7 +4,7 @@ package io.streamlift.protocol.registry;
 public enum Readiness {
     /** It has restarted, and some of its replicas cannot vote until their peers have vouched for them. */
     UNPROVEN,
-    /** It sends heartbeats, but a peer cannot reach it. */
+    /** It sends heartbeats, but a peer cannot reach it, or the registry's answers do not. */
     UNREACHABLE,
     /** Its disk has no room for appends. */
     FULL,

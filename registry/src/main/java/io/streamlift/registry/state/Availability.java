@@ -33,7 +33,7 @@ final class Availability {
         if (!health.isProven()) {
             return Readiness.UNPROVEN;
         }
-        if (unreachable.get(node)) {
+        if (unreachable.get(node) || nodes.get(node).isUnanswered()) {
             return Readiness.UNREACHABLE;
         }
         if (health.full()) {
@@ -47,7 +47,7 @@ final class Availability {
 
     /** Whether any stream of this shape may be unable to serve, though it is not lost. */
     boolean mayWait(Shape shape) {
-        return !nodes.isLost(shape.quorum()) && !canServe(shape, nodes::isUp, true);
+        return !nodes.isLost(shape.quorum()) && !canServe(shape, this::isInTouch, true);
     }
 
     /**
@@ -55,7 +55,7 @@ final class Availability {
      * shape that such replicas could block is counted only as far as there are any.
      */
     long countWaiting(Tally census) {
-        long certainly = census.sum(shape -> !nodes.isLost(shape.quorum()) && !canServe(shape, nodes::isUp, false));
+        long certainly = census.sum(shape -> !nodes.isLost(shape.quorum()) && !canServe(shape, this::isInTouch, false));
         long unproven = nodes.all().stream()
                 .filter(NodeEntry::isUp)
                 .mapToLong(node -> node.health.unprovenReplicas())
@@ -66,12 +66,18 @@ final class Availability {
     /** Those of {@link #countWaiting} that lack only nodes which are cut off from the registry alone. */
     long countUnknown(Tally census) {
         BitSet cutOff = new BitSet();
-        nodes.all().stream().filter(this::isReachedByItsPeers).forEach(node -> cutOff.set(node.id()));
+        nodes.all().stream()
+                .filter(node -> node.isUnanswered() || isReachedByItsPeers(node))
+                .forEach(node -> cutOff.set(node.id()));
         return cutOff.isEmpty()
                 ? 0
                 : census.sum(shape -> !nodes.isLost(shape.quorum())
-                        && !canServe(shape, nodes::isUp, false)
+                        && !canServe(shape, this::isInTouch, false)
                         && canServe(shape, id -> nodes.isUp(id) || cutOff.get(id), false));
+    }
+
+    private boolean isInTouch(int node) {
+        return nodes.isUp(node) && !nodes.get(node).isUnanswered();
     }
 
     /** Every node pings each that is down, so a report from a while after that began names it unless it answers. */
@@ -81,7 +87,7 @@ final class Availability {
                 && !node.farewell
                 && !unreachable.get(node.id())
                 && nodes.all().stream()
-                        .anyMatch(peer -> peer.isUp()
+                        .anyMatch(peer -> isInTouch(peer.id())
                                 && peer.health.audited()
                                 && !peer.health.uncompared().contains(node.id())
                                 && peer.heardMillis - node.downMillis >= NodeEntry.SILENCE_MILLIS);
@@ -94,6 +100,9 @@ final class Availability {
             return false;
         }
         int first = shape.quorum().get(0);
+        if (shape.quorum().size() == 1 && nodes.get(first).lacksWitnesses()) {
+            return false;
+        }
         // A lone owner that has crashed in mid-move asks its sync nodes before it serves.
         if (shape.quorum().size() == 1
                 && !needs(first, shape, withUnprovenReplicas)

@@ -193,6 +193,7 @@ final class Boots {
             node.vouchedSinceBoot = node.boot + 1;
         }
         node.reportedPosition = tables.globals.position;
+        node.answeredMillis = tables.globals.nowMillis;
         node.boot++;
         node.attempt = boot.attempt();
         node.claims = List.of();
@@ -247,6 +248,9 @@ final class Boots {
                 node.growth = node.growth.plus(beat.traffic());
             }
             node.sequence = beat.sequence();
+            if (beat.registryPosition() > node.reportedPosition) {
+                node.answeredMillis = tables.globals.nowMillis;
+            }
             node.reportedPosition = Math.max(node.reportedPosition, beat.registryPosition());
             node.shunned = beat.shunned();
             node.farewell = beat.farewell();

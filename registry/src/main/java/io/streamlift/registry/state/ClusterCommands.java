@@ -56,6 +56,9 @@ final class ClusterCommands {
         String retired = "node '" + node.name() + "' is retired; its files are untouched";
         require(request.force() || !request.acceptDataLoss(), "only a retirement by force can accept a loss of data");
         if (node.isRetired()) {
+            if (request.acceptDataLoss()) {
+                requireNothingWaitsFor(node);
+            }
             return new Done(retired);
         }
         String asker = "ticket " + firstTicket;
@@ -79,6 +82,31 @@ final class ClusterCommands {
         }
         roster.retire(node.id());
         return new Done(retired + consequences(dependents, request.acceptDataLoss()));
+    }
+
+    /**
+     * The wait for a retired disk cannot be lifted. It is all that stops the old members of a stream which has since been recovered
+     * elsewhere, and which they could otherwise fork.
+     */
+    private void requireNothingWaitsFor(NodeEntry node) {
+        String unchanged = "node '" + node.name()
+                + "' is retired already, without --accept-data-loss, and that cannot be changed. ";
+        long waiting = tables.census.sum(shape -> shape.quorum().contains(node.id())
+                && shape.quorum().count(node.unvouched::contains) > 0
+                && nodes.needsRetiredDisk(shape.quorum()));
+        require(
+                waiting == 0,
+                unchanged + waiting + " streams wait for its disk. If that is gone, `streamlift stream recover --all"
+                        + " --accept-data-loss` lets them go on with what their other nodes hold");
+        List<String> parting = nodes.all().stream()
+                .filter(peer -> !peer.isRetired() && peer.parting.contains(node.id()))
+                .map(NodeEntry::name)
+                .toList();
+        require(
+                parting.isEmpty(),
+                unchanged + String.join(", ", parting)
+                        + " have yet to report that they do not need its disk. If they do,"
+                        + " the streams that they shared with it will wait for `streamlift stream recover`");
     }
 
     private static String consequences(Dependents dependents, boolean acceptDataLoss) {

@@ -58,7 +58,7 @@ final class ClusterReports {
                         availability.of(node.id()) == Readiness.READY && clocks.isFarOff(node.id(), time)
                                 ? Readiness.WRONG_CLOCK
                                 : availability.of(node.id()),
-                        node.health.takesAppends(),
+                        node.health.takesAppends() && !node.lacksWitnesses(),
                         node.health.unreachable(),
                         node.unvouched,
                         node.lossViewVersion,

@@ -70,10 +70,23 @@ final class Dependents {
         nodes = tables.nodes;
         this.probe = probe;
         tables.census.forEach(this::add);
-        leftOver = tables.drops.count(node.id(), lostElsewhere::contains);
+        leftOver = countLeft(tables, lostElsewhere::contains);
         Predicate<NodeList> looksHeld = quorum -> !lostElsewhere.contains(quorum) && isHeldBy(quorum, this::mayBeSound);
-        unconfirmed = tables.drops.count(node.id(), looksHeld.negate()) - leftOver;
-        pending |= tables.drops.count(node.id(), looksHeld.and(quorum -> !isHeldBy(quorum, this::isShownSound))) > 0;
+        unconfirmed = countLeft(tables, looksHeld.negate()) - leftOver;
+        pending |= countLeft(tables, looksHeld.and(quorum -> !isHeldBy(quorum, this::isShownSound))) > 0;
+    }
+
+    /** Leaves out the streams that are counted already because it is their sync node. */
+    private long countLeft(Tables tables, Predicate<NodeList> test) {
+        return tables.drops.countShapes(node.id(), shape -> {
+            NodeList quorum = shape.quorum();
+            boolean counted = shape.lists(node.id()) && (nodes.needsRecovery(quorum) || isUnasked(quorum));
+            return !counted && test.test(quorum);
+        });
+    }
+
+    private boolean isUnasked(NodeList quorum) {
+        return quorum.size() == 1 && needsWordOf(node.id(), nodes.get(quorum.get(0)));
     }
 
     long total() {
@@ -167,7 +180,7 @@ final class Dependents {
                 unproven += streams;
                 others.filter(id -> !independent.contains(id)).stream().forEach(unvouched::add);
             }
-        } else if (quorum.size() == 1 && needsWordOf(node.id(), nodes.get(quorum.get(0)))) {
+        } else if (isUnasked(quorum)) {
             unasked += streams;
         } else if (quorum.size() == 1) {
             NodeEntry owner = nodes.get(quorum.get(0));

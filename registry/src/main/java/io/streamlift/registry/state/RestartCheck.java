@@ -38,7 +38,7 @@ final class RestartCheck {
     private final long probe;
     private final NavigableMap<Integer, String> obstacles = new TreeMap<>();
 
-    /** The quorums that do not list the node, and that are lost or may turn out to be. */
+    /** The quorums that the node is no member of, and that are lost or may turn out to be. */
     private final Set<NodeList> endangered = new HashSet<>();
 
     /** Whether a node of such another quorum looks up, and has yet to report on the probe. */
@@ -143,8 +143,10 @@ final class RestartCheck {
     }
 
     private void add(Shape shape, long streams) {
-        if (!shape.lists(node)) {
+        if (!shape.quorum().contains(node)) {
             noteIfEndangered(shape);
+        }
+        if (!shape.lists(node)) {
             setAside += mayBeSetAside(shape) ? streams : 0;
             unreplicated += mayNeedItsWord(shape) ? streams : 0;
             return;

@@ -17,7 +17,10 @@ import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** For each node, the streams whose records have left it out and whose copies it may still hold. */
+/**
+ * For each node, the streams whose records have left it out and whose copies it may still hold. A note outlasts a plan that lists the
+ * node again, since a sync node too keeps its old copy until the quorum has read its own back.
+ */
 public final class DropTable {
     static final Family DROPS = new Family("drops", Family.Tuning.LOOKUPS);
 
@@ -61,7 +64,7 @@ public final class DropTable {
     private final NodeTable nodes;
     private final Map<Copy, Note> unwritten = new HashMap<>();
 
-    /** For each node, its notes by the present quorum of their streams. Reading a million notes would stop the registry for seconds. */
+    /** For each node, its notes by the present quorum of their streams, and by the next if that lists it. Reading a million notes would stop the registry for seconds. */
     private final Map<Integer, Tally> tallies = new TreeMap<>();
 
     DropTable(KeyValueStore store, Writes writes, Meta meta, NodeTable nodes) {
@@ -78,11 +81,12 @@ public final class DropTable {
         NodeList leftOn = NodeList.EMPTY;
         for (int i = 0; i < before.leftOn().size(); i++) {
             int node = before.leftOn().get(i);
-            if (record.lists(node)) {
-                remove(node, stream, record.epoch(), old.quorum());
+            // A sync node that is left out again gets a new note below.
+            if (record.quorum().contains(node) || (old.lists(node) && !record.lists(node))) {
+                remove(node, stream, record.epoch(), old);
             } else if (!noteOf(new Copy(node, stream), record.epoch()).equals(Note.NONE)) {
-                tally(node, old.quorum(), -1);
-                tally(node, record.quorum(), 1);
+                tally(node, old, -1);
+                tally(node, record, 1);
                 leftOn = leftOn.union(NodeList.of(node));
             }
         }
@@ -92,7 +96,7 @@ public final class DropTable {
             if (!record.lists(node) && !nodes.get(node).isRetired()) {
                 put(new Copy(node, stream), new Note(record.epoch(), nowMillis, false));
                 nodes.edit(node).toDrop++;
-                tally(node, record.quorum(), 1);
+                tally(node, record, 1);
                 leftOn = leftOn.union(NodeList.of(node));
             }
         }
@@ -109,13 +113,13 @@ public final class DropTable {
     }
 
     /** Removes the note unless it is from after this epoch: the node may have been given a new copy meanwhile. */
-    public void remove(int node, StreamName stream, int asOfEpoch, NodeList quorum) {
+    public void remove(int node, StreamName stream, int asOfEpoch, StreamRecord record) {
         Copy copy = new Copy(node, stream);
         if (!noteOf(copy, asOfEpoch).equals(Note.NONE)) {
             writes.batch().delete(DROPS, copy.key());
             unwritten.put(copy, Note.NONE);
             nodes.edit(node).toDrop--;
-            tally(node, quorum, -1);
+            tally(node, record, -1);
         }
     }
 
@@ -147,12 +151,18 @@ public final class DropTable {
 
     /** Counts the node's notes of streams with such a quorum. */
     public long count(int node, Predicate<NodeList> quorum) {
-        Tally tally = tallies.get(node);
-        return tally == null ? 0 : tally.sum(shape -> quorum.test(shape.quorum()));
+        return countShapes(node, shape -> quorum.test(shape.quorum()));
     }
 
-    private void tally(int node, NodeList quorum, int delta) {
-        tallies.computeIfAbsent(node, this::load).add(new Shape(quorum, NodeList.EMPTY, 0, 0), delta);
+    /** As {@link #count}. A shape has its next quorum only if that lists the node. */
+    public long countShapes(int node, Predicate<Shape> test) {
+        Tally tally = tallies.get(node);
+        return tally == null ? 0 : tally.sum(test);
+    }
+
+    private void tally(int node, StreamRecord record, int delta) {
+        NodeList next = record.lists(node) ? record.next() : NodeList.EMPTY;
+        tallies.computeIfAbsent(node, this::load).add(new Shape(record.quorum(), next, 0, 0), delta);
     }
 
     private Tally load(int node) {

@@ -78,6 +78,9 @@ public final class StreamReports {
                     + names(quorum.filter(
                             id -> nodes.isUp(id) && nodes.get(id).health.lacksTime()));
         }
+        if (quorum.size() == 1 && nodes.get(quorum.get(0)).lacksWitnesses()) {
+            return "it waits for " + names(quorum) + " to hear from the registry or from its witnesses";
+        }
         if (record.isMoving()) {
             return "it is being moved to " + names(record.next());
         }

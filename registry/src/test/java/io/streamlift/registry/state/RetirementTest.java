@@ -10,6 +10,7 @@ import io.streamlift.protocol.registry.AdminRequest.ProbePeers;
 import io.streamlift.protocol.registry.AdminRequest.Recover;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
 import io.streamlift.protocol.registry.NodeRequest.Change;
+import io.streamlift.protocol.registry.RecordChange.Abort;
 import io.streamlift.protocol.registry.RecordChange.Dropped;
 import io.streamlift.protocol.registry.RecordChange.Plan;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -230,6 +231,27 @@ class RetirementTest {
     }
 
     @Test
+    void theLossCannotBeAcceptedAfterwardsAndTheAnswerSaysWhatToDo() {
+        scene.kill(1);
+        scene.kill(3);
+        assertThat(scene.askUntilAnswered(new Retire("n3", true))).isInstanceOf(Done.class);
+
+        assertThat(scene.rejection(new Retire("n3", true, true))).contains("1 streams wait", "stream recover");
+
+        assertThat(scene.askUntilAnswered(
+                        new Recover(STREAM, scene.record(STREAM).epoch(), "n2", 0, 0)))
+                .isInstanceOf(Records.class);
+        assertThat(scene.ask(new Retire("n3", true, true))).isInstanceOf(Done.class);
+    }
+
+    @Test
+    void norWhileAPeerMayYetTurnOutToNeedTheDisk() {
+        assertThat(scene.askUntilAnswered(new Retire("n3", true))).isInstanceOf(Done.class);
+
+        assertThat(scene.rejection(new Retire("n3", true, true))).contains("n1, n2 have yet to report");
+    }
+
+    @Test
     void aLostStreamThatANodeNeverHadDoesNotMakeItsDiskNeeded() {
         scene.move(STREAM, 1, 2);
         scene.create(4, "lost");
@@ -334,6 +356,54 @@ class RetirementTest {
         scene.registry = new Registry(scene.store);
 
         assertThat(scene.rejection(new Retire("n3", false))).contains("the last copy of 1 lost streams");
+    }
+
+    @Test
+    void aLeftCopyCountsWhileItsNodeIsASyncNodeAgain() {
+        StreamName back = leaveOnThreeAndPlanBack();
+        scene.kill(3);
+        scene.registry = new Registry(scene.store);
+
+        assertThat(scene.askUntilAnswered(new Retire("n3", false)))
+                .isInstanceOfSatisfying(
+                        RegistryReply.Rejected.class,
+                        refusal -> assertThat(refusal.reason()).contains("copies of 1 streams that have left it"));
+
+        scene.change(4, new Abort(back, scene.record(back).epoch()));
+        assertThat(scene.status().nodes().get(2).toDrop()).isOne();
+        scene.change(3, new Dropped(back, scene.record(back).epoch() - 1));
+        assertThat(scene.rejection(new Retire("n3", false))).contains("copies of 1 streams that have left it");
+    }
+
+    @Test
+    void suchACopyCountsNoMoreOnceItIsFreed() {
+        StreamName back = leaveOnThreeAndPlanBack();
+        scene.change(3, new Dropped(back, scene.record(back).epoch()));
+        scene.kill(3);
+
+        assertThat(scene.askUntilAnswered(new Retire("n3", false))).isInstanceOf(Done.class);
+    }
+
+    @Test
+    void aLostStreamWithSuchACopyIsCountedOnce() {
+        leaveOnThreeAndPlanBack();
+        scene.retire(4);
+
+        assertThat(scene.askUntilAnswered(new Retire("n3", true, false, 0)))
+                .isInstanceOfSatisfying(
+                        RegistryReply.AtStake.class,
+                        stake -> assertThat(stake.streams()).isOne());
+    }
+
+    private StreamName leaveOnThreeAndPlanBack() {
+        StreamName back = StreamName.of("back");
+        scene.move(STREAM, 1, 2);
+        scene.change(3, new Dropped(STREAM, scene.record(STREAM).epoch()));
+        scene.create(3, "back");
+        scene.move(back, 4);
+        scene.change(4, new Plan(back, scene.record(back).epoch(), NodeList.of(4, 3, 1), 0));
+        assertThat(scene.record(back).lists(3)).isTrue();
+        return back;
     }
 
     private void leaveOnThreeAndLose(String... names) {

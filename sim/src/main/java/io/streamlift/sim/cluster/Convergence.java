@@ -140,7 +140,7 @@ final class Convergence {
     private boolean hasMoreToDrop(ClusterStatus.NodeStatus node) {
         int id = node.info().id();
         List<SimStream> kept = cluster.streams().stream()
-                .filter(stream -> !isOwed(stream) && !stream.record().lists(id))
+                .filter(stream -> !isOwed(stream) && !stream.record().quorum().contains(id))
                 .toList();
         if (node.toDrop() == 0 || node.toDrop() > kept.size()) {
             return node.toDrop() > 0;

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
@@ -43,6 +44,29 @@ class LeftCopyRetirementTest {
         cluster.runFor(ofSeconds(60));
         assertThat(b.canReadAllOf(stream)).isTrue();
         assertThat(askToRetireA(false)).isInstanceOf(RegistryReply.Done.class);
+    }
+
+    @Test
+    void norIsItGivenUpBecauseItsNodeIsASyncNodeAgain() {
+        moveToBAndDamageItThere();
+        cluster.registry().administer(new AdminRequest.SetDefaultFactor(3));
+        cluster.cut(a.endpoint(), b.endpoint());
+        stream.moveTo("b", "a", "c");
+        cluster.runUntil(() -> stream.record().lists(idOfA));
+        b.stop();
+        cluster.runFor(ofSeconds(2));
+
+        a.stop();
+        cluster.runFor(ofSeconds(6));
+
+        requireRefusal();
+        assertThat(cluster.statuses().checkRestart(a).isSafe(false)).isFalse();
+        assertThat(stream.record().lists(idOfA)).isTrue();
+
+        cluster.heal();
+        cluster.runUntil(() -> stream.isSettledOn("b", "a", "c"));
+        assertThat(b.canReadAllOf(stream)).isTrue();
+        assertThat(cluster.registry().status().nodes().get(idOfA - 1).toDrop()).isZero();
     }
 
     @Test

@@ -1,0 +1,59 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.server.inspect.ReplicaReport;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import io.streamlift.sim.cluster.Statuses;
+import io.streamlift.sim.world.Wire;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The heartbeats of node a arrive, but the registry's answers do not. The statuses must not take it for a sound node (P9). */
+class UnansweredNodeTest {
+    private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c");
+    private final SimStream stream = cluster.createStreamOn("a");
+    private final SimNode a = cluster.node("a");
+
+    @BeforeEach
+    void loseTheAnswers() {
+        stream.appendAndAwaitAck("first");
+        cluster.runUntil(() -> cluster.registry().status().isHealthy());
+        cluster.runFor(ofSeconds(2));
+        cluster.registry().endpoint().to(a.endpoint()).cut(Wire.Cut.DROPS);
+    }
+
+    @Test
+    void theClusterIsNotHealthyThoughTheStreamServes() {
+        cluster.runFor(Statuses.LAG);
+        stream.appendAndAwaitAck("second");
+
+        ClusterStatus status = cluster.registry().status();
+        assertThat(status.isHealthy()).isFalse();
+        assertThat(status.waiting()).isZero();
+        assertThat(status.unknown()).isOne();
+        assertThat(awaited()).isEmpty();
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void withoutItsWitnessesItsStreamIsShownAsWaiting() {
+        cluster.isolate("a");
+
+        cluster.statuses().requireWaitingShown();
+
+        assertThat(cluster.registry().status().waiting()).isOne();
+        assertThat(awaited()).containsExactly("a");
+        cluster.healAndVerify();
+    }
+
+    private List<String> awaited() {
+        var answering = new ReplicaReport("a", "leader", "up", 1, 1L, 1L, List.of(), "", null);
+        return ReplicaReport.awaited(cluster.registry().status(), stream.record(), List.of(answering));
+    }
+}
