@@ -88,7 +88,7 @@ final class ListStreamsCommand implements Runnable {
                 each(session, status, in(StreamCondition.WAITING), found -> {
                     List<String> awaited =
                             ReplicaReport.awaited(status, found.stream().record(), found.replicas());
-                    if (!awaited.isEmpty()) {
+                    if (!awaited.isEmpty() || found.why().startsWith(RegistryReply.Explanations.HELD)) {
                         print(status, found, "waiting", awaited);
                     }
                 });

@@ -6,6 +6,7 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.faults.history.Promise;
 import io.streamlift.faults.history.Recorder;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
@@ -20,10 +21,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the cluster what an operator would, and has the patience to wait out faults. */
@@ -33,9 +36,13 @@ public final class Operator implements AutoCloseable {
 
     private static final int PAGE = 1000;
 
+    /** A status may lag by this much. */
+    private static final long HOLD_LAG_MILLIS = 6_000;
+
     private final StreamliftClient client;
     private final Recorder recorder;
     private volatile long lastSeenAiling;
+    private volatile long holdsEndNanos = System.nanoTime();
 
     /** Something to wait for. */
     public interface Condition {
@@ -130,13 +137,30 @@ public final class Operator implements AutoCloseable {
 
     /** Waits until every process is up, every node is ready and every repair is done. Waves may go on. */
     public boolean awaitHealth() throws InterruptedException {
-        boolean healthy = asSoonAs(
-                PATIENCE,
-                () -> glance().filter(
-                                status -> isHealthy(status) && unready(status).isEmpty())
-                        .isPresent());
+        boolean healthy = asSoonAs(PATIENCE, () -> {
+            Optional<ClusterStatus> status =
+                    glance().filter(each -> isWhole(each) && unready(each).isEmpty());
+            return status.isPresent()
+                    && (status.get().waiting() == 0
+                            || status.get().waiting() == heldStreams().size());
+        });
         recorder.expect(Promise.RECOVERY, healthy, "the cluster is healthy again; it shows " + summary());
         return healthy;
+    }
+
+    /** Notes that streams have just been recovered. */
+    public void recovered() {
+        holdsEndNanos = System.nanoTime() + (Limits.ID_MEMORY_MILLIS + HOLD_LAG_MILLIS) * 1_000_000;
+    }
+
+    /** The streams that may wait with every node up, since a recent recovery holds their appends. They serve reads. */
+    Set<String> heldStreams() throws InterruptedException {
+        return System.nanoTime() - holdsEndNanos >= 0
+                ? Set.of()
+                : streamsThatAre(StreamCondition.WAITING).stream()
+                        .filter(entry -> entry.record().mayHoldEveryAppend())
+                        .map(entry -> entry.stream().toString())
+                        .collect(Collectors.toSet());
     }
 
     @Override
@@ -214,7 +238,11 @@ public final class Operator implements AutoCloseable {
     }
 
     private static boolean isHealthy(ClusterStatus status) {
-        return status.degraded() == 0 && status.waiting() == 0 && ailing(status).isEmpty();
+        return isWhole(status) && status.waiting() == 0;
+    }
+
+    private static boolean isWhole(ClusterStatus status) {
+        return status.degraded() == 0 && ailing(status).isEmpty();
     }
 
     private static List<String> unready(ClusterStatus status) {

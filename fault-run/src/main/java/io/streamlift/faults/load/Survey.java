@@ -116,7 +116,9 @@ public final class Survey implements AutoCloseable {
     /** Lists the waiting streams before and after reading a sample. Only a stream on which the lists agree is judged. */
     public void waitingStreams(Listing listing) throws InterruptedException, IOException {
         Set<String> lost = lost();
-        List<Stream> streams = sample(2 * AT_ONCE, stream -> !lost.contains(stream.name()));
+        Set<String> held = operator.heldStreams();
+        List<Stream> streams =
+                sample(2 * AT_ONCE, stream -> !lost.contains(stream.name()) && !held.contains(stream.name()));
         long counted = operator.status().waiting();
         Set<String> before = listing.names();
         Function<Stream, Claim> claim = stream -> before.contains(stream.name()) ? Claim.WAITS : Claim.SERVES;

@@ -128,6 +128,7 @@ final class Salvage {
                 }
             }
         }
+        stage.operator.recovered();
         stage.recorder.expect(
                 Promise.RECOVERY,
                 lost.isEmpty(),

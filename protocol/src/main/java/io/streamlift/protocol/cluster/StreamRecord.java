@@ -78,6 +78,11 @@ public record StreamRecord(int epoch, NodeList quorum, NodeList next, Retention 
         return !next.isEmpty();
     }
 
+    /** Whether it refuses every new append for as long as the hold on retries after its last recovery lasts. */
+    public boolean mayHoldEveryAppend() {
+        return recovery.blindUntilMillis() != 0 && retention.hidesWithinRetries() && !retention.deleted();
+    }
+
     /** The quorum, then the sync nodes. */
     public NodeList nodes() {
         return quorum.union(next);

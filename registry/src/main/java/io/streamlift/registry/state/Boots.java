@@ -195,6 +195,7 @@ final class Boots {
         node.reportedPosition = tables.globals.position;
         node.answeredMillis = tables.globals.nowMillis;
         node.boot++;
+        node.bootedMillis = tables.globals.nowMillis;
         node.attempt = boot.attempt();
         node.claims = List.of();
 

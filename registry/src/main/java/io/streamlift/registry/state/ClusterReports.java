@@ -93,7 +93,8 @@ final class ClusterReports {
         }
         Zones zones = new Zones(nodes, waves);
         StreamName last = tables.records.scan(NameRange.ALL.after(request.after()), (stream, row) -> {
-            if (holds(request.condition(), Shape.of(row), availability, zones)) {
+            if (holds(request.condition(), Shape.of(row), availability, zones)
+                    || (request.condition() == StreamCondition.WAITING && tables.holds.isHeld(stream))) {
                 found.add(new StreamEntry(stream, row.record()));
             }
             return found.size() < request.limit();
@@ -116,7 +117,7 @@ final class ClusterReports {
     private long count(StreamCondition condition, Availability availability) {
         Zones zones = new Zones(nodes, waves);
         return condition == StreamCondition.WAITING
-                ? availability.countWaiting(tables.census)
+                ? availability.countWaiting(tables.census) + tables.holds.count(availability::seemsToServe)
                 : tables.census.sum(shape -> holds(condition, shape, availability, zones));
     }
 

@@ -28,7 +28,8 @@ public final class Meta {
         WAVE_OVERRULED,
         WAVE_REACHED,
         AUTHOR,
-        DROP_TALLY
+        DROP_TALLY,
+        HOLD
     }
 
     private final KeyValueStore store;

@@ -81,6 +81,9 @@ public final class StreamReports {
         if (quorum.size() == 1 && nodes.get(quorum.get(0)).lacksWitnesses()) {
             return "it waits for " + names(quorum) + " to hear from the registry or from its witnesses";
         }
+        if (tables.holds.isHeld(stream)) {
+            return Explanations.HELD;
+        }
         if (record.isMoving()) {
             return "it is being moved to " + names(record.next());
         }

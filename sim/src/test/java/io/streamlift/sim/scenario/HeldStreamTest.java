@@ -1,0 +1,67 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A stream with a count takes no append for some minutes after a recovery. It is shown as waiting for just that long (P9). */
+class HeldStreamTest {
+    private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c");
+    private final SimStream stream = cluster.createStreamOn("a");
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "100, false", "100, true", "300, true"})
+    void itWaitsUntilItTakesAppendsAgain(int secondsLost, boolean heirRestarts) {
+        loseAndRecover(secondsLost, heirRestarts);
+        cluster.registry().stop();
+        cluster.registry().start();
+
+        cluster.statuses().requireWaitingShown();
+        assertThat(cluster.registry().status().isHealthy()).isFalse();
+
+        while (cluster.registry().status().waiting() == 1) {
+            boolean taken = takesAnAppend();
+            cluster.runFor(ofSeconds(3));
+            assertThat(taken && cluster.registry().status().waiting() == 1).isFalse();
+        }
+        assertThat(takesAnAppend()).isTrue();
+        cluster.healAndVerify();
+    }
+
+    @Test
+    void aRecoveryLongAfterTheLossLeavesNothingWaiting() {
+        loseAndRecover(300, false);
+
+        assertThat(cluster.registry().status().waiting()).isZero();
+        stream.appendAndAwaitAck("new");
+    }
+
+    private void loseAndRecover(int secondsLost, boolean heirRestarts) {
+        stream.retainAndAwait(new RetentionChange(0, new RetentionChange.Limits(Retention.UNLIMITED, 1), false));
+        stream.appendAndAwaitAck("hidden", "last");
+        cluster.node("a").wipeDisk();
+        cluster.healAndVerify();
+        cluster.runFor(ofSeconds(secondsLost));
+        if (heirRestarts) {
+            cluster.node("b").stop();
+            cluster.node("b").start();
+            cluster.runFor(ofSeconds(20));
+        }
+        stream.recover(stream.planRecovery(List.of()), cluster.node("b"));
+    }
+
+    private boolean takesAnAppend() {
+        return cluster.await(cluster.node("b").door().append(stream, stream.prepare(Request.ANY_POSITION, "new"), true))
+                instanceof Response.Appended;
+    }
+}
