@@ -249,6 +249,8 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A node that was cut off from the registry alone honoured a revoked token for seconds](revocation-is-slow-beside-a-cut.md)
 - [After one slow election, a silent registry member was suspended only after 40 s](one-slow-election-puts-off-every-suspension.md)
 - [A retirement without force gave up a left copy that was the only readable one](retirement-gives-up-a-left-copy.md)
+- [Reads or a wave took an almost full node to 0 bytes free, for good](rewritten-states-fill-the-disk.md)
+- [A node with too many runs and no room to merge them could not free deleted history](too-many-runs-block-deletions.md)
 - [A machine that woke from a suspension stamped events early, and they expired young](woken-machine-stamps-early.md)
 - [A machine that woke from a suspension showed expired events again, or refused reads](woken-machine-shows-hidden-events.md)
 - [A registry whose machine had been paused took every node's time back](paused-registry-takes-the-time-back.md)
