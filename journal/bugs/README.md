@@ -263,3 +263,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Over HTTP, a deletion was made seconds after its token had been revoked](http-change-outlives-its-token.md)
 - [A node was called safe to wipe while repair was about to bring it streams at factor 2](safe-though-repair-brings-factor-2.md)
 - [One epoch was described with two lists of nodes](new-node-has-no-name.md)
+- [A left copy was forgotten when its node became a sync node of that stream](sync-node-hides-a-left-copy.md)
+- [A stream that took no appends after its recovery was not shown as waiting](held-stream-is-not-shown-waiting.md)
+- [A node that got no answers from the registry looked healthy](unanswered-node-looks-healthy.md)
+- [Accepting the loss after a retirement by force reported success and changed nothing](late-acceptance-of-loss-does-nothing.md)

@@ -1,0 +1,14 @@
+# A stream that took no appends after its recovery was not shown as waiting
+
+**Found by.** A review of the statuses against P9, and then the simulator.
+
+**How it showed.** A recovered stream with a count or a short age limit [refuses every append](retry-of-a-hidden-event.md) for up to four minutes. The cluster was called healthy meanwhile, with nothing waiting.
+
+**Cause.** The registry derived "waiting" only from the states of nodes.
+
+**Fix.** It now keeps a table of these streams for as long as the hold can last (`HoldTable`), and counts, lists and explains them as waiting. It works out the end as the nodes do, from the loss and from when they started, to within about two seconds.
+A stream whose hold refuses only the appends that have no expected position is not counted, since it serves reads and every other append.
+
+**Test.** `HeldStreamTest`. A fault run waits for a healthy cluster between episodes, for less time than a hold. For four minutes after a recovery it now accepts exactly these streams as waiting, and leaves them out of its sample of waiting streams, which it judges by reads.
+
+**Cost.** The cluster is not healthy during such a hold. The registry has a new kind of row, and a node's row has the time of its boot. Older rows still open.

@@ -1,0 +1,14 @@
+# A node that got no answers from the registry looked healthy
+
+**Found by.** A tester who cut links in one direction, and then the simulator.
+
+**How it showed.** A node's heartbeats arrived, but the answers did not, and the cluster was called healthy. When the node was cut off from its witnesses too, its streams at factor 1 served nothing, and were neither counted nor listed as waiting.
+
+**Cause.** The registry took a heartbeat to show that the node was in touch.
+
+**Fix.** Each heartbeat echoes the position of the last answer. A node whose echo has stood still for four seconds is now shown as unreachable, and its streams are counted like those of a node that is cut off from the registry alone: as unknown.
+Those at factor 1 are counted and listed as waiting once it reports that too few of its witnesses answer, which it finds out with the first request that needs them.
+
+**Test.** `UnansweredNodeTest`.
+
+**Cost.** A node's row has one more field, and older rows still open. A node that returns from a pause or a cut can be shown as unreachable for one more heartbeat. Only the statuses change: such a node still counts as up, so its streams are not repaired elsewhere.
