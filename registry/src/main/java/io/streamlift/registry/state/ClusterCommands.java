@@ -97,7 +97,7 @@ final class ClusterCommands {
         require(
                 waiting == 0,
                 unchanged + waiting + " streams wait for its disk. If that is gone, `streamlift stream recover --all"
-                        + " --accept-data-loss` lets them go on with what their other nodes hold");
+                        + " --accept-data-loss` lets them go on, at factor 1, with what their other nodes hold");
         List<String> parting = nodes.all().stream()
                 .filter(peer -> !peer.isRetired() && peer.parting.contains(node.id()))
                 .map(NodeEntry::name)

@@ -134,7 +134,10 @@ public final class WaveReports {
         }
         long degraded = waves.awaitingRepair(wave);
         if (degraded > 0) {
-            obstacles.add(degraded + " streams have a retired node or span too few zones, and wait for repair");
+            long stuck = waves.awaitingRepair(
+                    wave, shape -> !shape.isMoving() && targets.needsRepair(shape) && !targets.canRepair(shape));
+            obstacles.add(degraded + " streams have a retired node or span too few zones, and wait for repair"
+                    + (stuck == 0 ? "" : ", which has too few nodes for " + stuck + " of them"));
         }
         String awaited =
                 names(nodes, node -> !node.draining && !nodes.placement().accepts(node.id()));

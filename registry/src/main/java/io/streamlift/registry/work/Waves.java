@@ -349,11 +349,16 @@ public final class Waves {
 
     /** A drain cannot tell the streams that it has moved from others on the same nodes, so it waits for those too. */
     long awaitingRepair(Wave wave) {
+        return awaitingRepair(wave, _ -> true);
+    }
+
+    long awaitingRepair(Wave wave, Predicate<Shape> test) {
         return wave.retiredMeanwhile.isEmpty()
-                ? wave.reached.sum(awaitsRepair(wave))
+                ? wave.reached.sum(awaitsRepair(wave).and(test))
                 : tables.census.sum(shape -> isAlive(shape)
                         && !shape.lists(wave.drained)
-                        && shape.quorum().count(wave.retiredMeanwhile::contains) > 0);
+                        && shape.quorum().count(wave.retiredMeanwhile::contains) > 0
+                        && test.test(shape));
     }
 
     /** Repair spreads no stream over the zones during a rebalance, so that cannot wait for it. */
