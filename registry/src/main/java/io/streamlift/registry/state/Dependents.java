@@ -195,8 +195,11 @@ final class Dependents {
         return quorum.size() > 1 && quorum.majority(id -> holds.test(nodes.get(id)));
     }
 
+    /** A peer that has yet to compare with this node cannot report in full while the node is away, so it is not waited for. */
     private boolean mayBeSound(NodeEntry peer) {
-        return peer.isUp() && (!hasReported(peer) || peer.health.isProven());
+        boolean awaitsNode =
+                peer.health.probe() >= probe && peer.health.uncompared().contains(node.id());
+        return peer.isUp() && !awaitsNode && (!hasReported(peer) || peer.health.isProven());
     }
 
     private boolean isShownSound(NodeEntry peer) {

@@ -9,6 +9,8 @@ import io.streamlift.protocol.registry.AdminRequest.Ordered;
 import io.streamlift.protocol.registry.AdminRequest.ProbePeers;
 import io.streamlift.protocol.registry.AdminRequest.Recover;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
+import io.streamlift.protocol.registry.Fitness;
+import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.registry.NodeRequest.Change;
 import io.streamlift.protocol.registry.RecordChange.Abort;
 import io.streamlift.protocol.registry.RecordChange.Dropped;
@@ -393,6 +395,22 @@ class RetirementTest {
                 .isInstanceOfSatisfying(
                         RegistryReply.AtStake.class,
                         stake -> assertThat(stake.streams()).isOne());
+    }
+
+    @Test
+    void aPeerThatWaitsToCompareWithTheNodeDoesNotPutOffTheAnswerForEver() {
+        scene.move(STREAM, 1, 2);
+        scene.kill(3);
+        NodeList none = NodeList.EMPTY;
+        scene.node(1).health =
+                new NodeHealth(true, NodeList.of(3), 0, none, none, none, Fitness.FIT, false, false, 0, none);
+
+        RegistryReply reply = scene.askUntilAnswered(new Retire("n3", true, false, 0));
+
+        assertThat(reply)
+                .isInstanceOfSatisfying(
+                        RegistryReply.AtStake.class,
+                        stake -> assertThat(stake.description()).contains("copies of 1 streams that have left it"));
     }
 
     private StreamName leaveOnThreeAndPlanBack() {
