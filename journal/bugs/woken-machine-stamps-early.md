@@ -16,4 +16,4 @@ The check is made for streams without an age limit too, since one may be set lat
 **Cost.** Every append takes one more round trip between nodes. With `bin/streamlift bench`, three runs each, the append p50 at factor 3 went from 1.53 to 1.82 ms, and the appends per server CPU-second from 2,199 to 1,847.
 While no peer answers, though the registry has one for up, each append waits for half a second to a second. That lasts five seconds after the death of the last peer, and as long as a node is cut off from all its peers or its only peer keeps stalling. Pings and pongs are some bytes longer.
 
-**Not covered.** A node with no peer that is up and has had an agreement stamps unchecked, and so does one that hears only a registry that stood still with it. That is the known issue of a timer with nothing to check it against.
+**Not covered.** A node with no peer that is up and has had an agreement stamps unchecked, and so does one that hears only a registry that stood still with it. All that such a node hears comes from its own machine, and waiting for a peer would stop its streams at factor 1 in an ordinary partition. That is the known issue of a timer with nothing to check it against.

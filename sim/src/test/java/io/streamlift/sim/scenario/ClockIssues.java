@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.known.ExpectedToFail;
@@ -55,6 +56,35 @@ class ClockIssues {
         assertThat(Duration.ofNanos(cluster.world().nowNanos() - asked))
                 .as("the time that a read took")
                 .isLessThan(ofSeconds(2));
+    }
+
+    @Test
+    void aMachineThatWakesTogetherWithTheRegistryAndHearsNoOtherStampsNothingEarly() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = keptFor(cluster, ofMinutes(2));
+        SimNode a = cluster.node("a");
+        cluster.runFor(ofSeconds(5));
+        a.pause();
+        a.runTimerAt(0);
+        cluster.isolate("a");
+        List.of("b", "c")
+                .forEach(name -> cluster.cut(
+                        cluster.node(name).endpoint(), cluster.registry().endpoint()));
+        cluster.registry().runTimerAt(0);
+        for (int second = 1; second <= 50; second++) {
+            cluster.runFor(ofSeconds(1));
+            cluster.registry().skewClock(ofSeconds(-second));
+        }
+        cluster.registry().runTimerAt(1);
+        a.runTimerAt(1);
+        a.skewClock(ofSeconds(-50));
+        a.resume();
+        stream.appendAndAwaitAck("young");
+
+        cluster.heal();
+        cluster.runFor(ofSeconds(100));
+
+        assertThatCode(() -> assertThat(stream.readAll()).contains("young")).doesNotThrowAnyException();
     }
 
     /** The other node, which could have told it so, is down. */
