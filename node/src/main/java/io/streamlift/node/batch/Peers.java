@@ -406,17 +406,25 @@ public final class Peers {
                 : 2 * (answered + 1) > timekeepers().count() + 1;
     }
 
-    private Stream<Peer> timekeepers() {
-        return others().filter(peer -> peer.keepsTime
-                && ((peer.everAnswered && !peer.down)
-                        || requireNonNull(membership.view().node(peer.id)).state() == NodeInfo.State.UP));
+    /** Whether one of those that {@link #mayTellTheTime} answers pings. */
+    public boolean reachesATimekeeper() {
+        return timekeepers().anyMatch(peer -> !peer.down);
     }
 
-    /** Pings so many peers at once. Those that are down are being pinged anyway. */
+    private Stream<Peer> timekeepers() {
+        return others().filter(peer -> peer.keepsTime && mayRun(peer));
+    }
+
+    private boolean mayRun(Peer peer) {
+        return (peer.everAnswered && !peer.down)
+                || requireNonNull(membership.view().node(peer.id)).state() == NodeInfo.State.UP;
+    }
+
+    /** Pings so many peers at once, first those that have kept the time. Those that are down are being pinged anyway. */
     public void putTimeQuestion(int count) {
-        timekeepers()
-                .filter(peer -> !peer.down)
-                .sorted(Comparator.comparingInt(peer -> (peer.id - membership.self()) & Integer.MAX_VALUE))
+        others().filter(peer -> !peer.down && mayRun(peer))
+                .sorted(Comparator.<Peer, Boolean>comparing(peer -> !peer.keepsTime)
+                        .thenComparingInt(peer -> (peer.id - membership.self()) & Integer.MAX_VALUE))
                 .limit(count)
                 .forEach(peer ->
                         send(watched(peer.id).id, new PeerMessage.Ping(shard, turn.nowMillis(), false, timeQuestion)));

@@ -88,9 +88,12 @@ public final class TimeCheck {
         return passedAskedMillis > monotonicMillis;
     }
 
-    /** A peer that is ahead may be the wrong one, so its answer passes only once the clock has followed it. */
+    /**
+     * A peer that is ahead may be the wrong one, so its answer passes only once the clock has followed it. One that has had
+     * no agreement shows only that the network is back, and that the peers which do not answer may really be down.
+     */
     public void answered(long question, KeptTime time) {
-        if (time.exists() && !clock.stampsEarlierThan(time)) {
+        if (time.exists() ? !clock.stampsEarlierThan(time) : !peers.reachesATimekeeper()) {
             while (!waiters.isEmpty() && waiters.element().question() <= question) {
                 passNext();
             }

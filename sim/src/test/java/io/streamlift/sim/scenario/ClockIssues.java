@@ -87,6 +87,33 @@ class ClockIssues {
         assertThatCode(() -> assertThat(stream.readAll()).contains("young")).doesNotThrowAnyException();
     }
 
+    @Test
+    void twoMachinesOfFiveThatWakeTogetherStampNothingEarly() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c", "d", "e");
+        SimStream stream = keptFor(cluster, ofMinutes(2));
+        stream.moveAndAwaitSettled("a", "b");
+        List<SimNode> guests = cluster.nodes().subList(0, 2);
+        cluster.runFor(ofSeconds(5));
+        for (SimNode guest : guests) {
+            guest.pause();
+            guest.runTimerAt(0);
+            cluster.cut(guest.endpoint(), cluster.registry().endpoint());
+            cluster.nodes().stream().skip(2).forEach(far -> cluster.cut(guest.endpoint(), far.endpoint()));
+        }
+        cluster.runFor(ofSeconds(50));
+        for (SimNode guest : guests) {
+            guest.runTimerAt(1);
+            guest.skewClock(ofSeconds(-50));
+            guest.resume();
+        }
+        stream.appendAndAwaitAck("young");
+
+        cluster.heal();
+        cluster.runFor(ofSeconds(100));
+
+        assertThatCode(() -> assertThat(stream.readAll()).contains("young")).doesNotThrowAnyException();
+    }
+
     /** The other node, which could have told it so, is down. */
     @Test
     void aNodeWhoseTimerRunsFastWhileNoOtherHasKeptTheTimeHidesNoYoungEvent() {

@@ -595,6 +595,27 @@ class OneWrongClockTest {
     }
 
     @Test
+    void withoutTheRegistryAMajorityTakesAppendsThoughItsOnlyOtherMemberHasHadNoAgreement() {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = cluster.createStreamOn("a");
+        stream.moveAndAwaitSettled("a", "b", "c");
+        SimNode b = cluster.node("b");
+        b.killProcess();
+        b.skewClock(ofSeconds(2));
+        b.start();
+        cluster.runUntil(b::isServing);
+        cluster.runFor(ofSeconds(3));
+        cluster.registry().stop();
+        cluster.node("c").crash();
+        cluster.runFor(ofSeconds(3));
+
+        var append = stream.append("served");
+        cluster.runFor(ofMillis(200));
+
+        assertThat(append).isCompletedWithValue(SimClient.Outcome.STORED);
+    }
+
+    @Test
     void twoMachinesOfFiveThatStoodStillTogetherDoNotVouchForEachOther() {
         var cluster = SimulatedCluster.of(1, "a", "b", "c", "d", "e");
         List<SimNode> guests = cluster.nodes().subList(0, 2);
