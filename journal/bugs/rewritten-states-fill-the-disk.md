@@ -21,3 +21,5 @@ A clean stop during that merge leaves its buffer to the next start's replay.
 **Not covered.** The room is kept only from Streamlift's own events. It is not there if another program takes it, or if an earlier build filled the disk. The merge is then tried all the same, but leaves the room of one table's rewrite.
 The first fix let it take that too. A tester found that what it had written stayed when it was abandoned, and took the room that deletions need (`AlmostFullTest.aMergeOfStatesThatCannotEndDoesNotTakeTheLastRoom`).
 Not beginning such a merge at all failed: the estimate is an upper bound, and a merge that would have fitted was put off until the disk was full.
+
+**A second hole,** which the same tester found. A merge of history respected the kept room only when it began. If appends then filled the disk, it ran on into that room. It is now abandoned before that (`AlmostFullTest.aMergeOfHistoryThatIsUnderWayLeavesTheRoomThatIsKeptForStates`).

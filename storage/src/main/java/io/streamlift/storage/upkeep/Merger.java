@@ -222,7 +222,8 @@ final class Merger {
                 listener.merged(store.spillsWithCuts() != job.cutsAtStart);
             } else if (job.merge.obstacle() != null) {
                 goRound(job.merge, requireNonNull(job.merge.obstacle()));
-            } else if (job.merge.uncommittedBytes() > store.sizes().pieceBytes() && roomBytes.getAsLong() < 0) {
+            } else if (job.merge.uncommittedBytes() > store.sizes().pieceBytes()
+                    && roomBytes.getAsLong() < (job.merge.isRewrite() ? 0 : keptBytes.getAsLong())) {
                 job.merge.abandon();
                 plan();
                 listener.merged(true);

@@ -135,6 +135,32 @@ class AlmostFullTest {
                 .isGreaterThanOrEqualTo(3 * SEGMENT_BYTES + TABLE_BYTES);
     }
 
+    @Test
+    void aMergeOfHistoryThatIsUnderWayLeavesTheRoomThatIsKeptForStates() {
+        writeStates(2_000, 0);
+        awaitDurable();
+        tasks.idle();
+        for (int round = 0; round < 40; round++) {
+            disk.setCapacity(Long.MAX_VALUE / 2);
+            for (int i = 0; i < 30; i++) {
+                StreamName stream = longStream(random.nextInt(Integer.MAX_VALUE));
+                seal(List.of(Samples.adding(stream, List.of(Samples.chunk(stream, 0, 1, EVENT_BYTES)))));
+            }
+            awaitDurable();
+            disk.setCapacity(disk.usedBytes() + SEGMENT_BYTES);
+            while (!shard.hasRoomForReplication(0)) {
+                disk.setCapacity(disk.usedBytes() + disk.freeBytes() + SEGMENT_BYTES / 4);
+            }
+            long kept = disk.freeBytes() - TABLE_BYTES;
+
+            for (int steps = 0; steps < 2_000; steps++) {
+                step();
+                // Other upkeep may use some of it. The merge took five tables.
+                assertThat(disk.freeBytes()).isGreaterThan(kept - 2 * TABLE_BYTES);
+            }
+        }
+    }
+
     private void fill(int streams) {
         writeStates(streams, 0);
         awaitDurable();
