@@ -12,3 +12,5 @@ A stream whose hold refuses only the appends that have no expected position is n
 **Test.** `HeldStreamTest`. A fault run waits for a healthy cluster between episodes, for less time than a hold. For four minutes after a recovery it now accepts exactly these streams as waiting, and leaves them out of its sample of waiting streams, which it judges by reads.
 
 **Cost.** The cluster is not healthy during such a hold. The registry has a new kind of row, and a node's row has the time of its boot. Older rows still open.
+
+**A mistake in the fix,** which a tester found. The end was worked out from the latest start of any member, so a stream stayed listed after a follower's restart. It now goes by the member that leads (`aFollowerThatHasRestartedDoesNotKeepItListed`).

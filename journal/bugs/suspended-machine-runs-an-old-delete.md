@@ -12,6 +12,7 @@ If it turns out to have stood still since about when the request came, the reque
 **Two mistakes in the first fix,** which a second tester found. It was content with one peer's answer, so two guests of one host that were suspended together vouched for each other. It now waits for a majority of the nodes, and one that is ahead is enough to refuse.
 And it timed every append of a `BatchAppend` from the start of that call, so after one standstill such a call could never set limits again.
 A third tester found that silence passed for an answer after a second, so the deletion still ran if the machine's network came back late. The change now waits for the peers or the registry, and is refused if neither answers.
+A fourth found that over HTTP that wait was then paid twice, which outlasted the deadline at a node that is cut off from its peers (`WithdrawnChangeTest.thePeersAreAskedOnlyOnce`).
 
 **Tests.** `WithdrawnChangeTest.theMachineStandsStill`, `SlowArrivalTest.aStandstillBeforeAnAppendOfABatchBeganIsNotHeldAgainstIt`, `OneWrongClockTest.twoMachinesOfFiveThatStoodStillTogetherDoNotVouchForEachOther`, `aMachineWhoseNetworkReturnsSecondsAfterItWakesTakesSilenceForNoAnswer` and `OneWrongClockTest.aNodeLearnsFromItsPeersWhetherARequestIsFromBeforeAStandstill`.
 

@@ -35,6 +35,7 @@ class RecoverCommandTest {
                 false,
                 readiness,
                 readiness != Readiness.FULL,
+                false,
                 NodeList.EMPTY,
                 NodeList.EMPTY,
                 0,

@@ -1,5 +1,7 @@
 package io.streamlift.faults.load;
 
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.client.BlockingClient;
 import io.streamlift.client.ClientOptions;
 import io.streamlift.client.StreamliftClient;
@@ -20,9 +22,11 @@ import io.streamlift.protocol.stream.StreamName;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -43,6 +47,7 @@ public final class Operator implements AutoCloseable {
     private final Recorder recorder;
     private volatile long lastSeenAiling;
     private volatile long holdsEndNanos = System.nanoTime();
+    private final Map<String, Long> holdEndsNanos = new ConcurrentHashMap<>();
 
     /** Something to wait for. */
     public interface Condition {
@@ -148,9 +153,10 @@ public final class Operator implements AutoCloseable {
         return healthy;
     }
 
-    /** Notes that streams have just been recovered. */
-    public void recovered() {
+    /** Notes that the stream has just been recovered. */
+    public void recovered(String stream) {
         holdsEndNanos = System.nanoTime() + (Limits.ID_MEMORY_MILLIS + HOLD_LAG_MILLIS) * 1_000_000;
+        holdEndsNanos.put(stream, holdsEndNanos);
     }
 
     /** The streams that may wait with every node up, since a recent recovery holds their appends. They serve reads. */
@@ -160,6 +166,8 @@ public final class Operator implements AutoCloseable {
                 : streamsThatAre(StreamCondition.WAITING).stream()
                         .filter(entry -> entry.record().mayHoldEveryAppend())
                         .map(entry -> entry.stream().toString())
+                        .filter(stream -> holdEndsNanos.containsKey(stream)
+                                && System.nanoTime() - requireNonNull(holdEndsNanos.get(stream)) < 0)
                         .collect(Collectors.toSet());
     }
 
@@ -192,7 +200,9 @@ public final class Operator implements AutoCloseable {
 
     private Optional<ClusterStatus> glance() {
         Optional<ClusterStatus> status = once(client.admin().status());
-        if (status.filter(Operator::isHealthy).isEmpty()) {
+        // A hold is no ailment of a node, and excuses no wave.
+        boolean mayHold = System.nanoTime() - holdsEndNanos < 0;
+        if (status.filter(each -> mayHold ? isWhole(each) : isHealthy(each)).isEmpty()) {
             lastSeenAiling = recorder.now();
         }
         return status;

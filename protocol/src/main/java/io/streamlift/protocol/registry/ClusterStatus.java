@@ -36,7 +36,8 @@ public record ClusterStatus(
      *
      * @param directory tells its data directory from others: see {@link #fingerprintOf}
      * @param readiness means something only while the node is up
-     * @param takesAppends whether it has room for them, the time to stamp them by, and witnesses or the registry within reach
+     * @param takesAppends whether it has room for them, and the time to stamp them by
+     * @param lacksWitnesses whether neither the registry nor enough witnesses answer it, which stops its streams at factor 1
      * @param unreachable the peers that it has lost touch with
      * @param unvouched once it is retired, the peers that still needed it to vouch for them
      * @param lossViewVersion once it is retired, the first version of the view that showed both that and those peers
@@ -50,6 +51,7 @@ public record ClusterStatus(
             boolean draining,
             Readiness readiness,
             boolean takesAppends,
+            boolean lacksWitnesses,
             NodeList unreachable,
             NodeList unvouched,
             long lossViewVersion,
@@ -80,6 +82,7 @@ public record ClusterStatus(
                     in.bool(),
                     in.oneOf(Readiness.values()),
                     in.bool(),
+                    in.bool(),
                     NodeList.read(in),
                     NodeList.read(in),
                     in.varlong(),
@@ -96,6 +99,7 @@ public record ClusterStatus(
             out.bool(draining);
             out.u8(readiness.ordinal());
             out.bool(takesAppends);
+            out.bool(lacksWitnesses);
             unreachable.write(out);
             unvouched.write(out);
             out.varint(lossViewVersion);

@@ -58,7 +58,8 @@ final class ClusterReports {
                         availability.of(node.id()) == Readiness.READY && clocks.isFarOff(node.id(), time)
                                 ? Readiness.WRONG_CLOCK
                                 : availability.of(node.id()),
-                        node.health.takesAppends() && !node.lacksWitnesses(),
+                        node.health.takesAppends(),
+                        availability.lacksWitnesses(node.id()),
                         node.health.unreachable(),
                         node.unvouched,
                         node.lossViewVersion,

@@ -90,10 +90,9 @@ public final class HoldTable {
 
     /** A node that has started since the loss cannot time the hold from there. It counts from its start or from the recovery. */
     private boolean lasts(Hold hold) {
-        long bootedMillis = hold.quorum().stream()
-                .mapToLong(id -> nodes.get(id).bootedMillis)
-                .max()
-                .orElse(0);
+        // Only the leader holds appends, and the first member that is up is handed the stream.
+        int leader = hold.quorum().first(nodes::isUp);
+        long bootedMillis = nodes.get(leader == NodeList.NOBODY ? hold.quorum().get(0) : leader).bootedMillis;
         return !nodes.isLost(hold.quorum()) && lastsFrom(hold, Math.min(bootedMillis, hold.recoveredMillis()));
     }
 

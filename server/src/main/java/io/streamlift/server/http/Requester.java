@@ -38,6 +38,11 @@ record Requester(
         return forChange(client, deadline, Limits.MAX_UNREAD_MILLIS, Consent::renew);
     }
 
+    /** The same, for a change of retention, which renews the consent itself once it knows how its stream stands. */
+    StreamliftClient forRetention(StreamliftClient client, Duration deadline) {
+        return forChange(client, deadline, Limits.MAX_UNREAD_MILLIS, _ -> {});
+    }
+
     /** The same, for an append. */
     StreamliftClient forAppend(StreamliftClient client, Duration deadline) {
         return forChange(client, deadline, MAX_APPEND_ARRIVING_MILLIS, _ -> {});

@@ -116,8 +116,9 @@ public record ReplicaReport(
                 return names(status, silent).stream().sorted().toList();
             }
         }
-        IntPredicate refusesAppends =
-                id -> needs.containsKey(id) && !status.nodes().get(id - 1).takesAppends();
+        IntPredicate refusesAppends = id -> needs.containsKey(id)
+                && (!status.nodes().get(id - 1).takesAppends()
+                        || (record.factor() == 1 && status.nodes().get(id - 1).lacksWitnesses()));
         if (record.quorum().majority(id -> needs.containsKey(id) && !refusesAppends.test(id))
                 && Quorums.canServe(
                         record.quorum(),

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,15 @@ class WithdrawnChangeTest {
         assertThat(isProposed(waiting::until)).isFalse();
     }
 
+    /** One check can take over half of the request's time. */
+    @Test
+    void thePeersAreAskedOnlyOnce() throws Exception {
+        AtomicInteger checks = new AtomicInteger();
+
+        assertThat(isProposed(_ -> onAMachineThatStoodStillIf(() -> checks.incrementAndGet() > 1)))
+                .isTrue();
+    }
+
     private Requester onAMachineThatStoodStillIf(BooleanSupplier stoodStill) {
         Standstills standstills = _ -> CompletableFuture.completedFuture(stoodStill.getAsBoolean());
         return new Requester(arrived, arrived, () -> true, () -> false, consent -> standstills.guard(arrived, consent));
@@ -64,7 +74,7 @@ class WithdrawnChangeTest {
             Thread.ofPlatform().daemon().start(node::accept);
             requester
                     .apply(asked::get)
-                    .forChange(client, Duration.ofSeconds(90))
+                    .forRetention(client, Duration.ofSeconds(90))
                     .retention("s")
                     .delete()
                     .handle((_, _) -> true)

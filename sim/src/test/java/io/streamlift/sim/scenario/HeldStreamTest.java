@@ -46,6 +46,18 @@ class HeldStreamTest {
         stream.appendAndAwaitAck("new");
     }
 
+    @Test
+    void aFollowerThatHasRestartedDoesNotKeepItListed() {
+        loseAndRecover(200, false);
+        cluster.node("c").killProcess();
+        cluster.node("c").start();
+        stream.moveAndAwaitSettled("b", "c", "a");
+        cluster.runFor(ofSeconds(60));
+
+        assertThat(takesAnAppend()).isTrue();
+        assertThat(cluster.registry().status().waiting()).isZero();
+    }
+
     private void loseAndRecover(int secondsLost, boolean heirRestarts) {
         stream.retainAndAwait(new RetentionChange(0, new RetentionChange.Limits(Retention.UNLIMITED, 1), false));
         stream.appendAndAwaitAck("hidden", "last");

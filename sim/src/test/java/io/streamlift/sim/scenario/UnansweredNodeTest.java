@@ -52,6 +52,47 @@ class UnansweredNodeTest {
         cluster.healAndVerify();
     }
 
+    @Test
+    void aStreamAtFactorThreeNeedsNoWitnesses() {
+        var four = SimulatedCluster.of(1, "a", "b", "c", "d");
+        SimStream replicated = four.createStreamOn("a");
+        replicated.moveAndAwaitSettled("a", "b", "c");
+        SimStream alone = four.createStreamOn("a");
+        four.runFor(ofSeconds(5));
+        four.registry().endpoint().to(four.node("a").endpoint()).cut(Wire.Cut.DROPS);
+        List.of("c", "d").forEach(name -> four.node(name).crash());
+        var _ = alone.append("unwitnessed");
+        four.runFor(ofSeconds(8));
+        replicated.appendAndAwaitAck("served");
+
+        var answering = new ReplicaReport("a", "member", "up", 1, 1L, 1L, List.of(), "", null);
+        var silent = new ReplicaReport("c", "member", "down", null, null, null, null, null, null);
+        List<ReplicaReport> reports = replicated.record().quorum().stream()
+                .mapToObj(id -> id == four.node("c").id() ? silent : answering)
+                .toList();
+        ClusterStatus status = four.registry().status();
+        assertThat(ReplicaReport.awaited(status, alone.record(), List.of(answering)))
+                .containsExactly("a");
+        assertThat(ReplicaReport.awaited(status, replicated.record(), reports)).isEmpty();
+    }
+
+    @Test
+    void itsStreamIsShownAsWaitingTooIfItsHeartbeatsAreLostAndItsWitnessesDead() {
+        var four = SimulatedCluster.of(1, "a", "b", "c", "d");
+        SimStream alone = four.createStreamOn("a");
+        alone.appendAndAwaitAck("first");
+        four.runFor(ofSeconds(5));
+        four.cut(four.node("a").endpoint(), four.registry().endpoint());
+        List.of("c", "d").forEach(name -> four.node(name).crash());
+        four.runFor(ofSeconds(10));
+
+        var answering = new ReplicaReport("a", "leader", "down", 1, 1L, 1L, List.of(), "", null);
+        ClusterStatus status = four.registry().status();
+        assertThat(status.waiting()).isOne();
+        assertThat(ReplicaReport.awaited(status, alone.record(), List.of(answering)))
+                .containsExactly("a");
+    }
+
     private List<String> awaited() {
         var answering = new ReplicaReport("a", "leader", "up", 1, 1L, 1L, List.of(), "", null);
         return ReplicaReport.awaited(cluster.registry().status(), stream.record(), List.of(answering));
