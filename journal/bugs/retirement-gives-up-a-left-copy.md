@@ -19,3 +19,4 @@ So that a drained node can still be stopped and retired at once, `node drain --w
 Such a member now counts as unsound at once. The test is `LeftCopyRetirementTest.forceEndsTheWaitAfterAPowerCutThatItDidNotSurvive`.
 
 The fault run's drain episode stopped the node the moment that the wave was done, and retired it without force, which is now refused. It still stops the node then, and checks that every stream serves. It then lets the node free its copies, and retires it.
+It also reads why a start beside a paused peer was refused. It now knows that the left copies are listed there but are no reason, since `--replace-lost-disk` accepts them.

@@ -18,7 +18,8 @@ final class Refusal {
 
     /** These are listed too, but the start accepts them. */
     private static final Pattern ACCEPTED = Pattern.compile("\\d+ streams would be lost with node '[^']+'"
-            + "|\\d+ streams at factor 1 are on nodes that are down, and only their witness '[^']+' can tell .*");
+            + "|\\d+ streams at factor 1 are on nodes that are down, and only their witness '[^']+' can tell .*"
+            + "|'[^']+' still has copies of \\d+ streams that have left it, .*");
 
     private static final Pattern WITNESSES = Pattern.compile("only its witnesses can tell .* have been retired: (.*)");
 
