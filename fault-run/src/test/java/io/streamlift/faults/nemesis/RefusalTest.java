@@ -11,6 +11,8 @@ class RefusalTest {
             "7 streams may have events that are only on 'a', which has yet to vouch for b after a crash";
     private static final String WITNESSED =
             "4 streams at factor 1 are on nodes that are down, and only their witness 'a' can tell whether those nodes' disks have all their events";
+    private static final String UNCONFIRMED =
+            "'a' still has copies of 2 streams that have left it, and whose new nodes are down";
     private static final String LEFT_OVER = "'a' may have the last copy of 1 lost streams that had left it";
 
     @Test
@@ -19,6 +21,12 @@ class RefusalTest {
         assertThat(Refusal.isOnlyFor(log(DOOMED, UNVOUCHED, WITNESSED), List.of("b")))
                 .isTrue();
 
+        assertThat(Refusal.isOnlyFor(log(DOOMED, UNVOUCHED, WITNESSED, UNCONFIRMED), List.of("b")))
+                .isTrue();
+
+        assertThat(Refusal.isOnlyFor(log(DOOMED, UNCONFIRMED), List.of("b"))).isFalse();
+        assertThat(Refusal.isOnlyFor(log(UNVOUCHED, LEFT_OVER, UNCONFIRMED), List.of("b")))
+                .isFalse();
         assertThat(Refusal.isOnlyFor(log(UNVOUCHED), List.of())).isFalse();
         assertThat(Refusal.isOnlyFor(log(UNVOUCHED), List.of("c"))).isFalse();
         assertThat(Refusal.isOnlyFor(log(UNVOUCHED, LEFT_OVER), List.of("b"))).isFalse();

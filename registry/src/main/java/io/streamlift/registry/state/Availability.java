@@ -4,7 +4,6 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Quorums;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.NodeHealth;
-import io.streamlift.protocol.registry.Panel;
 import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
@@ -82,15 +81,6 @@ final class Availability {
                         && canServe(shape, id -> nodes.isUp(id) || cutOff.get(id), false));
     }
 
-    /** A node that is down cannot say so itself. But witnesses that are down, and that their peers miss, do not answer it. */
-    boolean lacksWitnesses(int node) {
-        NodeEntry entry = nodes.get(node);
-        Panel panel = entry.panelInUse();
-        return entry.isUp()
-                ? entry.lacksWitnesses()
-                : panel.members().count(id -> nodes.isUp(id) || !unreachable.get(id)) < panel.needed();
-    }
-
     private boolean isInTouch(int node) {
         return nodes.isUp(node) && !nodes.get(node).isUnanswered();
     }
@@ -115,7 +105,7 @@ final class Availability {
             return false;
         }
         int first = shape.quorum().get(0);
-        if (shape.quorum().size() == 1 && lacksWitnesses(first)) {
+        if (shape.quorum().size() == 1 && nodes.get(first).lacksWitnesses()) {
             return false;
         }
         // A lone owner that has crashed in mid-move asks its sync nodes before it serves.

@@ -59,7 +59,7 @@ final class ClusterReports {
                                 ? Readiness.WRONG_CLOCK
                                 : availability.of(node.id()),
                         node.health.takesAppends(),
-                        availability.lacksWitnesses(node.id()),
+                        node.lacksWitnesses(),
                         node.health.unreachable(),
                         node.unvouched,
                         node.lossViewVersion,

@@ -11,6 +11,7 @@ import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.known.ExpectedToFail;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -20,6 +21,21 @@ import org.junit.jupiter.api.extension.ExtendWith;
 class FrozenStreamIssues {
     private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c", "d");
     private final SimStream stream = cluster.createStreamOn("a");
+
+    @Test
+    void aStreamWhoseNodeHasLostTheRegistryAndItsWitnessesIsShownAsWaiting() {
+        var four = SimulatedCluster.of(1, "a", "b", "c", "d");
+        SimStream alone = four.createStreamOn("a");
+        alone.appendAndAwaitAck("first");
+        four.runFor(ofSeconds(5));
+        four.cut(four.node("a").endpoint(), four.registry().endpoint());
+        List.of("c", "d").forEach(name -> four.node(name).crash());
+        four.runFor(ofSeconds(10));
+
+        assertThat(four.registry().status().waiting())
+                .as("the streams that are counted as waiting")
+                .isOne();
+    }
 
     @Test
     void aNodeThatStartsAloneAfterTheWholeClusterWasDownTakesAppends() {

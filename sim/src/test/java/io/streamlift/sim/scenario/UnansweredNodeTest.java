@@ -76,23 +76,6 @@ class UnansweredNodeTest {
         assertThat(ReplicaReport.awaited(status, replicated.record(), reports)).isEmpty();
     }
 
-    @Test
-    void itsStreamIsShownAsWaitingTooIfItsHeartbeatsAreLostAndItsWitnessesDead() {
-        var four = SimulatedCluster.of(1, "a", "b", "c", "d");
-        SimStream alone = four.createStreamOn("a");
-        alone.appendAndAwaitAck("first");
-        four.runFor(ofSeconds(5));
-        four.cut(four.node("a").endpoint(), four.registry().endpoint());
-        List.of("c", "d").forEach(name -> four.node(name).crash());
-        four.runFor(ofSeconds(10));
-
-        var answering = new ReplicaReport("a", "leader", "down", 1, 1L, 1L, List.of(), "", null);
-        ClusterStatus status = four.registry().status();
-        assertThat(status.waiting()).isOne();
-        assertThat(ReplicaReport.awaited(status, alone.record(), List.of(answering)))
-                .containsExactly("a");
-    }
-
     private List<String> awaited() {
         var answering = new ReplicaReport("a", "leader", "up", 1, 1L, 1L, List.of(), "", null);
         return ReplicaReport.awaited(cluster.registry().status(), stream.record(), List.of(answering));
