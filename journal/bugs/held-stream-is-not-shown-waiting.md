@@ -14,3 +14,5 @@ A stream whose hold refuses only the appends that have no expected position is n
 **Cost.** The cluster is not healthy during such a hold. The registry has a new kind of row, and a node's row has the time of its boot. Older rows still open.
 
 **A mistake in the fix,** which a tester found. The end was worked out from the latest start of any member, so a stream stayed listed after a follower's restart. It now goes by the member that leads (`aFollowerThatHasRestartedDoesNotKeepItListed`).
+
+**Open.** The registry only guesses who leads. If the first member is up but cut off from its peers, a restarted follower holds the stream while it is not listed (`FrozenStreamIssues`). Left to try: let the leader's answer to an inspection decide the list.

@@ -20,3 +20,4 @@ While no peer answers, though the registry has one for up, each append waits for
 **Not covered.** A node with no peer that is up and has had an agreement stamps unchecked, and so does one that hears only a registry that stood still with it. All that such a node hears comes from its own machine, and waiting for a peer would stop its streams at factor 1 in an ordinary partition. That is the known issue of a timer with nothing to check it against.
 Two nodes that were suspended together likewise pass each other's check (`ClockIssues`). Asking a majority of all nodes, as a change of retention does, would stop a stream whose own majority is a minority of the cluster, in a partition that it must serve through.
 Left to try: ask more peers while they are within reach. That would cover a wake with a working network, at the price of more pings for every append.
+The answer of a peer that has had no agreement is taken without a look at its time, so a woken node that hears no other stamps early too (`ClockIssues`). Left to try: have that answer carry the peer's time of day, and stamp by it if it is ahead.

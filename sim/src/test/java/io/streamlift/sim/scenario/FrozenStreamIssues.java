@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
@@ -21,6 +23,32 @@ import org.junit.jupiter.api.extension.ExtendWith;
 class FrozenStreamIssues {
     private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c", "d");
     private final SimStream stream = cluster.createStreamOn("a");
+
+    @Test
+    void aStreamThatARestartedFollowerHoldsAfterItsRecoveryIsShownAsWaiting() {
+        var three = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream held = three.createStreamOn("a");
+        held.retainAndAwait(new RetentionChange(0, new RetentionChange.Limits(Retention.UNLIMITED, 1), false));
+        held.appendAndAwaitAck("hidden", "last");
+        three.node("a").wipeDisk();
+        three.healAndVerify();
+        three.runFor(ofSeconds(200));
+        three.node("c").stop();
+        three.node("c").start();
+        three.runFor(ofSeconds(10));
+        held.recover(held.planRecovery(List.of()), three.node("b"));
+        held.moveAndAwaitSettled("b", "c", "a");
+        three.runFor(ofSeconds(60));
+        three.isolate("b");
+        three.runFor(ofSeconds(8));
+
+        var answer = three.await(three.node("c").door().append(held, held.prepare(Request.ANY_POSITION, "new"), true));
+
+        assertThat(answer instanceof Response.Failure
+                        && three.registry().status().waiting() == 0)
+                .as("it is refused, and not counted as waiting")
+                .isFalse();
+    }
 
     @Test
     void aStreamWhoseNodeHasLostTheRegistryAndItsWitnessesIsShownAsWaiting() {
