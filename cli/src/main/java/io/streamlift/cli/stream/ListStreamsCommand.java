@@ -88,7 +88,8 @@ final class ListStreamsCommand implements Runnable {
                 each(session, status, in(StreamCondition.WAITING), found -> {
                     List<String> awaited =
                             ReplicaReport.awaited(status, found.stream().record(), found.replicas());
-                    if (!awaited.isEmpty() || found.why().startsWith(RegistryReply.Explanations.HELD)) {
+                    if (!awaited.isEmpty()
+                            || ReplicaReport.isHeld(status, found.stream().record(), found.why(), found.replicas())) {
                         print(status, found, "waiting", awaited);
                     }
                 });

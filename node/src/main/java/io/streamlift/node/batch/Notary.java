@@ -89,6 +89,12 @@ public final class Notary {
         return waitedMillis() >= STUCK_MILLIS || awaitingFlush + waiters.size() >= maxWaiters;
     }
 
+    /** Whether nobody could witness anything just now, also if nothing is waiting for that. */
+    public boolean lacksWitnesses() {
+        return waitedMillis() >= STUCK_MILLIS
+                || (registrar.isOutOfTouch() && panel.members().count(peers::answers) < panel.needed());
+    }
+
     public long panelVersion() {
         return panel.version();
     }
@@ -118,6 +124,9 @@ public final class Notary {
 
     public void tick(long elapsedMillis) {
         awakeMillis += elapsedMillis;
+        if (registrar.isOutOfTouch()) {
+            panel.members().stream().forEach(peers::watch);
+        }
         if (waitedMillis() > ASK_AGAIN_MILLIS) {
             needsRegistry = true;
             askRegistry();

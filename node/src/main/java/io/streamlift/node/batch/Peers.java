@@ -57,6 +57,7 @@ public final class Peers {
         boolean reachesRegistry;
         boolean keepsTime = true;
         long answeredTimeQuestion;
+        long confirmedTimeQuestion;
         Fitness fitness = Fitness.FIT;
         Connectivity connectivity = Connectivity.UNKNOWN;
         final Stalls stalls = new Stalls();
@@ -394,6 +395,35 @@ public final class Peers {
     /** Whether some peer has kept the time, as far as is known, and answers or is up by the registry. */
     public boolean mayTellTheTime() {
         return timekeepers().findAny().isPresent();
+    }
+
+    /** Whether there is a peer to ask or to wait for, if only for its time of day. */
+    public boolean mayTellATime() {
+        return others().anyMatch(peer -> mayRun(peer) && (peer.keepsTime || !peer.down));
+    }
+
+    /** Notes the last question to which the peer has shown no later time than this node's, or 0 if it has just shown one. */
+    public void confirmTime(int node, long question) {
+        peer(node).confirmedTimeQuestion = question;
+    }
+
+    /**
+     * The last question that a majority of the timekeepers has confirmed, counting this node, or 0. If fewer are within
+     * reach, all of those will do, since a stream's own majority must serve through a partition.
+     */
+    public long confirmedTimeQuestion() {
+        long[] confirmed = timekeepers()
+                .filter(peer -> !peer.down)
+                .mapToLong(peer -> peer.confirmedTimeQuestion)
+                .sorted()
+                .toArray();
+        int needed = (int) (timekeepers().count() + 1) / 2;
+        return confirmed.length == 0 ? 0 : confirmed[Math.max(0, confirmed.length - needed)];
+    }
+
+    /** How many peers make a majority with this node, and one more, so that one slow peer delays nothing. */
+    public int mostAndOne() {
+        return (int) (others().filter(this::mayRun).count() + 1) / 2 + 1;
     }
 
     /** Whether the peers that have answered the question are, with this node, a majority of those that {@link #mayTellTheTime}. */

@@ -66,6 +66,7 @@ public final class SteadyClock {
 
     private final Host host;
     private final StaleVotes staleVotes = new StaleVotes();
+    private final DisputedClock disputed = new DisputedClock();
     private final SlidingMinimum earliest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum negatedLatest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum slowest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
@@ -200,6 +201,7 @@ public final class SteadyClock {
         corroborated |= time.corroborated();
         if (reading.isPrompt()) {
             registryAskedMillis = reading.askedMillis();
+            disputed.heardRegistry(time.leaderClockMillis() - reading.askedMillis(), reading.askedMillis());
         }
         if (!time.agreed() && time.keptByOthers().exists()) {
             noteIfAhead(UNNAMED, time.keptByOthers().latestMillis() - now, now);
@@ -215,6 +217,7 @@ public final class SteadyClock {
             followOtherNodes(time.judgedByOthersMillis(), low, reading);
             earliestOffset = earliest.add(low, agreedForMillis);
             lostMillis = 0;
+            disputed.settle();
             latestOffset = -negatedLatest.add(-high, agreedForMillis);
             lastLatestOffset = high;
             lastEarliestOffset = low;
@@ -327,8 +330,20 @@ public final class SteadyClock {
         return registryAskedMillis > monotonicMillis;
     }
 
-    public boolean stampsEarlierThan(KeptTime peer) {
-        return peer.latestMillis() - stampMillis() > CLOSE_MILLIS;
+    /** Whether the peer has kept a later time than this node would stamp by itself. If not, its word outweighs a bare clock. */
+    public boolean isBehind(KeptTime peer) {
+        long now = monotonicMillis(host);
+        boolean behind = peer.latestMillis() - now - ownStampOffset(now) > CLOSE_MILLIS;
+        if (!behind) {
+            disputed.settle();
+        }
+        return behind;
+    }
+
+    /** Takes the time of day of a peer that has kept no time, and says whether events may be stamped. It moves nothing but the stamps. */
+    public boolean heardOnlyAClock(int node, long clockMillis) {
+        long now = monotonicMillis(host);
+        return disputed.heard(node, clockMillis - now, ownStampOffset(now), now);
     }
 
     /** No peer has confirmed the time since then. If one is ahead, stamping late is the lesser harm. */
@@ -502,15 +517,19 @@ public final class SteadyClock {
      */
     public long stampMillis() {
         long now = monotonicMillis(host);
-        long own = host.wallMillis() - now;
-        boolean followed = own > Math.max(comparedOffset + CLOSE_MILLIS, latestOffset)
-                || (own >= latestOffset && own - latestOffset <= CLOSE_MILLIS);
-        long offset = followed ? own : latestOffset;
+        long offset = disputed.stampOffset(ownStampOffset(now));
         if (Math.max(offset, stampedOffset) > latestOffset + PEER_SLACK_MILLIS) {
             sawFutureMillis = now;
         }
         stampedOffset = offset;
         return now + offset;
+    }
+
+    private long ownStampOffset(long now) {
+        long own = host.wallMillis() - now;
+        boolean followed = own > Math.max(comparedOffset + CLOSE_MILLIS, latestOffset)
+                || (own >= latestOffset && own - latestOffset <= CLOSE_MILLIS);
+        return followed ? own : latestOffset;
     }
 
     /** The time by which ids are forgotten: that moment of the monotonic clock, less what other machines have shown it to gain. */

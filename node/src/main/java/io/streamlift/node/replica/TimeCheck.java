@@ -2,8 +2,8 @@ package io.streamlift.node.replica;
 
 import io.streamlift.node.batch.Peers;
 import io.streamlift.node.batch.Turn;
+import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.protocol.registry.ClusterTime;
-import io.streamlift.protocol.registry.KeptTime;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
@@ -12,12 +12,10 @@ import java.util.function.Consumer;
  * notice that by itself, and on waking would stamp events early, or show again what another leader has hidden.
  *
  * <p>Its network may come back seconds after it does. So silence passes no question while the registry has a peer for up.
+ * The guests of one host are suspended together, so one peer's word will not do while more are within reach.
  */
 public final class TimeCheck {
-    /** It takes two machines to show that this one's clocks have stood still, and one slow peer should delay nothing. */
-    private static final int PEERS_AT_FIRST = 2;
-
-    private static final int PEERS_WHEN_LATE = 8;
+    private static final int ALL_PEERS = Integer.MAX_VALUE;
 
     /** After this the registry's answer will do, or that of a single peer that is ahead. */
     private static final long PATIENCE_MILLIS = 500;
@@ -55,7 +53,7 @@ public final class TimeCheck {
     /** Returns the number of a question that leaves after now. The task runs when that passes or lapses, unless it has passed already. */
     public long ask(Runnable task) {
         long question = peers.nextTimeQuestion();
-        if (waiters.isEmpty() && !peers.mayTellTheTime()) {
+        if (waiters.isEmpty() && !peers.mayTellATime()) {
             passed = question;
             passedAskedMillis = turn.nowMillis();
         } else {
@@ -89,26 +87,28 @@ public final class TimeCheck {
     }
 
     /**
-     * A peer that is ahead may be the wrong one, so its answer passes only once the clock has followed it. One that has had
-     * no agreement shows only that the network is back, and that the peers which do not answer may really be down.
+     * A peer that is ahead may be the wrong one, so its answer counts only once the clock has followed it. One that has had
+     * no agreement counts only if no better one is within reach.
      */
-    public void answered(long question, KeptTime time) {
-        if (time.exists() ? !clock.stampsEarlierThan(time) : !peers.reachesATimekeeper()) {
-            while (!waiters.isEmpty() && waiters.element().question() <= question) {
-                passNext();
-            }
+    public void answered(int node, PeerMessage.Pong pong) {
+        if (pong.time().exists()) {
+            peers.confirmTime(node, clock.isBehind(pong.time()) ? 0 : pong.timeQuestion());
+            passConfirmed();
+        } else if (!peers.reachesATimekeeper() && clock.heardOnlyAClock(node, pong.clockMillis())) {
+            passUpTo(pong.timeQuestion());
         }
         releaseWaitersForMost();
     }
 
     public void tick(long elapsedMillis) {
         awakeMillis += elapsedMillis;
+        passConfirmed();
         releaseWaitersForMost();
         while (!waiters.isEmpty()) {
             Waiter first = waiters.element();
             boolean heard =
                     clock.hasHeardRegistrySince(first.askedMillis()) || clock.wasFoundBehindSince(first.askedMillis());
-            if (!peers.mayTellTheTime() || (heard && waitedMillis(first) >= PATIENCE_MILLIS)) {
+            if (!peers.mayTellATime() || (heard && waitedMillis(first) >= PATIENCE_MILLIS)) {
                 clock.followLonePeer(first.askedMillis());
                 passNext();
             } else if (waitedMillis(first) >= LAPSE_MILLIS) {
@@ -116,7 +116,7 @@ public final class TimeCheck {
                 first.passed().accept(false);
             } else {
                 if (waitedMillis(first) > elapsedMillis) {
-                    peers.putTimeQuestion(PEERS_WHEN_LATE);
+                    peers.putTimeQuestion(ALL_PEERS);
                 }
                 return;
             }
@@ -125,7 +125,7 @@ public final class TimeCheck {
 
     void flush() {
         if (due || dueToAll) {
-            peers.putTimeQuestion(dueToAll ? Integer.MAX_VALUE : PEERS_AT_FIRST);
+            peers.putTimeQuestion(dueToAll ? ALL_PEERS : peers.mostAndOne());
             due = false;
             dueToAll = false;
         }
@@ -146,6 +146,18 @@ public final class TimeCheck {
 
     private long waitedMillis(Waiter waiter) {
         return awakeMillis - waiter.sinceAwakeMillis();
+    }
+
+    private void passConfirmed() {
+        if (!waiters.isEmpty()) {
+            passUpTo(peers.confirmedTimeQuestion());
+        }
+    }
+
+    private void passUpTo(long question) {
+        while (!waiters.isEmpty() && waiters.element().question() <= question) {
+            passNext();
+        }
     }
 
     private void passNext() {

@@ -20,7 +20,7 @@ class StaleVotesTest {
 
     private boolean isDoubted(long second, long secondsBehind) {
         long now = 1_000 * second;
-        var time = new ClusterTime(1, now, now, now, true, true, now, now, now, true, now, KeptTime.NONE, 0);
+        var time = new ClusterTime(1, now, now, now, now, true, true, now, now, now, true, now, KeptTime.NONE, 0);
         return votes.mayBeBehindKeptTime(time, now + 1_000 * secondsBehind);
     }
 }

@@ -92,6 +92,8 @@ public sealed interface Response {
      * @param waitsFor the members that must vouch for this copy before its vote counts; empty once it is proven
      * @param setback why the last move that this node drove was given up, if that was lately; otherwise empty
      * @param boot the number of the node's present boot
+     * @param holdsAppends whether the node, as the leader, refuses every append since the stream has just been recovered
+     * @param lacksWitnesses whether this is the only copy, and neither the registry nor enough witnesses answer its node
      */
     record Inspected(
             long id,
@@ -102,7 +104,9 @@ public sealed interface Response {
             byte[] rank,
             NodeList waitsFor,
             String setback,
-            int boot)
+            int boot,
+            boolean holdsAppends,
+            boolean lacksWitnesses)
             implements Response {}
 
     /**

@@ -82,6 +82,8 @@ final class ResponseCodec {
             inspected.waitsFor().write(out);
             out.string(inspected.setback());
             out.varint(inspected.boot());
+            out.bool(inspected.holdsAppends());
+            out.bool(inspected.lacksWitnesses());
         } else if (response instanceof Response.CopyPart part) {
             writeHead(COPY_PART, response, out);
             out.varint(part.boot());
@@ -151,7 +153,9 @@ final class ResponseCodec {
                         in.bytes(),
                         NodeList.read(in),
                         in.string(),
-                        in.varint());
+                        in.varint(),
+                        in.bool(),
+                        in.bool());
             case COPY_PART ->
                 new Response.CopyPart(
                         id,

@@ -8,6 +8,7 @@ import io.streamlift.protocol.wire.WireWriter;
  *
  * @param leader differs between the registry's leaders
  * @param registryMillis that leader's timer, against which nodes measure their clocks
+ * @param leaderClockMillis that leader's own time of day
  * @param agreed whether more than half of all clocks stand behind each bound, and the bounds are close. If not, the
  *     interval spans every clock that has been heard from
  * @param corroborated whether the interval rests on more than what may be one machine's clock. An agreed one does
@@ -23,6 +24,7 @@ import io.streamlift.protocol.wire.WireWriter;
 public record ClusterTime(
         long leader,
         long registryMillis,
+        long leaderClockMillis,
         long earliestMillis,
         long latestMillis,
         boolean agreed,
@@ -41,6 +43,7 @@ public record ClusterTime(
         return new ClusterTime(
                 leader,
                 registryMillis,
+                leaderClockMillis,
                 earliestMillis,
                 latestMillis,
                 false,
@@ -60,6 +63,7 @@ public record ClusterTime(
                 in.fixed64(),
                 in.fixed64(),
                 in.fixed64(),
+                in.fixed64(),
                 in.bool(),
                 in.bool(),
                 in.varlong(),
@@ -74,6 +78,7 @@ public record ClusterTime(
     void write(WireWriter out) {
         out.fixed64(leader);
         out.fixed64(registryMillis);
+        out.fixed64(leaderClockMillis);
         out.fixed64(earliestMillis);
         out.fixed64(latestMillis);
         out.bool(agreed);

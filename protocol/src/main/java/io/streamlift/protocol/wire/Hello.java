@@ -13,7 +13,7 @@ import java.util.UUID;
  * @param token a client's, or empty
  */
 public record Hello(int version, Role role, UUID cluster, int from, int to, String token) {
-    public static final int VERSION = 7;
+    public static final int VERSION = 8;
     public static final UUID ANY_CLUSTER = new UUID(0, 0);
 
     /** The largest frame to accept before the handshake is done. */

@@ -217,6 +217,7 @@ final class Clocks {
         return new ClusterTime(
                 author,
                 timerMillis,
+                leaderMillis,
                 earliest,
                 latest,
                 agreed,

@@ -89,13 +89,14 @@ final class ClusterReports {
         Rejection.require(request.limit() >= 1, "the limit must be at least 1");
         List<StreamEntry> found = new ArrayList<>();
         Availability availability = new Availability(nodes);
-        if (count(request.condition(), availability) == 0) {
+        boolean withHeld = request.condition() == StreamCondition.WAITING && tables.holds.mayHoldAny();
+        if (!withHeld && count(request.condition(), availability) == 0) {
             return new Streams(found, null);
         }
         Zones zones = new Zones(nodes, waves);
         StreamName last = tables.records.scan(NameRange.ALL.after(request.after()), (stream, row) -> {
             if (holds(request.condition(), Shape.of(row), availability, zones)
-                    || (request.condition() == StreamCondition.WAITING && tables.holds.isHeld(stream))) {
+                    || (withHeld && tables.holds.mayBeHeld(stream))) {
                 found.add(new StreamEntry(stream, row.record()));
             }
             return found.size() < request.limit();
@@ -118,7 +119,9 @@ final class ClusterReports {
     private long count(StreamCondition condition, Availability availability) {
         Zones zones = new Zones(nodes, waves);
         return condition == StreamCondition.WAITING
-                ? availability.countWaiting(tables.census) + tables.holds.count(availability::seemsToServe)
+                ? availability.countWaiting(tables.census)
+                        + tables.holds.count(
+                                availability::seemsToServe, node -> availability.of(node) == Readiness.READY)
                 : tables.census.sum(shape -> holds(condition, shape, availability, zones));
     }
 

@@ -8,6 +8,7 @@ import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -81,19 +82,42 @@ public final class HoldTable {
         return hold != null && lasts(hold);
     }
 
-    /** Counts the held streams of such a shape. */
-    public long count(Predicate<Shape> test) {
+    /** Whether any member would hold the stream if it led. Only the members know who does. */
+    public boolean mayBeHeld(StreamName stream) {
+        Hold hold = holds.get(stream);
+        return hold != null && mayLast(hold);
+    }
+
+    public boolean mayHoldAny() {
+        return holds.values().stream().anyMatch(this::mayLast);
+    }
+
+    /** Counts the held streams of such a shape. Any member may lead one whose first member is not ready to. */
+    public long count(Predicate<Shape> test, IntPredicate isReady) {
         return holds.values().stream()
-                .filter(hold -> lasts(hold) && test.test(new Shape(hold.quorum(), hold.next(), 0, 0)))
+                .filter(hold -> isReady.test(likelyLeader(hold)) ? lasts(hold) : mayLast(hold))
+                .filter(hold -> test.test(new Shape(hold.quorum(), hold.next(), 0, 0)))
                 .count();
     }
 
-    /** A node that has started since the loss cannot time the hold from there. It counts from its start or from the recovery. */
+    /** Only the leader holds appends, and the first member that is up is handed the stream. */
+    private int likelyLeader(Hold hold) {
+        int first = hold.quorum().first(nodes::isUp);
+        return first == NodeList.NOBODY ? hold.quorum().get(0) : first;
+    }
+
     private boolean lasts(Hold hold) {
-        // Only the leader holds appends, and the first member that is up is handed the stream.
-        int leader = hold.quorum().first(nodes::isUp);
-        long bootedMillis = nodes.get(leader == NodeList.NOBODY ? hold.quorum().get(0) : leader).bootedMillis;
-        return !nodes.isLost(hold.quorum()) && lastsFrom(hold, Math.min(bootedMillis, hold.recoveredMillis()));
+        return lastsOn(hold, likelyLeader(hold));
+    }
+
+    private boolean mayLast(Hold hold) {
+        return lasts(hold) || hold.quorum().count(node -> nodes.isUp(node) && lastsOn(hold, node)) > 0;
+    }
+
+    /** A node that has started since the loss cannot time the hold from there. It counts from its start or from the recovery. */
+    private boolean lastsOn(Hold hold, int node) {
+        return !nodes.isLost(hold.quorum())
+                && lastsFrom(hold, Math.min(nodes.get(node).bootedMillis, hold.recoveredMillis()));
     }
 
     private boolean isOver(Hold hold) {

@@ -140,7 +140,7 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
 
     private static Finding finding(
             ClusterStatus status, StreamEntry stream, String reason, List<ReplicaReport> replicas) {
-        boolean waits = reason.equals(Explanations.HELD)
+        boolean waits = ReplicaReport.isHeld(status, stream.record(), reason, replicas)
                 || !ReplicaReport.awaited(status, stream.record(), replicas).isEmpty();
         return new Finding(stream, ReplicaReport.explain(reason, replicas), replicas, waits);
     }

@@ -3,11 +3,13 @@ package io.streamlift.server.inspect;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Quorums;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.RegistryReply.Explanations;
 import io.streamlift.protocol.registry.StreamEntry;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,14 +21,17 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One node's copy of a stream, as that node tells it. The last six are null if it was not asked or did not answer.
+ * One node's copy of a stream, as that node tells it. From the epoch to the rank, all are null if it was not asked or did not answer.
  *
  * @param state {@code up}, {@code down}, {@code retired} or {@code unreachable}
  * @param waitsFor who must vouch for the copy, after a crash, before its vote counts
  * @param setback why the node gave up the stream's last move, or empty
+ * @param holdsAppends whether it would refuse every append as the leader, since the stream has just been recovered
+ * @param lacksWitnesses whether it is the only copy, and neither the registry nor enough witnesses answer its node
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ReplicaReport(
@@ -38,7 +43,9 @@ public record ReplicaReport(
         @Nullable Long end,
         @Nullable List<String> waitsFor,
         @Nullable String setback,
-        @JsonIgnore byte @Nullable [] rank) {
+        @JsonIgnore byte @Nullable [] rank,
+        @JsonIgnore boolean holdsAppends,
+        @JsonIgnore boolean lacksWitnesses) {
     public static final String HEADINGS = "NODE,ROLE,STATE,EPOCH,COMMITTED,END,WAITS FOR";
 
     private static final Duration PATIENCE = Duration.ofSeconds(3);
@@ -62,6 +69,22 @@ public record ReplicaReport(
                 .thenApply(_ -> replicas.stream().map(CompletableFuture::join).toList());
     }
 
+    /** What a node has answered. Its role is {@code member} or {@code sync}, unless it says that it leads. */
+    public static ReplicaReport of(ClusterStatus status, NodeInfo node, String role, Response.Inspected copy) {
+        return new ReplicaReport(
+                node.name(),
+                copy.leading() ? "leader" : role,
+                node.state().name().toLowerCase(Locale.ROOT),
+                copy.record().epoch(),
+                copy.committedEnd(),
+                copy.end(),
+                names(status, copy.waitsFor()),
+                copy.setback(),
+                copy.rank(),
+                copy.holdsAppends(),
+                copy.lacksWitnesses());
+    }
+
     /** Adds to the registry's explanation what only the nodes know. */
     public static String explain(String fromRegistry, List<ReplicaReport> replicas) {
         List<String> reasons = new ArrayList<>(List.of(fromRegistry));
@@ -72,6 +95,12 @@ public record ReplicaReport(
             if (replica.waitsFor != null && !replica.waitsFor.isEmpty()) {
                 reasons.add(replica.node + " has crashed, and waits for " + String.join(", ", replica.waitsFor)
                         + " to vouch for it");
+            }
+            if (replica.lacksWitnesses) {
+                reasons.add(replica.node + " hears neither the registry nor enough of its witnesses");
+            }
+            if (replica.holdsAppends && replica.role.equals("leader") && !fromRegistry.equals(Explanations.HELD)) {
+                reasons.add("on " + replica.node + ", " + Explanations.HELD);
             }
             if (replica.setback != null && !replica.setback.isEmpty()) {
                 reasons.add("on " + replica.node + ", " + replica.setback);
@@ -118,7 +147,9 @@ public record ReplicaReport(
         }
         IntPredicate refusesAppends = id -> needs.containsKey(id)
                 && (!status.nodes().get(id - 1).takesAppends()
-                        || (record.factor() == 1 && status.nodes().get(id - 1).lacksWitnesses()));
+                        || (record.factor() == 1
+                                && (replicas.getFirst().lacksWitnesses
+                                        || status.nodes().get(id - 1).lacksWitnesses())));
         if (record.quorum().majority(id -> needs.containsKey(id) && !refusesAppends.test(id))
                 && Quorums.canServe(
                         record.quorum(),
@@ -132,6 +163,30 @@ public record ReplicaReport(
                 || needs.keySet().stream()
                         .anyMatch(peer -> unreachable.apply(peer).contains(id)));
         return names(status, absent).stream().sorted().toList();
+    }
+
+    /**
+     * Whether the stream takes no appends because it has just been recovered. The registry only guesses who leads it, so
+     * its word counts only if no member that could lead has answered.
+     */
+    public static boolean isHeld(
+            ClusterStatus status, StreamRecord record, String fromRegistry, List<ReplicaReport> replicas) {
+        NodeList quorum = record.quorum();
+        List<ReplicaReport> able = IntStream.range(0, quorum.size())
+                .filter(i -> replicas.get(i).epoch != null && isReachedByMost(status, quorum, quorum.get(i)))
+                .mapToObj(replicas::get)
+                .toList();
+        List<ReplicaReport> leading =
+                able.stream().filter(replica -> replica.role.equals("leader")).toList();
+        if (!leading.isEmpty()) {
+            return leading.stream().anyMatch(ReplicaReport::holdsAppends);
+        }
+        return able.isEmpty() ? fromRegistry.startsWith(Explanations.HELD) : able.getFirst().holdsAppends;
+    }
+
+    private static boolean isReachedByMost(ClusterStatus status, NodeList quorum, int member) {
+        return quorum.majority(peer ->
+                peer == member || !status.nodes().get(peer - 1).unreachable().contains(member));
     }
 
     public static List<String> names(ClusterStatus status, NodeList nodes) {
@@ -167,16 +222,7 @@ public record ReplicaReport(
         Duration patience = up ? PATIENCE : PATIENCE_IF_DOWN;
         return client.withDeadline(patience.compareTo(most) < 0 ? patience : most)
                 .inspect(node.name(), stream.stream().toString())
-                .thenApply(copy -> new ReplicaReport(
-                        node.name(),
-                        copy.leading() ? "leader" : role,
-                        state,
-                        copy.record().epoch(),
-                        copy.committedEnd(),
-                        copy.end(),
-                        names(status, copy.waitsFor()),
-                        copy.setback(),
-                        copy.rank()))
+                .thenApply(copy -> of(status, node, role, copy))
                 .exceptionally(_ -> silent(node, role, up ? "unreachable" : state));
     }
 
@@ -192,6 +238,6 @@ public record ReplicaReport(
     }
 
     private static ReplicaReport silent(NodeInfo node, String role, String state) {
-        return new ReplicaReport(node.name(), role, state, null, null, null, null, null, null);
+        return new ReplicaReport(node.name(), role, state, null, null, null, null, null, null, false, false);
     }
 }

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.streamlift.client.core.RetentionChange;
-import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
@@ -89,7 +88,7 @@ class ClockIssues {
     }
 
     @Test
-    void twoMachinesOfFiveThatWakeTogetherStampNothingEarly() {
+    void twoMachinesOfFiveThatWakeTogetherAndReachNoOtherStampNothingEarly() {
         var cluster = SimulatedCluster.of(1, "a", "b", "c", "d", "e");
         SimStream stream = keptFor(cluster, ofMinutes(2));
         stream.moveAndAwaitSettled("a", "b");
@@ -108,35 +107,6 @@ class ClockIssues {
             guest.resume();
         }
         stream.appendAndAwaitAck("young");
-
-        cluster.heal();
-        cluster.runFor(ofSeconds(100));
-
-        assertThatCode(() -> assertThat(stream.readAll()).contains("young")).doesNotThrowAnyException();
-    }
-
-    @Test
-    void aMachineThatWakesAndHearsOnlyAPeerWithNoAgreementStampsNothingEarly() {
-        var cluster = SimulatedCluster.of(1, "a", "b", "c");
-        SimStream stream = keptFor(cluster, ofMinutes(2));
-        stream.moveAndAwaitSettled("a", "b");
-        SimNode a = cluster.node("a");
-        SimNode b = cluster.node("b");
-        b.killProcess();
-        b.skewClock(ofSeconds(2));
-        b.start();
-        cluster.runUntil(b::isServing);
-        cluster.runFor(ofSeconds(3));
-        cluster.registry().stop();
-        a.pause();
-        a.runTimerAt(0);
-        cluster.cut(a.endpoint(), cluster.node("c").endpoint());
-        cluster.runFor(ofSeconds(50));
-        a.runTimerAt(1);
-        a.skewClock(ofSeconds(-50));
-        a.resume();
-        cluster.runFor(ofSeconds(2));
-        cluster.await(a.door().append(stream, stream.prepare(Request.ANY_POSITION, "young"), true));
 
         cluster.heal();
         cluster.runFor(ofSeconds(100));

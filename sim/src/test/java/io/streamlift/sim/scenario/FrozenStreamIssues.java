@@ -7,13 +7,10 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
-import io.streamlift.protocol.client.Response;
-import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.known.ExpectedToFail;
-import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -23,47 +20,6 @@ import org.junit.jupiter.api.extension.ExtendWith;
 class FrozenStreamIssues {
     private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c", "d");
     private final SimStream stream = cluster.createStreamOn("a");
-
-    @Test
-    void aStreamThatARestartedFollowerHoldsAfterItsRecoveryIsShownAsWaiting() {
-        var three = SimulatedCluster.of(1, "a", "b", "c");
-        SimStream held = three.createStreamOn("a");
-        held.retainAndAwait(new RetentionChange(0, new RetentionChange.Limits(Retention.UNLIMITED, 1), false));
-        held.appendAndAwaitAck("hidden", "last");
-        three.node("a").wipeDisk();
-        three.healAndVerify();
-        three.runFor(ofSeconds(200));
-        three.node("c").stop();
-        three.node("c").start();
-        three.runFor(ofSeconds(10));
-        held.recover(held.planRecovery(List.of()), three.node("b"));
-        held.moveAndAwaitSettled("b", "c", "a");
-        three.runFor(ofSeconds(60));
-        three.isolate("b");
-        three.runFor(ofSeconds(8));
-
-        var answer = three.await(three.node("c").door().append(held, held.prepare(Request.ANY_POSITION, "new"), true));
-
-        assertThat(answer instanceof Response.Failure
-                        && three.registry().status().waiting() == 0)
-                .as("it is refused, and not counted as waiting")
-                .isFalse();
-    }
-
-    @Test
-    void aStreamWhoseNodeHasLostTheRegistryAndItsWitnessesIsShownAsWaiting() {
-        var four = SimulatedCluster.of(1, "a", "b", "c", "d");
-        SimStream alone = four.createStreamOn("a");
-        alone.appendAndAwaitAck("first");
-        four.runFor(ofSeconds(5));
-        four.cut(four.node("a").endpoint(), four.registry().endpoint());
-        List.of("c", "d").forEach(name -> four.node(name).crash());
-        four.runFor(ofSeconds(10));
-
-        assertThat(four.registry().status().waiting())
-                .as("the streams that are counted as waiting")
-                .isOne();
-    }
 
     @Test
     void aNodeThatStartsAloneAfterTheWholeClusterWasDownTakesAppends() {

@@ -7,8 +7,14 @@ import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.StreamCondition;
+import io.streamlift.server.inspect.ReplicaReport;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import io.streamlift.sim.cluster.Statuses;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,12 +28,13 @@ class HeldStreamTest {
     @ParameterizedTest
     @CsvSource({"0, false", "100, false", "100, true", "300, true"})
     void itWaitsUntilItTakesAppendsAgain(int secondsLost, boolean heirRestarts) {
-        loseAndRecover(secondsLost, heirRestarts);
+        loseAndRecover(secondsLost, heirRestarts ? new String[] {"b"} : new String[0]);
         cluster.registry().stop();
         cluster.registry().start();
 
         cluster.statuses().requireWaitingShown();
         assertThat(cluster.registry().status().isHealthy()).isFalse();
+        assertThat(isListed()).isTrue();
 
         while (cluster.registry().status().waiting() == 1) {
             boolean taken = takesAnAppend();
@@ -40,7 +47,7 @@ class HeldStreamTest {
 
     @Test
     void aRecoveryLongAfterTheLossLeavesNothingWaiting() {
-        loseAndRecover(300, false);
+        loseAndRecover(300);
 
         assertThat(cluster.registry().status().waiting()).isZero();
         stream.appendAndAwaitAck("new");
@@ -48,7 +55,7 @@ class HeldStreamTest {
 
     @Test
     void aFollowerThatHasRestartedDoesNotKeepItListed() {
-        loseAndRecover(200, false);
+        loseAndRecover(200);
         cluster.node("c").killProcess();
         cluster.node("c").start();
         stream.moveAndAwaitSettled("b", "c", "a");
@@ -56,17 +63,46 @@ class HeldStreamTest {
 
         assertThat(takesAnAppend()).isTrue();
         assertThat(cluster.registry().status().waiting()).isZero();
+        assertThat(isListed()).isFalse();
     }
 
-    private void loseAndRecover(int secondsLost, boolean heirRestarts) {
+    @Test
+    void butItIsShownAsWaitingOnceThatFollowerLeadsIt() {
+        loseAndRecover(200, "c");
+        stream.moveAndAwaitSettled("b", "c", "a");
+        cluster.runFor(ofSeconds(60));
+        cluster.isolate("b");
+        cluster.runFor(ofSeconds(8));
+
+        assertThat(cluster.await(
+                        cluster.node("c").door().append(stream, stream.prepare(Request.ANY_POSITION, "new"), true)))
+                .isInstanceOf(Response.Failure.class);
+        cluster.runFor(Statuses.LAG);
+        assertThat(cluster.registry().status().waiting()).isOne();
+        assertThat(isListed()).isTrue();
+    }
+
+    /** As the command line decides it. */
+    private boolean isListed() {
+        var candidates = (RegistryReply.Streams)
+                cluster.registry().administer(new AdminRequest.ListStreams(StreamCondition.WAITING, null, 10));
+        ClusterStatus status = cluster.registry().status();
+        List<ReplicaReport> replicas = stream.record().quorum().stream()
+                .mapToObj(id -> ReplicaReport.infoOf(status, id))
+                .map(node -> ReplicaReport.of(status, node, "member", stream.inspectOn(node.name())))
+                .toList();
+        return !candidates.streams().isEmpty() && ReplicaReport.isHeld(status, stream.record(), "", replicas);
+    }
+
+    private void loseAndRecover(int secondsLost, String... restarted) {
         stream.retainAndAwait(new RetentionChange(0, new RetentionChange.Limits(Retention.UNLIMITED, 1), false));
         stream.appendAndAwaitAck("hidden", "last");
         cluster.node("a").wipeDisk();
         cluster.healAndVerify();
         cluster.runFor(ofSeconds(secondsLost));
-        if (heirRestarts) {
-            cluster.node("b").stop();
-            cluster.node("b").start();
+        for (String node : restarted) {
+            cluster.node(node).stop();
+            cluster.node(node).start();
             cluster.runFor(ofSeconds(20));
         }
         stream.recover(stream.planRecovery(List.of()), cluster.node("b"));
