@@ -66,7 +66,7 @@ public final class SteadyClock {
 
     private final Host host;
     private final StaleVotes staleVotes = new StaleVotes();
-    private final DisputedClock disputed = new DisputedClock();
+    private final DisputedClocks disputed = new DisputedClocks();
     private final SlidingMinimum earliest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum negatedLatest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);
     private final SlidingMinimum slowest = new SlidingMinimum(Limits.ID_MEMORY_MILLIS);

@@ -63,7 +63,9 @@ class OneWrongMachineTest {
     private int reads;
 
     static LongStream seeds() {
-        return LongStream.rangeClosed(1, Long.getLong("seeds", 10));
+        // In seed 71 both peers of a suspended machine have had no agreement.
+        return LongStream.concat(LongStream.rangeClosed(1, Long.getLong("seeds", 10)), LongStream.of(71))
+                .distinct();
     }
 
     @ParameterizedTest
