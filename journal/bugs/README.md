@@ -252,6 +252,8 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Reads or a wave took an almost full node to 0 bytes free, for good](rewritten-states-fill-the-disk.md)
 - [A node with too many runs and no room to merge them could not free deleted history](too-many-runs-block-deletions.md)
 - [A machine that woke from a suspension stamped events early, and they expired young](woken-machine-stamps-early.md)
+- [Machines that woke together vouched for each other's time](woken-machines-vouch-for-each-other.md)
+- [A peer that had had no agreement of the clocks passed any time](peer-with-no-agreement-passes-any-time.md)
 - [A machine that woke from a suspension showed expired events again, or refused reads](woken-machine-shows-hidden-events.md)
 - [A registry whose machine had been paused took every node's time back](paused-registry-takes-the-time-back.md)
 - [After a step forward of all clocks, a failover refuses reads of streams with an age limit (open)](failover-after-a-step-refuses-reads.md)

@@ -15,4 +15,5 @@ A stream whose hold refuses only the appends that have no expected position is n
 
 **A mistake in the fix,** which a tester found. The end was worked out from the latest start of any member, so a stream stayed listed after a follower's restart. It now goes by the member that leads (`aFollowerThatHasRestartedDoesNotKeepItListed`).
 
-**Open.** The registry only guesses who leads. If the first member is up but cut off from its peers, a restarted follower holds the stream while it is not listed (`FrozenStreamIssues`). Left to try: let the leader's answer to an inspection decide the list.
+**A second one,** which another tester found. The registry only guesses who leads. When the first member was up but cut off from its peers, a restarted follower held the stream while it was not listed.
+Each member now says in its answer to an inspection whether it would hold the stream, and the leader's word decides the list. The count includes the stream whenever its first member is not ready and another would hold it (`butItIsShownAsWaitingOnceThatFollowerLeadsIt`). This took wire version 8.

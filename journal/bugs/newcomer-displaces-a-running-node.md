@@ -19,4 +19,4 @@ while a peer that has had 2 s to miss the node still reaches it (`ClaimsTest.aCl
 
 **Left.** Under the node's own address, a clone is still admitted between 2 s and about 7 s after the node's last heartbeat. Asking the peers then would treble the time of every restart after a crash.
 A node that is frozen, or cut off from the registry and all its peers, from before the clone asks until it is admitted cannot be told from a dead one. Its [witnesses](old-disk-passes-for-good.md) now stop answering it before the clone starts, so it acknowledges nothing and answers no read.
-The only node of a cluster still answers reads, which may be stale. It cannot tell that it has been displaced from an outage of the registry, through which reads are promised.
+The only node of a cluster went on answering reads, which was [fixed later](displaced-lone-node-reads.md).

@@ -15,7 +15,7 @@ The documents were compared with what they promised at `90fe847`. These are open
 
 No fix was attempted for the rows that give their own reason.
 
-Two changes of wording were not weaker. A full disk still stops its node with the data intact, and the table of guarantees says so again; a node now only tries not to get there.
+Two changes of wording were not weaker. A full disk no longer stops its node, which keeps its data and refuses appends until there is room.
 A tail that is ended to make room for another caller's is ended with an error, which P7 allows, and that is what keeps one caller from locking others out.
 
 ## A peer that returns without the registry

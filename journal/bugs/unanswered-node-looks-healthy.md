@@ -14,5 +14,6 @@ Those at factor 1 are counted and listed as waiting once it reports that too few
 **Cost.** A node's row has one more field, and older rows still open. A node that returns from a pause or a cut can be shown as unreachable for one more heartbeat. Only the statuses change: such a node still counts as up, so its streams are not repaired elsewhere.
 
 **Two gaps,** which a tester found. A lack of witnesses also listed the node's replicated streams, which need none. That is fixed, and in `UnansweredNodeTest`.
-The other is open (`FrozenStreamIssues`): a node whose heartbeats are lost, beside dead witnesses, has its streams shown as unknown instead of waiting. Taking witnesses that are down for dead was tried, and listed streams that served on the far side of a partition, so it was taken out.
-Left to try: let the owner say in its answer to an inspection whether it lacks witnesses.
+The other was a node whose heartbeats are lost, beside dead witnesses, whose streams were not listed as waiting. Taking witnesses that are down for dead was tried, and listed streams that served on the far side of a partition, so it was taken out.
+The node now says in its answer to an inspection whether it lacks witnesses, and that decides the list (`aNodeThatTheRegistryDoesNotHearSaysWhetherItLacksWitnesses`). The registry cannot know, so it counts those streams as unknown.
+This took wire version 8, and a node that is out of touch with the registry now keeps pinging its witnesses.

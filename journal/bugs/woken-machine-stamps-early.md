@@ -6,7 +6,7 @@
 
 **Cause.** Nothing on such a machine shows that time has passed. The node learnt it from the next pong or agreement, and stamped by the old time until then.
 
-**Fix.** An append is stamped only after a peer has answered a ping that left after the append arrived, and has not shown a later time (`TimeCheck`). One ping to each of two peers serves all the appends of a turn.
+**Fix.** An append is stamped only after a peer has answered a ping that left after the append arrived, and has not shown a later time (`TimeCheck`). One ping to each of a few peers serves all the appends of a turn.
 If a peer is ahead, the node waits until a second machine settles who is right. If none does within half a second, it stamps by the later time, which can only keep the event longer.
 If no peer answers, the registry's next answer will do. Silence will not, as long as the registry has a peer for up: the first fix gave up after a second, and a machine's network can return later than that.
 That in turn froze a stream whose only other live member had had no agreement, while the registry was down, as another tester found. Such a peer's answer now does once no better one is within reach (`withoutTheRegistryAMajorityTakesAppendsThoughItsOnlyOtherMemberHasHadNoAgreement`).
@@ -14,10 +14,10 @@ The check is made for streams without an age limit too, since one may be set lat
 
 **Test.** `OneWrongClockTest.whatAMachineStampsAsItWakesFromAPauseOfBothItsClocksDoesNotExpireEarly` and `aMachineWhoseNetworkReturnsSecondsAfterItWakesTakesSilenceForNoAnswer`. Seven older tests needed an append to be in a log at an exact moment. They now wait for that (`Door.appendUntilWritten`), and assert the same.
 
-**Cost.** Every append takes one more round trip between nodes. With `bin/streamlift bench`, three runs each, the append p50 at factor 3 went from 1.53 to 1.82 ms, and the appends per server CPU-second from 2,199 to 1,847.
+**Cost.** Every append takes one more round trip between nodes. With `bin/streamlift bench` on the first form of the fix, three runs each, the append p50 at factor 3 went from 1.53 to 1.82 ms, and the appends per server CPU-second from 2,199 to 1,847.
 While no peer answers, though the registry has one for up, each append waits for half a second to a second. That lasts five seconds after the death of the last peer, and as long as a node is cut off from all its peers or its only peer keeps stalling. Pings and pongs are some bytes longer.
 
-**Not covered.** A node with no peer that is up and has had an agreement stamps unchecked, and so does one that hears only a registry that stood still with it. All that such a node hears comes from its own machine, and waiting for a peer would stop its streams at factor 1 in an ordinary partition. That is the known issue of a timer with nothing to check it against.
-Two nodes that were suspended together likewise pass each other's check (`ClockIssues`). Asking a majority of all nodes, as a change of retention does, would stop a stream whose own majority is a minority of the cluster, in a partition that it must serve through.
-Left to try: ask more peers while they are within reach. That would cover a wake with a working network, at the price of more pings for every append.
-The answer of a peer that has had no agreement is taken without a look at its time, so a woken node that hears no other stamps early too (`ClockIssues`). Left to try: have that answer carry the peer's time of day, and stamp by it if it is ahead.
+**Two holes in that fix** were closed later: [guests of one host vouched for each other](woken-machines-vouch-for-each-other.md), and [a peer with no agreement passed any time](peer-with-no-agreement-passes-any-time.md).
+
+**Not covered** (`ClockIssues`). Machines that wake and reach only each other, or only a registry that stood still with them, stamp early. All that they hear is what they would hear in an ordinary partition, through which a stream with a majority must serve.
+Nor can the stamp be mended afterwards in general: if they crash before they hear another machine, their logs are those of an event that was really appended before the suspension. Dating events anew when the node does live to learn of the gap was not tried.

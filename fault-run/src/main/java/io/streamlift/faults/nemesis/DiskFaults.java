@@ -201,7 +201,10 @@ final class DiskFaults {
         stage.launch(victim);
         Operator.Condition ended = () -> !victim.isRunning() || victim.isServing();
         if (stage.cluster.nodes().size() <= 4) {
-            Operator.eventually(() -> ended.holds() || Refusal.awaitsOnly(logSince(victim, logBytes), names));
+            recorder.expect(
+                    Promise.RECOVERY,
+                    Operator.eventually(() -> ended.holds() || Refusal.awaitsOnly(logSince(victim, logBytes), names)),
+                    victim + " serves, exits, or waits only for a paused witness");
             if (!Operator.within(Duration.ofMillis(PAUSED_MILLIS), ended)) {
                 stage.say("resume " + paused + ", whose testimony " + victim + " awaits");
                 paused.forEach(LocalProcess::resume);

@@ -35,7 +35,7 @@ public final class StreamHistory {
         }
     }
 
-    private record Duplicate(Append append, long firstPosition) {}
+    private record Duplicate(Append append, long firstPosition, long seenNanos) {}
 
     private static final Duration SAFE_TO_RETRY = Duration.ofMinutes(2);
 
@@ -201,9 +201,7 @@ public final class StreamHistory {
         for (Duplicate duplicate : lateDuplicates) {
             Long first = times.get(duplicate.append.firstPosition);
             Long second = times.get(duplicate.firstPosition);
-            if (first != null
-                    && second != null
-                    && clocks.wereRight(duplicate.append.begunNanos, duplicate.append.placedNanos)) {
+            if (first != null && second != null && clocks.wereRight(duplicate.append.begunNanos, duplicate.seenNanos)) {
                 boolean late = Math.abs(second - first)
                         > RETRY_WINDOW.plus(CLOCK_AGREEMENT).toMillis();
                 require(late, "P6", "%s was stored again %d ms later", duplicate.append, Math.abs(second - first));
@@ -382,7 +380,7 @@ public final class StreamHistory {
             // Only a late call is a new append. An attempt that a node or the network kept waiting is not.
             boolean arrivedLate = Math.max(first, append.firstPosition) >= append.endWhenLate;
             require(arrivedLate, "P6", "%s is stored at both %d and %d", append, append.firstPosition, first);
-            lateDuplicates.add(new Duplicate(append, first));
+            lateDuplicates.add(new Duplicate(append, first, world.nowNanos()));
         }
     }
 

@@ -108,9 +108,10 @@ public record HalfUpgraded(int streams, int gateways, Loss loss, boolean registr
         cluster.runFor(loss.limit);
         requireServed(owed, loss.limit);
         if (!owedAfterSearch.isEmpty()) {
-            // Each node that does not hold the stream may wait once for the registry (docs/client.md).
+            // The search waits once for the registry, and a tenth of a second at each node that does not hold the
+            // stream (docs/client.md).
             Duration search = Duration.ofMillis(
-                    Registrar.PATIENCE_MILLIS * (cluster.nodes().size() - FACTOR));
+                    Registrar.PATIENCE_MILLIS + 100L * (cluster.nodes().size() - FACTOR));
             cluster.runFor(search);
             requireServed(owedAfterSearch, loss.limit.plus(search));
             cluster.count("drills_with_streams_off_their_slot");

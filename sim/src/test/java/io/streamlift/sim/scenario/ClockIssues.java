@@ -59,6 +59,24 @@ class ClockIssues {
     }
 
     @Test
+    void aRestartWhileOneOfOnlyThreeClocksIsOutRefusesNoReads() {
+        var cluster = SimulatedCluster.of(1, "a", "b");
+        cluster.node("b").skewClock(ofSeconds(20));
+        SimStream stream = keptFor(cluster, ofSeconds(10));
+        OneWrongClockTest.post(cluster, stream, 40);
+
+        cluster.node("a").killProcess();
+        cluster.node("a").start();
+        cluster.runUntil(cluster.node("a")::isServing);
+
+        long asked = cluster.world().nowNanos();
+        var _ = stream.tryReadAll();
+        assertThat(Duration.ofNanos(cluster.world().nowNanos() - asked))
+                .as("the time that a read took")
+                .isLessThan(ofSeconds(2));
+    }
+
+    @Test
     void aMachineThatWakesTogetherWithTheRegistryAndHearsNoOtherStampsNothingEarly() {
         var cluster = SimulatedCluster.of(1, "a", "b", "c");
         SimStream stream = keptFor(cluster, ofMinutes(2));

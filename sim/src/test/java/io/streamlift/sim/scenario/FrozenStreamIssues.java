@@ -7,10 +7,14 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.sim.cluster.SimClient;
+import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.known.ExpectedToFail;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -139,6 +143,52 @@ class FrozenStreamIssues {
         assertThat(cluster.await(stream.append("second")))
                 .as("an append, while the whole quorum is up")
                 .isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    @Test
+    void aStreamWhoseLeaderRestartedInATruncationIsReadWithoutTheRegistry() {
+        stream.appendAndAwaitAck("first", "second");
+        SimNode a = cluster.node("a");
+        var asked = new AtomicBoolean();
+        cluster.registry().onAsked(_ -> asked.set(true));
+        var _ = stream.retain(Request.ANY_POSITION, new RetentionChange(1, null, false));
+        cluster.runUntil(asked::get);
+        a.killProcess();
+        cluster.cut(cluster.client().endpoint(), a.endpoint());
+        a.start();
+        cluster.runUntil(a::isServing);
+        cluster.registry().stop();
+        cluster.network().heal();
+
+        assertThat(stream.tryReadAll()).as("a read").isPresent();
+    }
+
+    @Test
+    void aRecoveredStreamWithACountTakesAppendsAtOnce() {
+        stream.retainAndAwait(new RetentionChange(0, new RetentionChange.Limits(Retention.UNLIMITED, 1), false));
+        stream.appendAndAwaitAck("hidden", "last");
+        cluster.node("a").wipeDisk();
+        cluster.healAndVerify();
+        stream.recover(stream.planRecovery(List.of()), cluster.node("b"));
+
+        assertThat(cluster.await(stream.append("new"))).as("an append").isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    @Test
+    void aStreamIsReadWhileTwoMembersAreUpThoughOneOfThemIsFullAndBehind() {
+        replicate();
+        cluster.node("c").disk().setCapacity(cluster.node("c").disk().usedBytes());
+        for (int i = 0; i < 30; i++) {
+            stream.appendAndAwaitAck("x".repeat(50_000));
+            cluster.runFor(ofSeconds(1));
+        }
+
+        cluster.node("b").crash();
+        cluster.node("a").killProcess();
+        cluster.node("a").start();
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(stream.tryReadAll()).as("a read").isPresent();
     }
 
     @Test

@@ -1,0 +1,17 @@
+# Machines that woke together vouched for each other's time
+
+**Found by.** A tester who attacked the fix for [a machine that stamps early as it wakes](woken-machine-stamps-early.md).
+
+**How it showed.** Two nodes of five were suspended for 25 s with both their clocks, as the guests of one host are. Appends that waited in a socket were acknowledged as they woke, stamped 25 s early, and hidden that much too soon. The network was sound.
+
+**Cause.** The check of the time passed on the first answer that was not ahead, and the other guest answered first.
+
+**Fix.** It now passes once a majority of the running nodes has shown no later time, counting the node itself. If fewer are within reach, all of those must have (`Peers.confirmedTimeQuestion`).
+Requiring the majority in any case would stop a stream whose own quorum is on the small side of a partition.
+
+**Test.** `WokenMachineTest.guestsOfOneHostDoNotVouchForEachOtherWhileOthersAreWithinReach`. `aStreamServesOnTheSmallSideOfAPartition` holds the other side.
+
+**Cost.** Nothing in a cluster of up to three nodes. In a larger one, each turn with an append pings half of the nodes and one more, where it pinged two, and waits for the slowest but one of them.
+When most nodes fall silent at once, appends wait for 0.6 s, once.
+
+**Not covered.** If the guests' network returns more than 0.6 s after they do, they still stamp early (`ClockIssues`).
