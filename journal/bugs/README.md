@@ -271,3 +271,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Accepting the loss after a retirement by force reported success and changed nothing](late-acceptance-of-loss-does-nothing.md)
 - [A wave said that it waited for repair, but not that repair had too few nodes](wave-waits-for-a-repair-that-cannot-run.md)
 - [A node with a left copy could not be retired or replaced while a crashed peer waited for it](retirement-waits-for-a-report-that-cannot-come.md)
+- [A dead node cannot be retired while a peer gets no answers from the registry (open)](retirement-waits-for-an-unanswered-peer.md)

@@ -3,16 +3,19 @@ package io.streamlift.sim.scenario;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.known.ExpectedToFail;
+import io.streamlift.sim.world.Wire;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -206,6 +209,18 @@ class FrozenStreamIssues {
         assertThat(cluster.await(stream.append("second")))
                 .as("an append, while two members of three are up")
                 .isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    @Test
+    void aDeadNodeIsRetiredByForceWhileItsPeerGetsNoAnswersFromTheRegistry() {
+        replicate();
+        cluster.registry().endpoint().to(cluster.node("a").endpoint()).cut(Wire.Cut.DROPS);
+        cluster.runFor(ofSeconds(1));
+        cluster.node("c").crash();
+        cluster.runFor(ofSeconds(15));
+
+        assertThatCode(() -> assertThat(cluster.node("c").askToRetire(true)).isInstanceOf(RegistryReply.Done.class))
+                .doesNotThrowAnyException();
     }
 
     @Test

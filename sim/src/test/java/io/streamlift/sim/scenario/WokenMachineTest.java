@@ -56,7 +56,7 @@ class WokenMachineTest {
     void norDoesOneOfTwoWhoseOnlyPeerHasHadNoAgreement(boolean registryIsDown) {
         var cluster = SimulatedCluster.of(1, "a", "b");
         SimStream stream = keptFor(cluster, ofMinutes(2));
-        restartWithItsClockAhead(cluster, ofSeconds(20));
+        restartWithItsClockAhead(cluster, ofSeconds(40));
         if (registryIsDown) {
             cluster.registry().stop();
         }
