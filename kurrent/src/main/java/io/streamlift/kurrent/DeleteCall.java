@@ -43,7 +43,11 @@ final class DeleteCall {
                 .thenCompose(gone -> !gone
                         ? deletion
                         : Metadata.delete(streams.client(), stream)
-                                .exceptionally(_ -> {
+                                .handle((_, failure) -> {
+                                    if (failure == null
+                                            || Problem.about(stream, failure).saysDeleted()) {
+                                        return true;
+                                    }
                                     throw Problem.unknown("the stream is deleted, but perhaps not its metadata");
                                 })
                                 .thenCompose(_ -> deletion));

@@ -4,11 +4,15 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.Kept;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.StoredEvent;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -49,10 +53,12 @@ record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
         }
         Metadata wanted = parse(events.getFirst().data());
         return streams.kept(stream)
-                .thenAccept(wanted::requireFits)
+                .thenCompose(kept -> wanted.prepare(streams, stream, kept))
                 .thenCompose(_ -> streams.append(home, expected, events))
                 .thenCompose(stored -> stored.accepted()
-                        ? wanted.apply(streams, stream, stored.nextPosition()).thenApply(_ -> stored)
+                        ? requireStoredAsSent(streams, home, events.getFirst(), stored.nextPosition() - 1)
+                                .thenCompose(_ -> wanted.apply(streams, stream, stored.nextPosition()))
+                                .thenApply(_ -> stored)
                         : completedFuture(stored));
     }
 
@@ -116,10 +122,47 @@ record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
         return in.getLongValue();
     }
 
-    private void requireFits(Kept kept) {
+    /**
+     * Storing the event needs no registry, and changing the limits does. So a change that changes nothing goes first, or
+     * every set during an outage would be left half made.
+     */
+    private CompletableFuture<Void> prepare(Streams streams, String stream, Kept kept) {
         if (truncateBefore > kept.nextPosition()) {
             throw Problem.malformed("$tb cannot be beyond the stream's end, which is " + kept.nextPosition());
         }
+        if (isInForce(kept) && truncateBefore <= kept.retention().firstPosition()) {
+            return completedFuture(null);
+        }
+        return streams.client().retention(stream).truncateBefore(0).handle((_, failure) -> {
+            if (failure == null) {
+                return null;
+            }
+            throw Problem.cause(failure) instanceof StreamliftException e && e.code() == ErrorCode.UNKNOWN
+                    ? Problem.refused("the stream's limits cannot be changed just now: " + e.getMessage())
+                    : Problem.about(stream, failure);
+        });
+    }
+
+    /** An event with a known id passes for a retry, and is not stored. Its limits must not then come into force. */
+    private static CompletableFuture<Void> requireStoredAsSent(
+            Streams streams, String home, Event sent, long position) {
+        return streams.read(home, position, 1, false).handle((stored, failure) -> {
+            if (failure != null) {
+                throw halfMade(home, failure);
+            }
+            if (stored.stream()
+                    .map(StoredEvent::event)
+                    .anyMatch(event -> event.id().equals(sent.id()) && !Arrays.equals(event.data(), sent.data()))) {
+                throw Problem.malformed("that event id was used for other metadata of this stream");
+            }
+            return null;
+        });
+    }
+
+    /** Any other error would say that the call had no effect. */
+    private static Problem halfMade(String stream, Throwable failure) {
+        return Problem.unknown("the metadata is stored, but its limits may not be in force: "
+                + Problem.about(stream, failure).getMessage());
     }
 
     private boolean isInForce(Kept kept) {
@@ -154,9 +197,7 @@ record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
                         : keeper.truncateBefore(truncateBefore).thenCompose(kept -> isSettledIn(streams, stream, kept)))
                 .handle((settled, failure) -> {
                     if (failure != null) {
-                        // Any other error would say that the call had no effect.
-                        throw Problem.unknown("the metadata is stored, but its limits may not be in force: "
-                                + Problem.about(stream, failure).getMessage());
+                        throw halfMade(stream, failure);
                     }
                     if (!settled) {
                         throw Problem.raced("the metadata was set by two at once, and the limits in force may be"

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.streamlift.client.Events;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
@@ -13,11 +14,15 @@ import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A set of a count of 100 is repeated, after another's of 200 has been stored. */
 class MetadataTest {
@@ -72,6 +77,61 @@ class MetadataTest {
                             .join())
                     .isEqualTo(200);
             assertThat(set.join().accepted()).isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REFUSED", "UNKNOWN"})
+    void withoutTheRegistryASetIsRefusedAndStoresNothing(ErrorCode code) throws IOException {
+        var stored = new AtomicBoolean();
+        try (ScriptedNode node = new ScriptedNode(request -> switch (request) {
+            case Request.Append _ -> {
+                stored.set(true);
+                yield new Response.Appended(request.id(), 0, 1);
+            }
+            case Request.Retain retain
+            when retain.onlyAsks() -> ScriptedNode.retained(request, Retention.EVERYTHING, 1);
+            default -> new Response.Failure(request.id(), code, "the registry does not answer");
+        })) {
+            Streams streams = node.streams().within(Optional.of(Duration.ofSeconds(3)));
+
+            assertThatThrownBy(() -> Metadata.set(streams, "s$$", new Expectation(0), counting(100))
+                            .join())
+                    .hasMessageNotContaining("is stored");
+            assertThat(stored).isFalse();
+        }
+    }
+
+    @Test
+    void anIdThatIsUsedAgainWithOtherLimitsSetsNone() throws IOException {
+        Event first = counting(100).getFirst();
+        Event second = new Event(
+                first.id(),
+                first.type(),
+                first.metadata(),
+                counting(1).getFirst().data(),
+                true);
+        var limited = new AtomicBoolean();
+        try (ScriptedNode node = new ScriptedNode(request -> switch (request) {
+            case Request.Append _ -> new Response.Appended(request.id(), 0, 1);
+            case Request.Read _ -> new Response.Page(request.id(), 0, EventBlock.of(List.of(first)));
+            default -> {
+                if (request instanceof Request.Retain retain && !retain.onlyAsks()) {
+                    epoch.incrementAndGet();
+                    limited.compareAndSet(false, retain.wanted().maxCount() == 1);
+                }
+                var record = new StreamRecord(epoch.get(), NodeList.of(1), NodeList.EMPTY);
+                yield new Response.Retained(request.id(), record, 0, 1);
+            }
+        })) {
+            assertThatThrownBy(() -> Metadata.set(
+                                    node.streams(),
+                                    "s$$",
+                                    new Expectation(StreamliftClient.ANY_POSITION),
+                                    List.of(second))
+                            .join())
+                    .hasMessageContaining("other metadata");
+            assertThat(limited).isFalse();
         }
     }
 

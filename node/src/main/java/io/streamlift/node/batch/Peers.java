@@ -37,6 +37,9 @@ public final class Peers {
     private static final long WATCH_MILLIS = 20_000;
     private static final long ASK_TIME_MILLIS = 500;
 
+    /** No append waits for a peer that takes longer to tell the time, unless that peer is ahead or no other has told it. */
+    private static final long PROMPT_MILLIS = 250;
+
     /** A peer whose link has just come back is not trusted with streams, however fit it says that it is. */
     private static final long STEADY_MILLIS = 2_000;
 
@@ -58,6 +61,8 @@ public final class Peers {
         boolean keepsTime = true;
         long answeredTimeQuestion;
         long confirmedTimeQuestion;
+        boolean ahead;
+        boolean distant;
         Fitness fitness = Fitness.FIT;
         Connectivity connectivity = Connectivity.UNKNOWN;
         final Stalls stalls = new Stalls();
@@ -297,6 +302,7 @@ public final class Peers {
         peer.keepsTime = keepsTime;
         peer.answeredTimeQuestion = answeredTimeQuestion;
         peer.echoedMillis = pingedMillis;
+        peer.distant = turn.nowMillis() - pingedMillis > PROMPT_MILLIS;
         peer.heardAt = awakeMillis;
         peer.everAnswered = true;
         peer.stalls.answered();
@@ -402,14 +408,16 @@ public final class Peers {
         return others().anyMatch(peer -> mayRun(peer) && (peer.keepsTime || !peer.down));
     }
 
-    /** Notes the last question to which the peer has shown no later time than this node's, or 0 if it has just shown one. */
-    public void confirmTime(int node, long question) {
-        peer(node).confirmedTimeQuestion = question;
+    /** Notes whether the peer, in answer to that question, has shown a later time than this node's. */
+    public void toldTheTime(int node, long question, boolean ahead) {
+        Peer peer = peer(node);
+        peer.ahead = ahead;
+        peer.confirmedTimeQuestion = ahead ? 0 : question;
     }
 
     /**
-     * The last question that a majority of the timekeepers has confirmed, counting this node, or 0. If fewer are within
-     * reach, all of those will do, since a stream's own majority must serve through a partition.
+     * The last question that a majority of the timekeepers has confirmed, counting this node, or 0. If fewer answer
+     * promptly, all of those will do, since a stream's own majority must serve through a partition.
      */
     public long confirmedTimeQuestion() {
         long[] confirmed = timekeepers()
@@ -417,8 +425,16 @@ public final class Peers {
                 .mapToLong(peer -> peer.confirmedTimeQuestion)
                 .sorted()
                 .toArray();
+        if (confirmed.length == 0) {
+            return 0;
+        }
         int needed = (int) (timekeepers().count() + 1) / 2;
-        return confirmed.length == 0 ? 0 : confirmed[Math.max(0, confirmed.length - needed)];
+        long byAllThatArePrompt = timekeepers()
+                .filter(peer -> !peer.down && (peer.ahead || !peer.distant))
+                .mapToLong(peer -> peer.confirmedTimeQuestion)
+                .min()
+                .orElse(confirmed[confirmed.length - 1]);
+        return Math.max(byAllThatArePrompt, confirmed[Math.max(0, confirmed.length - needed)]);
     }
 
     /** How many peers make a majority with this node, and one more, so that one slow peer delays nothing. */

@@ -26,28 +26,36 @@ final class DisputedClocks {
 
     private long sinceMillis;
     private long registryOffset = NONE;
+    private boolean judged;
 
-    /** Returns whether events may now be stamped, or false if a second opinion is still awaited. */
-    boolean heard(int peer, long offset, long ownOffset, long now) {
-        offsets.put(peer, offset);
+    /**
+     * Takes a peer's clock, which lies between the two offsets. An answer that was slow leaves what is known as it is.
+     * Returns whether events may now be stamped, or false if a second opinion is still awaited.
+     */
+    boolean heard(int peer, long offset, long atMostOffset, long ownOffset, long now) {
+        offsets.merge(peer, offset, (known, _) -> Math.max(offset, Math.min(known, atMostOffset)));
         long[] sorted =
                 offsets.values().stream().mapToLong(each -> each).sorted().toArray();
         highest = sorted[sorted.length - 1];
         secondHighest = sorted.length > 1 ? sorted[sorted.length - 2] : NONE;
         disputedOffset = Math.min(disputedOffset, highest);
         if (offset - CLOSE_MILLIS > Math.max(ownOffset, disputedOffset)) {
+            // Of a clock that the registry has contradicted before, only the gain since then is in doubt.
+            registryOffset =
+                    disputedOffset == NONE || registryOffset == NONE ? NONE : registryOffset + offset - disputedOffset;
             disputedOffset = offset;
             sinceMillis = now;
-            registryOffset = NONE;
+            judged = false;
         }
         return highest - CLOSE_MILLIS <= Math.max(ownOffset, secondHighest)
-                || registryOffset != NONE
+                || judged
                 || now - sinceMillis >= PATIENCE_MILLIS;
     }
 
     void heardRegistry(long offset, long askedMillis) {
         if (askedMillis > sinceMillis) {
             registryOffset = offset;
+            judged = true;
         }
     }
 

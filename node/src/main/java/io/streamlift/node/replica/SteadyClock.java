@@ -270,9 +270,6 @@ public final class SteadyClock {
         long workedByOwnTimer = now + worked.add(workedMillis - reading.askedMillis(), now);
         registryWorkedMillis = Math.max(registryWorkedMillis, Math.min(workedMillis, workedByOwnTimer));
         recentlyWorked.add(new Worked(workedMillis, now));
-        while (now - recentlyWorked.element().monotonicMillis() >= Limits.ID_MEMORY_MILLIS) {
-            workedLongAgoMillis = recentlyWorked.remove().registryMillis();
-        }
     }
 
     /** Whether the clocks have agreed, but not lately. Only other nodes can then show that the monotonic clock is wrong. */
@@ -341,9 +338,9 @@ public final class SteadyClock {
     }
 
     /** Takes the time of day of a peer that has kept no time, and says whether events may be stamped. It moves nothing but the stamps. */
-    public boolean heardOnlyAClock(int node, long clockMillis) {
+    public boolean heardOnlyAClock(int node, long clockMillis, long askedMillis) {
         long now = monotonicMillis(host);
-        return disputed.heard(node, clockMillis - now, ownStampOffset(now), now);
+        return disputed.heard(node, clockMillis - now, clockMillis - askedMillis, ownStampOffset(now), now);
     }
 
     /** No peer has confirmed the time since then. If one is ahead, stamping late is the lesser harm. */
@@ -434,6 +431,10 @@ public final class SteadyClock {
     }
 
     public void tick() {
+        while (!recentlyWorked.isEmpty()
+                && monotonicMillis(host) - recentlyWorked.element().monotonicMillis() >= Limits.ID_MEMORY_MILLIS) {
+            workedLongAgoMillis = recentlyWorked.remove().registryMillis();
+        }
         slowestOffset = slowest.add(agreed ? earliestOffset : lowestOffset, monotonicMillis(host));
         var _ = stampMillis(); // Notices if earlier stamps have come to lie in the future.
     }
@@ -547,15 +548,18 @@ public final class SteadyClock {
     /**
      * Whether the stream's last forced recovery lost the ids of deleted events, and their retries may still come. The
      * registry's clock may have run fast, so either this machine's timer or the time of day must also show that they cannot.
+     * Without the registry it takes both, and a peer that confirms the time of day.
      */
     public boolean isBlindToRetries(StreamRecord record) {
         ForcedRecovery recovery = record.recovery();
         if (recovery.blindUntilMillis() == 0) {
             return false;
         }
-        boolean checked = workedLongAgoMillis >= recovery.blindUntilMillis() - Limits.ID_MEMORY_MILLIS
-                || earliestMillis() >= recovery.blindUntilWallMillis();
-        return !checked || registryWorkedMillis < recovery.blindUntilMillis();
+        boolean overByTimer = workedLongAgoMillis >= recovery.blindUntilMillis() - Limits.ID_MEMORY_MILLIS;
+        boolean overByDay = earliestMillis() >= recovery.blindUntilWallMillis();
+        return registryWorkedMillis >= recovery.blindUntilMillis()
+                ? !overByTimer && !overByDay
+                : !(overByTimer && overByDay && isConfirmed() && goesByItsTimer());
     }
 
     /** Whether something that was stamped within {@link Limits#ID_MEMORY_MILLIS} may lie in the future. */

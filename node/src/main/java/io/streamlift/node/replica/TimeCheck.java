@@ -92,9 +92,10 @@ public final class TimeCheck {
      */
     public void answered(int node, PeerMessage.Pong pong) {
         if (pong.time().exists()) {
-            peers.confirmTime(node, clock.isBehind(pong.time()) ? 0 : pong.timeQuestion());
+            peers.toldTheTime(node, pong.timeQuestion(), clock.isBehind(pong.time()));
             passConfirmed();
-        } else if (!peers.reachesATimekeeper() && clock.heardOnlyAClock(node, pong.clockMillis())) {
+        } else if (!peers.reachesATimekeeper()
+                && clock.heardOnlyAClock(node, pong.clockMillis(), pong.pingedMillis())) {
             passUpTo(pong.timeQuestion());
         }
         releaseWaitersForMost();

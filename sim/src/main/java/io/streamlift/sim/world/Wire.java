@@ -1,5 +1,6 @@
 package io.streamlift.sim.world;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public final class Wire {
     private long heldBytes;
     private long lastArrivalNanos;
     private long lateUntilNanos;
+    private long lagNanos;
 
     Wire(World world, Dice dice) {
         this.world = world;
@@ -65,17 +67,23 @@ public final class Wire {
         this.weather = weather;
     }
 
+    /** Makes every message take that much longer, as over a long way or through a full queue. */
+    public void lagBy(Duration lag) {
+        lagNanos = lag.toNanos();
+    }
+
     public long heldBytes() {
         return heldBytes;
     }
 
     void heal() {
         weather = Weather.FAIR;
+        lagNanos = 0;
         mend();
     }
 
     private long inOrderDelayNanos(int bytes) {
-        long arrival = world.nowNanos() + dice.between(50_000, 500_000);
+        long arrival = world.nowNanos() + lagNanos + dice.between(50_000, 500_000);
         lastArrivalNanos = Math.max(arrival, lastArrivalNanos) + bytes;
         return lastArrivalNanos - world.nowNanos();
     }

@@ -29,6 +29,34 @@ class FrozenStreamIssues {
     private final SimStream stream = cluster.createStreamOn("a");
 
     @Test
+    void aStreamWhoseNodeHasLostTheRegistryAndItsWitnessesIsCountedAsWaiting() {
+        stream.appendAndAwaitAck("first");
+        cluster.runFor(ofSeconds(5));
+        cluster.cut(cluster.node("a").endpoint(), cluster.registry().endpoint());
+        List.of("c", "d").forEach(name -> cluster.node(name).crash());
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(cluster.registry().status().waiting())
+                .as("the streams that are counted as waiting")
+                .isOne();
+    }
+
+    @Test
+    void aStreamThatServesOnTheFarSideOfAPartitionIsNotCountedAsWaiting() {
+        cluster.runFor(ofSeconds(5));
+        for (String far : List.of("a", "b", "c")) {
+            cluster.cut(cluster.node(far).endpoint(), cluster.registry().endpoint());
+            cluster.cut(cluster.node(far).endpoint(), cluster.node("d").endpoint());
+        }
+        cluster.runFor(ofSeconds(15));
+        stream.appendAndAwaitAck("served");
+
+        assertThat(cluster.registry().status().waiting())
+                .as("the streams that are counted as waiting")
+                .isZero();
+    }
+
+    @Test
     void aNodeThatStartsAloneAfterTheWholeClusterWasDownTakesAppends() {
         var cold = SimulatedCluster.of(1, "a", "b", "c");
         SimStream alone = cold.createStreamOn("a");

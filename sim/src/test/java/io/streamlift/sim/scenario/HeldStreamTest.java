@@ -14,7 +14,6 @@ import io.streamlift.protocol.registry.StreamCondition;
 import io.streamlift.server.inspect.ReplicaReport;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
-import io.streamlift.sim.cluster.Statuses;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,9 +76,23 @@ class HeldStreamTest {
         assertThat(cluster.await(
                         cluster.node("c").door().append(stream, stream.prepare(Request.ANY_POSITION, "new"), true)))
                 .isInstanceOf(Response.Failure.class);
-        cluster.runFor(Statuses.LAG);
+        // Until that append, no member had reason to miss the first. Their next heartbeats say so.
+        cluster.runFor(ofSeconds(1));
         assertThat(cluster.registry().status().waiting()).isOne();
         assertThat(isListed()).isTrue();
+    }
+
+    @Test
+    void theHoldEndsThoughItsLeaderIsCutOffFromTheRegistry() {
+        loseAndRecover(0);
+        stream.moveAndAwaitSettled("b", "c", "a");
+        cluster.cut(cluster.node("b").endpoint(), cluster.registry().endpoint());
+
+        cluster.runFor(ofSeconds(30));
+        assertThat(takesAnAppend()).isFalse();
+        cluster.registry().stop();
+        cluster.runFor(ofSeconds(220));
+        assertThat(takesAnAppend()).isTrue();
     }
 
     /** As the command line decides it. */

@@ -13,6 +13,7 @@ import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import io.streamlift.sim.world.Wire;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -115,6 +116,46 @@ class WokenMachineTest {
             stream.appendAndAwaitAck("within " + most);
             assertThat(Duration.ofNanos(cluster.world().nowNanos() - asked)).isLessThan(most);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a b c d, 400", "a b c d, 2500", "a b c d e, 2500"})
+    void norDoesItWaitForNodesThatAreFarAway(String nodes, long roundTripMillis) {
+        var cluster = SimulatedCluster.of(1, nodes.split(" "));
+        SimStream stream = keptFor(cluster, ofMinutes(2));
+        stream.moveAndAwaitSettled("a", "b", "c");
+        cluster.registry().stop();
+        for (SimNode near : cluster.nodes().subList(0, 2)) {
+            cluster.nodes().stream()
+                    .skip(2)
+                    .forEach(far -> far.endpoint().to(near.endpoint()).lagBy(ofMillis(roundTripMillis)));
+        }
+        OneWrongClockTest.post(cluster, stream, 8);
+
+        for (int append = 0; append < 10; append++) {
+            long asked = cluster.world().nowNanos();
+            stream.appendAndAwaitAck("prompt");
+            assertThat(Duration.ofNanos(cluster.world().nowNanos() - asked)).isLessThan(ofMillis(100));
+        }
+    }
+
+    @Test
+    void aLateAnswerDoesNotMakeItForgetThatTheRegistryContradictedThatClock() {
+        var cluster = SimulatedCluster.of(1, "a", "b");
+        SimStream stream = keptFor(cluster, ofMinutes(1));
+        restartWithItsClockAhead(cluster, ofDays(365));
+        stream.appendAndAwaitAck("first");
+        cluster.registry().stop();
+        Wire answers = cluster.node("b").endpoint().to(cluster.node("a").endpoint());
+        answers.cut(Wire.Cut.HOLDS);
+        cluster.runFor(ofSeconds(2));
+        answers.mend();
+        cluster.runFor(ofSeconds(2));
+
+        stream.appendAndAwaitAck("old");
+
+        cluster.runFor(ofSeconds(70));
+        assertThat(stream.readAll()).isEmpty();
     }
 
     private static void restartWithItsClockAhead(SimulatedCluster cluster, Duration ahead) {

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class IdentityFile {
     private static final String NAME = "identity";
     private static final String UNFINISHED = "identity.first";
-    /** That of the whole directory. In format 1 the store was RocksDB. */
-    private static final int FORMAT = 3;
+    /** That of the whole directory. In format 1 the store was RocksDB, and 3 was left as it was while the journal gained new changes. */
+    private static final int FORMAT = 4;
 
     static final int MAX_BYTES = 256;
 

@@ -24,6 +24,8 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StorageEngineTest {
     private static final StreamName ORDERS = StreamName.of("orders");
@@ -116,17 +118,18 @@ class StorageEngineTest {
         assertDamaged("the store covers it up to");
     }
 
-    @Test
-    void aDirectoryOfAnEarlierFormatIsRefusedButNotCalledDamaged() {
+    @ParameterizedTest
+    @ValueSource(bytes = {1, 3})
+    void aDirectoryOfAnEarlierFormatIsRefusedButNotCalledDamaged(byte format) {
         begin();
         byte[] identity = disk.folder().read("identity", 256);
-        identity[0] = 1;
+        identity[0] = format;
         Bytes.putInt(identity, identity.length - 4, Checksums.of(identity, 0, identity.length - 4));
         disk.folder().replace("identity", identity);
 
         assertThatThrownBy(restart()::identity)
                 .isInstanceOf(UncheckedIOException.class)
-                .hasMessageContaining("has format 1");
+                .hasMessageContaining("has format " + format);
     }
 
     @Test
