@@ -16,3 +16,4 @@
 Such nodes receive exactly the same in two histories: in one the registry is down and the token is good, and in the other they are cut off and it has been revoked. They must serve it in the first, so they do in the second.
 
 **Later.** It [now asks sooner](revocation-is-slow-beside-a-cut.md), and takes [a peer's own copy](node-lacks-a-token-that-its-peers-have.md) too.
+The script passed for a while, because a node that has been paused fetches the tokens over a link that the fault file does not cut. It now freezes the registry too.
