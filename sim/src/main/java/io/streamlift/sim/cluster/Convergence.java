@@ -136,21 +136,23 @@ final class Convergence {
                         .map(wave -> "a wave has not ended: " + wave);
     }
 
-    /** Copies of a stream that is lost or damaged are kept. They excuse only as many entries as the node really has copies. */
+    /** Copies of a stream that is lost or damaged are kept. Each excuses only its own note, and only if the node really has it. */
     private boolean hasMoreToDrop(ClusterStatus.NodeStatus node) {
+        if (node.toDrop() == 0) {
+            return false;
+        }
         int id = node.info().id();
-        List<SimStream> kept = cluster.streams().stream()
-                .filter(stream -> !isOwed(stream) && !stream.record().quorum().contains(id))
-                .toList();
-        if (node.toDrop() == 0 || node.toDrop() > kept.size()) {
-            return node.toDrop() > 0;
+        List<SimStream> noted =
+                cluster.registry().toDrop(id).stream().map(cluster::stream).toList();
+        if (noted.size() != node.toDrop()
+                || noted.stream()
+                        .anyMatch(stream ->
+                                isOwed(stream) || stream.record().quorum().contains(id))) {
+            return true;
         }
         try {
             Autopsy disk = cluster.machineOf(id).disk().autopsy();
-            return node.toDrop()
-                    > kept.stream()
-                            .filter(stream -> disk.end(stream.name()) > 0)
-                            .count();
+            return noted.stream().anyMatch(stream -> disk.end(stream.name()) == 0);
         } catch (DamagedException earned) {
             return false;
         }
