@@ -1,7 +1,5 @@
 package io.streamlift.faults.load;
 
-import static java.util.Objects.requireNonNull;
-
 import io.streamlift.client.BlockingClient;
 import io.streamlift.client.ClientOptions;
 import io.streamlift.client.StreamliftClient;
@@ -21,6 +19,8 @@ import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,7 +30,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the cluster what an operator would, and has the patience to wait out faults. */
@@ -41,13 +40,19 @@ public final class Operator implements AutoCloseable {
     private static final int PAGE = 1000;
 
     /** A status may lag by this much. */
-    private static final long HOLD_LAG_MILLIS = 6_000;
+    static final long HOLD_LAG_MILLIS = 6_000;
 
     private final StreamliftClient client;
     private final Recorder recorder;
     private volatile long lastSeenAiling;
     private volatile long holdsEndNanos = System.nanoTime();
     private final Map<String, Long> holdEndsNanos = new ConcurrentHashMap<>();
+    private volatile HoldProbe holdProbe = _ -> Set.of();
+
+    /** Appends to streams, and gives those that refused because of the hold after a recovery. */
+    interface HoldProbe {
+        Set<String> refusedOf(Set<String> streams) throws InterruptedException;
+    }
 
     /** Something to wait for. */
     public interface Condition {
@@ -140,17 +145,40 @@ public final class Operator implements AutoCloseable {
         return insist(() -> client.admin().send(request, reply));
     }
 
-    /** Waits until every process is up, every node is ready and every repair is done. Waves may go on. */
+    /**
+     * Waits until every process is up, every node is ready and every repair is done. Waves may go on. A stream may still wait
+     * only if it is held after its own recovery, which the registry must say and an append must show.
+     */
     public boolean awaitHealth() throws InterruptedException {
+        Set<String> refused = new HashSet<>();
         boolean healthy = asSoonAs(PATIENCE, () -> {
             Optional<ClusterStatus> status =
                     glance().filter(each -> isWhole(each) && unready(each).isEmpty());
             return status.isPresent()
-                    && (status.get().waiting() == 0
-                            || status.get().waiting() == heldStreams().size());
+                    && (status.get().waiting() == 0 || areAllHeld(status.get().waiting(), refused));
         });
         recorder.expect(Promise.RECOVERY, healthy, "the cluster is healthy again; it shows " + summary());
         return healthy;
+    }
+
+    /** Adds to {@code refused}, so that on a busy machine the appends need not all be answered in the same round. */
+    private boolean areAllHeld(long waiting, Set<String> refused) throws InterruptedException {
+        if (System.nanoTime() - holdsEndNanos >= 0) {
+            return false;
+        }
+        Set<String> held = new HashSet<>(heldStreams().keySet());
+        held.removeIf(stream -> !wasJustRecovered(stream));
+        if (held.size() != waiting) {
+            return false;
+        }
+        held.removeAll(refused);
+        refused.addAll(holdProbe.refusedOf(held));
+        return refused.containsAll(held);
+    }
+
+    private boolean wasJustRecovered(String stream) {
+        Long endNanos = holdEndsNanos.get(stream);
+        return endNanos != null && System.nanoTime() - endNanos < 0;
     }
 
     /** Notes that the stream has just been recovered. */
@@ -159,16 +187,29 @@ public final class Operator implements AutoCloseable {
         holdEndsNanos.put(stream, holdsEndNanos);
     }
 
-    /** The streams that may wait with every node up, since a recent recovery holds their appends. They serve reads. */
-    Set<String> heldStreams() throws InterruptedException {
-        return System.nanoTime() - holdsEndNanos >= 0
-                ? Set.of()
-                : streamsThatAre(StreamCondition.WAITING).stream()
-                        .filter(entry -> entry.record().mayHoldEveryAppend())
-                        .map(entry -> entry.stream().toString())
-                        .filter(stream -> holdEndsNanos.containsKey(stream)
-                                && System.nanoTime() - requireNonNull(holdEndsNanos.get(stream)) < 0)
-                        .collect(Collectors.toSet());
+    /** Until this is called, no hold is excused. */
+    void probeHoldsWith(HoldProbe probe) {
+        holdProbe = probe;
+    }
+
+    /** The streams that the registry lists as waiting, and explains by the hold after a recovery, with their records. */
+    Map<String, StreamRecord> heldStreams() throws InterruptedException {
+        List<StreamEntry> flagged = streamsThatAre(StreamCondition.WAITING).stream()
+                .filter(entry -> entry.record().mayHoldEveryAppend())
+                .toList();
+        Map<String, StreamRecord> held = new HashMap<>();
+        for (int from = 0; from < flagged.size(); from += PAGE) {
+            List<StreamEntry> page = flagged.subList(from, Math.min(from + PAGE, flagged.size()));
+            var explain = new AdminRequest.Explain(
+                    page.stream().map(StreamEntry::stream).toList());
+            List<String> why = ask(explain, RegistryReply.Explanations.class).sentences();
+            for (int i = 0; i < page.size(); i++) {
+                if (why.get(i).startsWith(RegistryReply.Explanations.HELD)) {
+                    held.put(page.get(i).stream().toString(), page.get(i).record());
+                }
+            }
+        }
+        return held;
     }
 
     @Override

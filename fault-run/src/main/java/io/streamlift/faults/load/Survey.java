@@ -10,14 +10,18 @@ import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.StreamCondition;
 import io.streamlift.protocol.registry.StreamEntry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -29,8 +33,12 @@ import java.util.stream.Collectors;
  */
 public final class Survey implements AutoCloseable {
     private static final long PATIENCE_MICROS = 60_000_000;
+    private static final Duration PROBE_DEADLINE = Duration.ofSeconds(1);
     private static final int AT_ONCE = 256;
     private static final int SAMPLE = 1000;
+
+    /** How a leader ends its refusal while it holds every append. One that would take an append with an expected position words it otherwise. */
+    private static final String HOLD_REFUSAL = "; retry four minutes after the loss";
 
     private final Recorder recorder;
     private final Operator operator;
@@ -52,6 +60,7 @@ public final class Survey implements AutoCloseable {
         this.population = population;
         this.api = clients.connect("java-survey");
         this.random = new SplittableRandom(Long.reverse(seed));
+        operator.probeHoldsWith(this::refusedByAHold);
     }
 
     /** Appends to every steady stream, so that a node that is away falls behind on all that it holds. */
@@ -116,9 +125,8 @@ public final class Survey implements AutoCloseable {
     /** Lists the waiting streams before and after reading a sample. Only a stream on which the lists agree is judged. */
     public void waitingStreams(Listing listing) throws InterruptedException, IOException {
         Set<String> lost = lost();
-        Set<String> held = operator.heldStreams();
-        List<Stream> streams =
-                sample(2 * AT_ONCE, stream -> !lost.contains(stream.name()) && !held.contains(stream.name()));
+        // None of these has a limit, so none can be held.
+        List<Stream> streams = sample(2 * AT_ONCE, stream -> !lost.contains(stream.name()));
         long counted = operator.status().waiting();
         Set<String> before = listing.names();
         Function<Stream, Claim> claim = stream -> before.contains(stream.name()) ? Claim.WAITS : Claim.SERVES;
@@ -132,6 +140,52 @@ public final class Survey implements AutoCloseable {
         reads.values().stream().filter(Survey::wasNotServed).forEach(read -> waited.add(read.stream()));
         counted = Math.min(counted, operator.status().waiting());
         recorder.add(new Entry.WaitingCount(recorder.now(), counted, waited.size()));
+        heldStreams();
+    }
+
+    /** A held stream serves reads, so an append judges it. A stored one counts if the stream is still listed, unchanged, after the list's lag. */
+    private void heldStreams() throws InterruptedException {
+        Map<String, StreamRecord> before = operator.heldStreams();
+        List<Entry.Append> appends = probe(before.keySet());
+        if (appends.isEmpty()) {
+            return;
+        }
+        if (!appends.stream().allMatch(Traffic::isRetryable)) {
+            Thread.sleep(Operator.HOLD_LAG_MILLIS);
+        }
+        Map<String, StreamRecord> after = operator.heldStreams();
+        for (Entry.Append append : appends) {
+            if (Objects.equals(before.get(append.stream()), after.get(append.stream()))) {
+                recorder.add(new Entry.Surveyed(
+                        append.stream(),
+                        append.end(),
+                        Promise.WAITING,
+                        Claim.WAITS,
+                        append.outcome(),
+                        append.detail()));
+            }
+        }
+    }
+
+    private Set<String> refusedByAHold(Set<String> names) throws InterruptedException {
+        return probe(names).stream()
+                .filter(append -> Traffic.isRetryable(append) && append.detail().contains(HOLD_REFUSAL))
+                .map(Entry.Append::stream)
+                .collect(Collectors.toSet());
+    }
+
+    /** Appends once to each, and gives up soon, since a client retries a refusal until its deadline. */
+    private List<Entry.Append> probe(Set<String> names) throws InterruptedException {
+        Api brief = new JavaApi(api.name(), api.client().withDeadline(PROBE_DEADLINE), api.payloads());
+        Queue<Entry.Append> appends = new ConcurrentLinkedQueue<>();
+        Tasks tasks = new Tasks(recorder, AT_ONCE);
+        for (String name : names) {
+            if (population.owns(name)) {
+                tasks.put(() -> appends.add(clients.append(brief, population.create(name), Entry.NOWHERE, 1)));
+            }
+        }
+        await(tasks);
+        return List.copyOf(appends);
     }
 
     @Override
