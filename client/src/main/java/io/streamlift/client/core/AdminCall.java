@@ -17,8 +17,14 @@ final class AdminCall extends NodeCall {
     /** The node gives the registry a few seconds before it answers for it. */
     private static final long PATIENCE_MILLIS = 10_000;
 
+    /** The registry's clock may seem to gain this much on this machine's between two tickets without a standstill here. */
+    private static final long CLOSE_MILLIS = 1_000;
+
     private final AdminRequest request;
     private Ticket ticket = Ticket.NONE;
+
+    /** When the attempt that got the ticket was sent. */
+    private long ticketAskedMillis;
 
     AdminCall(AdminRequest request, long deadlineMillis, Consumer<Response> caller) {
         super(NodeList.NOBODY, id -> new Request.Administer(id, request), deadlineMillis, caller);
@@ -60,8 +66,7 @@ final class AdminCall extends NodeCall {
             dispatcher.retryAfterPause(this, "the registry did not answer: " + unavailable.reason());
         } else if (administered.reply() instanceof RegistryReply.Ticketed ticketed) {
             if (ticketed.replaces() == ticket.number()) {
-                ticket = ticketed.ticket();
-                inDoubt = false;
+                take(ticketed.ticket());
             }
             dispatcher.dispatch(this);
         } else if (inDoubt && !isRemembered() && administered.reply() instanceof RegistryReply.Rejected rejected) {
@@ -69,5 +74,19 @@ final class AdminCall extends NodeCall {
         } else {
             finish(response);
         }
+    }
+
+    /**
+     * The first ticket fixes the change's place, so consent must be from after it. A later one needs that only if time has passed unseen:
+     * to renew can take longer than a ticket lasts, so doing it for each might never end.
+     */
+    private void take(Ticket next) {
+        long unseenMillis = next.issuedMillis() - ticket.issuedMillis() - (sentMillis - ticketAskedMillis);
+        if (ticket.number() == 0 || unseenMillis > CLOSE_MILLIS) {
+            consent.renew();
+        }
+        ticket = next;
+        ticketAskedMillis = sentMillis;
+        inDoubt = false;
     }
 }

@@ -6,7 +6,6 @@ import io.streamlift.protocol.Limits;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /**
@@ -33,23 +32,20 @@ record Requester(
                 begunNanos, arrivedNanos, isAlert, () -> hasHungUp.getAsBoolean() || isRevoked.getAsBoolean(), guard);
     }
 
-    /** A client that attempts a change only within the deadline, and while the requester is known to be waiting. */
+    /**
+     * A client that attempts a change only within the deadline, and while the requester is known to be waiting. The change renews
+     * the consent itself, once it has its ticket or knows how its stream stands.
+     */
     StreamliftClient forChange(StreamliftClient client, Duration deadline) {
-        return forChange(client, deadline, Limits.MAX_UNREAD_MILLIS, Consent::renew);
-    }
-
-    /** The same, for a change of retention, which renews the consent itself once it knows how its stream stands. */
-    StreamliftClient forRetention(StreamliftClient client, Duration deadline) {
-        return forChange(client, deadline, Limits.MAX_UNREAD_MILLIS, _ -> {});
+        return forChange(client, deadline, Limits.MAX_UNREAD_MILLIS);
     }
 
     /** The same, for an append. */
     StreamliftClient forAppend(StreamliftClient client, Duration deadline) {
-        return forChange(client, deadline, MAX_APPEND_ARRIVING_MILLIS, _ -> {});
+        return forChange(client, deadline, MAX_APPEND_ARRIVING_MILLIS);
     }
 
-    private StreamliftClient forChange(
-            StreamliftClient client, Duration deadline, long maxArrivingMillis, Consumer<Consent> prepare) {
+    private StreamliftClient forChange(StreamliftClient client, Duration deadline, long maxArrivingMillis) {
         if (arrivedNanos - begunNanos >= TimeUnit.MILLISECONDS.toNanos(maxArrivingMillis)) {
             throw ApiException.refused("the request took over " + maxArrivingMillis / 1_000 + " s to arrive");
         }
@@ -67,7 +63,6 @@ record Requester(
             }
             return alert ? Consent.Answer.GIVEN : Consent.Answer.NOT_KNOWN;
         });
-        prepare.accept(consent);
         return client.withDeadline(left).withConsent(consent);
     }
 

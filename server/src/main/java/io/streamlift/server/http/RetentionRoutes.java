@@ -73,7 +73,7 @@ record RetentionRoutes(StreamliftClient client, ApiRequest request, Caller calle
         long expected = Objects.requireNonNullElse(condition, StreamliftClient.ANY_POSITION);
         return change.apply(request.requester()
                         .until(caller::isRevoked)
-                        .forRetention(client, DEADLINE)
+                        .forChange(client, DEADLINE)
                         .retention(stream)
                         .expecting(expected))
                 .thenApply(RetentionRoutes::reply)

@@ -12,6 +12,7 @@ import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.Frames;
@@ -93,7 +94,15 @@ class DescribeDeletedTest {
     }
 
     /** The only node of its cluster. It speaks for the registry too. */
-    record ScriptedNode(ServerSocket listener, Function<Request.Retain, Response> leader) implements AutoCloseable {
+    record ScriptedNode(
+            ServerSocket listener,
+            Function<Request.Retain, Response> leader,
+            Function<AdminRequest, RegistryReply> registry)
+            implements AutoCloseable {
+        ScriptedNode(ServerSocket listener, Function<Request.Retain, Response> leader) {
+            this(listener, leader, _ -> new RegistryReply.Records(List.of(DELETED)));
+        }
+
         String address() {
             return "127.0.0.1:" + listener.getLocalPort();
         }
@@ -129,7 +138,7 @@ class DescribeDeletedTest {
             return switch (request) {
                 case Request.FetchView(var id) -> new Response.View(id, view());
                 case Request.Administer administer ->
-                    new Response.Administered(administer.id(), new RegistryReply.Records(List.of(DELETED)));
+                    new Response.Administered(administer.id(), registry.apply(administer.request()));
                 case Request.Retain retain -> leader.apply(retain);
                 case Request.Deadline _ -> new Response.Clock(0);
                 default -> new Response.Pong(request.id(), 1);

@@ -7,6 +7,9 @@ import io.streamlift.kurrent.grpc.Standstills;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.Ticket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
@@ -19,7 +22,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Something happens while a deletion asks how its stream stands. It must then not be proposed. */
+/** Something happens while a deletion asks how its stream stands. It must then not be proposed. The same goes for an admin change that asks for its ticket. */
 @Timeout(120)
 class WithdrawnChangeTest {
     private static final StreamRecord RECORD = new StreamRecord(1, NodeList.of(1), NodeList.EMPTY);
@@ -54,6 +57,61 @@ class WithdrawnChangeTest {
                 .isTrue();
     }
 
+    @Test
+    void theMachineStandsStillBeforeAnAdminChangeHasItsTicket() throws Exception {
+        AtomicInteger tickets = new AtomicInteger();
+
+        assertThat(isMade(onAMachineThatStoodStillIf(() -> tickets.get() >= 1), tickets, 0))
+                .isFalse();
+    }
+
+    /** The registry has worked for an hour between two tickets, which this machine asked for within moments. */
+    @Test
+    void theMachineStandsStillUntilTheTicketIsOld() throws Exception {
+        AtomicInteger tickets = new AtomicInteger();
+
+        assertThat(isMade(onAMachineThatStoodStillIf(() -> tickets.get() >= 2), tickets, 0, 3_600_000))
+                .isFalse();
+    }
+
+    /** One check can outlast a ticket. */
+    @Test
+    void aTicketThatIsReplacedInTheOrdinaryWayNeedsNoSecondCheck() throws Exception {
+        AtomicInteger checks = new AtomicInteger();
+
+        assertThat(isMade(onAMachineThatStoodStillIf(() -> checks.incrementAndGet() > 1), new AtomicInteger(), 0, 0))
+                .isTrue();
+    }
+
+    /** The registry gives out a ticket with each of these times, and takes the change under the last. */
+    private static boolean isMade(Requester requester, AtomicInteger tickets, long... issuedMillis) throws Exception {
+        AtomicBoolean made = new AtomicBoolean();
+        Function<AdminRequest, RegistryReply> registry = request -> {
+            int number = (int) ((AdminRequest.Ordered) request).ticket().number();
+            if (number == issuedMillis.length) {
+                made.set(true);
+                return new RegistryReply.NotFound("there is no such wave");
+            }
+            tickets.set(number + 1);
+            return new RegistryReply.Ticketed(number, new Ticket(number + 1, 1, issuedMillis[number], 1));
+        };
+        try (var node = new DescribeDeletedTest.ScriptedNode(
+                        new ServerSocket(0, 0, InetAddress.getLoopbackAddress()),
+                        retain -> new Response.Pong(retain.id(), 1),
+                        registry);
+                StreamliftClient client = StreamliftClient.connect(node.address())) {
+            Thread.ofPlatform().daemon().start(node::accept);
+            requester
+                    .forChange(client, Duration.ofSeconds(90))
+                    .admin()
+                    .pauseWave(1)
+                    .handle((_, _) -> true)
+                    .get(45, TimeUnit.SECONDS);
+        }
+        assertThat(tickets).hasValue(issuedMillis.length);
+        return made.get();
+    }
+
     private Requester onAMachineThatStoodStillIf(BooleanSupplier stoodStill) {
         Standstills standstills = _ -> CompletableFuture.completedFuture(stoodStill.getAsBoolean());
         return new Requester(arrived, arrived, () -> true, () -> false, consent -> standstills.guard(arrived, consent));
@@ -74,7 +132,7 @@ class WithdrawnChangeTest {
             Thread.ofPlatform().daemon().start(node::accept);
             requester
                     .apply(asked::get)
-                    .forRetention(client, Duration.ofSeconds(90))
+                    .forChange(client, Duration.ofSeconds(90))
                     .retention("s")
                     .delete()
                     .handle((_, _) -> true)
