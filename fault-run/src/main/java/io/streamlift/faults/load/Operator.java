@@ -19,7 +19,6 @@ import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -166,8 +165,7 @@ public final class Operator implements AutoCloseable {
         if (System.nanoTime() - holdsEndNanos >= 0) {
             return false;
         }
-        Set<String> held = new HashSet<>(heldStreams().keySet());
-        held.removeIf(stream -> !wasJustRecovered(stream));
+        Set<String> held = heldStreams();
         if (held.size() != waiting) {
             return false;
         }
@@ -192,20 +190,27 @@ public final class Operator implements AutoCloseable {
         holdProbe = probe;
     }
 
-    /** The streams that the registry lists as waiting, and explains by the hold after a recovery, with their records. */
-    Map<String, StreamRecord> heldStreams() throws InterruptedException {
-        List<StreamEntry> flagged = streamsThatAre(StreamCondition.WAITING).stream()
+    /** The streams that the registry lists as waiting, and whose records allow a hold after a recovery. */
+    List<StreamEntry> streamsThatMayBeHeld() throws InterruptedException {
+        return streamsThatAre(StreamCondition.WAITING).stream()
                 .filter(entry -> entry.record().mayHoldEveryAppend())
                 .toList();
-        Map<String, StreamRecord> held = new HashMap<>();
-        for (int from = 0; from < flagged.size(); from += PAGE) {
-            List<StreamEntry> page = flagged.subList(from, Math.min(from + PAGE, flagged.size()));
-            var explain = new AdminRequest.Explain(
-                    page.stream().map(StreamEntry::stream).toList());
-            List<String> why = ask(explain, RegistryReply.Explanations.class).sentences();
+    }
+
+    /** Those of them that have just been recovered, and of which the registry says that the hold is why they wait. */
+    private Set<String> heldStreams() throws InterruptedException {
+        List<StreamName> recent = streamsThatMayBeHeld().stream()
+                .map(StreamEntry::stream)
+                .filter(stream -> wasJustRecovered(stream.toString()))
+                .toList();
+        Set<String> held = new HashSet<>();
+        for (int from = 0; from < recent.size(); from += PAGE) {
+            List<StreamName> page = recent.subList(from, Math.min(from + PAGE, recent.size()));
+            List<String> why = ask(new AdminRequest.Explain(page), RegistryReply.Explanations.class)
+                    .sentences();
             for (int i = 0; i < page.size(); i++) {
                 if (why.get(i).startsWith(RegistryReply.Explanations.HELD)) {
-                    held.put(page.get(i).stream().toString(), page.get(i).record());
+                    held.add(page.get(i).toString());
                 }
             }
         }

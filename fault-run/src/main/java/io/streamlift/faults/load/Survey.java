@@ -16,7 +16,6 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -140,22 +139,28 @@ public final class Survey implements AutoCloseable {
         reads.values().stream().filter(Survey::wasNotServed).forEach(read -> waited.add(read.stream()));
         counted = Math.min(counted, operator.status().waiting());
         recorder.add(new Entry.WaitingCount(recorder.now(), counted, waited.size()));
-        heldStreams();
+        heldStreams(listing, after);
     }
 
-    /** A held stream serves reads, so an append judges it. A stored one counts if the stream is still listed, unchanged, after the list's lag. */
-    private void heldStreams() throws InterruptedException {
-        Map<String, StreamRecord> before = operator.heldStreams();
-        List<Entry.Append> appends = probe(before.keySet());
+    /**
+     * A held stream serves reads, so an append judges it. It counts if the stream is still listed afterwards, with the same record.
+     * A hold may have just ended, so the list is first given time to follow.
+     */
+    private void heldStreams(Listing listing, Set<String> listed) throws InterruptedException, IOException {
+        List<StreamEntry> held = new ArrayList<>(operator.streamsThatMayBeHeld());
+        held.removeIf(entry -> !listed.contains(entry.stream().toString()));
+        List<Entry.Append> appends = probe(namesOf(held));
         if (appends.isEmpty()) {
             return;
         }
         if (!appends.stream().allMatch(Traffic::isRetryable)) {
             Thread.sleep(Operator.HOLD_LAG_MILLIS);
         }
-        Map<String, StreamRecord> after = operator.heldStreams();
+        Set<String> stillListed = listing.names();
+        held.retainAll(operator.streamsThatMayBeHeld());
+        Set<String> unchanged = namesOf(held);
         for (Entry.Append append : appends) {
-            if (Objects.equals(before.get(append.stream()), after.get(append.stream()))) {
+            if (stillListed.contains(append.stream()) && unchanged.contains(append.stream())) {
                 recorder.add(new Entry.Surveyed(
                         append.stream(),
                         append.end(),
