@@ -65,6 +65,9 @@ A fifth came in seed 3094480. The operator wiped a disk 4 ms after it had asked 
 | `SimStream.recover` | Any plan that skipped past its best copy counted as skipping damage. | A damaged copy must reach that far. |
 | `SmallHeapTest` | The readers that never read were cut from 100 to 30. | 100. |
 | `GrpcServerTest` | An older test's budget was cut to 256 KiB for the sake of a new one. | Each has its own. |
+| `Convergence` | It compared the number of a node's notes of left copies with that of its copies of lost or damaged streams, so one could hide a leaked note. | Each note must be of such a stream, and the node must have that copy. |
+| The fault run's `Operator` | Any stream that could be held might wait for four minutes after its recovery, whatever the reason. | The registry must give the hold as the reason, and an append must be refused for it. |
+| The fault run's `Survey` | It did not judge held streams. | Those that are listed must refuse an append. |
 
 **An open finding.** Asking all 12,000 streams of `StatusTest` at once fails. With an append sent to each member every 250 ms, whatever the answer, 7,625 streams still did not serve 12 s after the failover, and
 that number had not moved for 8 s. In the first 8 s, 24,664 elections failed. With one attempt a second, all served within 3 s and no election failed. So the status was true, but callers that do not back off can stall a mass failover.

@@ -259,6 +259,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A node whose timer ran far too fast stored a retry twice](fast-timer-forgets-ids.md)
 - [A change of retention ended "unknown" though its leader knew that it had made it](made-change-ends-unknown.md)
 - [A machine that had been suspended ran an old HTTP deletion, and took later events](suspended-machine-runs-an-old-delete.md)
+- [A machine that had been suspended paused a wave that had since been resumed](suspended-machine-makes-an-old-admin-change.md)
 - [A machine that had been suspended let in a token that was revoked meanwhile](suspended-machine-honours-a-revoked-token.md)
 - [Over HTTP, a deletion was made seconds after its token had been revoked](http-change-outlives-its-token.md)
 - [A node was called safe to wipe while repair was about to bring it streams at factor 2](safe-though-repair-brings-factor-2.md)

@@ -9,7 +9,7 @@
 **Fix.** It now keeps a table of these streams for as long as the hold can last (`HoldTable`), and counts, lists and explains them as waiting. It works out the end as the nodes do, from the loss and from when they started, to within about two seconds.
 A stream whose hold refuses only the appends that have no expected position is not counted, since it serves reads and every other append.
 
-**Test.** `HeldStreamTest`. A fault run waits for a healthy cluster between episodes, for less time than a hold. For four minutes after a recovery it now accepts those of the recovered streams that can be held as waiting, without checking that the hold is the reason, and leaves them out of its sample of waiting streams, which it judges by reads.
+**Test.** `HeldStreamTest`. A fault run waits for a healthy cluster between episodes, for less time than a hold. For four minutes after a recovery it now accepts that stream as waiting, if the registry gives the hold as the reason and an append is refused for it (`HeldStreamExcuseTest`). Its survey of waiting streams judges the held ones by an append.
 
 **Cost.** The cluster is not healthy during such a hold. The registry has a new kind of row, and a node's row has the time of its boot. Older rows still open.
 

@@ -7,7 +7,7 @@
 **Cause.** A request's age went by the monotonic clock, which stands still in a suspended machine.
 
 **Fix.** Each time that a change of retention from HTTP or gRPC has been fitted to how its stream stands, the node [asks its peers for the time](woken-machine-stamps-early.md) before it proposes it.
-If it turns out to have stood still since about when the request came, the request is refused. An administrative change over HTTP is checked once, before it is sent. This works whether or not the time of day stood still as well.
+If it turns out to have stood still since about when the request came, the request is refused. An administrative change over HTTP is checked [once it has its ticket](suspended-machine-makes-an-old-admin-change.md). This works whether or not the time of day stood still as well.
 
 **Two mistakes in the first fix,** which a second tester found. It was content with one peer's answer, so two guests of one host that were suspended together vouched for each other. It now waits for a majority of the nodes, and one that is ahead is enough to refuse.
 And it timed every append of a `BatchAppend` from the start of that call, so after one standstill such a call could never set limits again.
@@ -18,4 +18,7 @@ A fourth found that over HTTP that wait was then paid twice, which outlasted the
 
 **Cost.** Such a change takes a round trip and some milliseconds more, or up to 7 s at a node that cannot reach most of those that are up. It is refused within about two seconds of a step forward of most clocks, which looks the same. So does, for a few seconds after a restart of the registry, a clock that is over a second fast. It is also refused while a peer that is cut off from the registry has run over a second ahead with both its clocks.
 
-**Not covered.** A suspension that begins in the moment between that check and the sending of an administrative change is not noticed. An append is not checked in this way, since its ids guard it for four minutes. After a longer suspension it is like [one that the network has held up](held-up-request-looks-new.md).
+**Not covered.** An append is not checked in this way, since its ids guard it for four minutes. After a longer suspension it is like [one that the network has held up](held-up-request-looks-new.md).
+
+**Open.** A change that loses a race with another is fitted anew, and so checked again. At a node that cannot reach most of its peers, two checks outlast the 10 s of an HTTP request, and it is refused (`concurrent-changes-beside-a-cut`).
+To skip the second check would let a machine that stood still after the first one undo a later change. A longer deadline would only move the limit to three callers. Left to try: a quicker proof from the registry that its votes are fresh.

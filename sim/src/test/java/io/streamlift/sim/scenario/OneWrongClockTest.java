@@ -588,8 +588,12 @@ class OneWrongClockTest {
             post(cluster, stream, 3);
             cluster.network().heal();
             post(cluster, stream, 6);
-            for (SimNode node : cluster.nodes()) {
-                assertThat(cluster.await(node.hasJustStoodStill())).isFalse();
+            // A doubt that the nodes pass to each other comes back after a lull.
+            for (int second = 0; second < 12; second++) {
+                for (SimNode node : cluster.nodes()) {
+                    assertThat(cluster.await(node.hasJustStoodStill())).isFalse();
+                }
+                post(cluster, stream, 1);
             }
         }
     }
