@@ -252,6 +252,8 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Reads or a wave took an almost full node to 0 bytes free, for good](rewritten-states-fill-the-disk.md)
 - [A node with too many runs and no room to merge them could not free deleted history](too-many-runs-block-deletions.md)
 - [A machine that woke from a suspension stamped events early, and they expired young](woken-machine-stamps-early.md)
+- [Machines that woke together vouched for each other's time](woken-machines-vouch-for-each-other.md)
+- [A peer that had had no agreement of the clocks passed any time](peer-with-no-agreement-passes-any-time.md)
 - [A machine that woke from a suspension showed expired events again, or refused reads](woken-machine-shows-hidden-events.md)
 - [A registry whose machine had been paused took every node's time back](paused-registry-takes-the-time-back.md)
 - [After a step forward of all clocks, a failover refuses reads of streams with an age limit (open)](failover-after-a-step-refuses-reads.md)
@@ -270,3 +272,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Accepting the loss after a retirement by force reported success and changed nothing](late-acceptance-of-loss-does-nothing.md)
 - [A wave said that it waited for repair, but not that repair had too few nodes](wave-waits-for-a-repair-that-cannot-run.md)
 - [A node with a left copy could not be retired or replaced while a crashed peer waited for it](retirement-waits-for-a-report-that-cannot-come.md)
+- [A dead node cannot be retired while a peer gets no answers from the registry (open)](retirement-waits-for-an-unanswered-peer.md)

@@ -3,14 +3,21 @@ package io.streamlift.sim.scenario;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.sim.cluster.SimClient;
+import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.known.ExpectedToFail;
+import io.streamlift.sim.world.Wire;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -142,6 +149,52 @@ class FrozenStreamIssues {
     }
 
     @Test
+    void aStreamWhoseLeaderRestartedInATruncationIsReadWithoutTheRegistry() {
+        stream.appendAndAwaitAck("first", "second");
+        SimNode a = cluster.node("a");
+        var asked = new AtomicBoolean();
+        cluster.registry().onAsked(_ -> asked.set(true));
+        var _ = stream.retain(Request.ANY_POSITION, new RetentionChange(1, null, false));
+        cluster.runUntil(asked::get);
+        a.killProcess();
+        cluster.cut(cluster.client().endpoint(), a.endpoint());
+        a.start();
+        cluster.runUntil(a::isServing);
+        cluster.registry().stop();
+        cluster.network().heal();
+
+        assertThat(stream.tryReadAll()).as("a read").isPresent();
+    }
+
+    @Test
+    void aRecoveredStreamWithACountTakesAppendsAtOnce() {
+        stream.retainAndAwait(new RetentionChange(0, new RetentionChange.Limits(Retention.UNLIMITED, 1), false));
+        stream.appendAndAwaitAck("hidden", "last");
+        cluster.node("a").wipeDisk();
+        cluster.healAndVerify();
+        stream.recover(stream.planRecovery(List.of()), cluster.node("b"));
+
+        assertThat(cluster.await(stream.append("new"))).as("an append").isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    @Test
+    void aStreamIsReadWhileTwoMembersAreUpThoughOneOfThemIsFullAndBehind() {
+        replicate();
+        cluster.node("c").disk().setCapacity(cluster.node("c").disk().usedBytes());
+        for (int i = 0; i < 30; i++) {
+            stream.appendAndAwaitAck("x".repeat(50_000));
+            cluster.runFor(ofSeconds(1));
+        }
+
+        cluster.node("b").crash();
+        cluster.node("a").killProcess();
+        cluster.node("a").start();
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(stream.tryReadAll()).as("a read").isPresent();
+    }
+
+    @Test
     void aMemberThatReturnsWhileTheRegistryIsDownCountsAgain() {
         replicate();
         cluster.node("c").pause();
@@ -156,6 +209,18 @@ class FrozenStreamIssues {
         assertThat(cluster.await(stream.append("second")))
                 .as("an append, while two members of three are up")
                 .isEqualTo(SimClient.Outcome.STORED);
+    }
+
+    @Test
+    void aDeadNodeIsRetiredByForceWhileItsPeerGetsNoAnswersFromTheRegistry() {
+        replicate();
+        cluster.registry().endpoint().to(cluster.node("a").endpoint()).cut(Wire.Cut.DROPS);
+        cluster.runFor(ofSeconds(1));
+        cluster.node("c").crash();
+        cluster.runFor(ofSeconds(15));
+
+        assertThatCode(() -> assertThat(cluster.node("c").askToRetire(true)).isInstanceOf(RegistryReply.Done.class))
+                .doesNotThrowAnyException();
     }
 
     @Test
