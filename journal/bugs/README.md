@@ -16,6 +16,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [What had failed to flush was trusted after a restart](failed-flush-trusted.md)
 - [What the first 10,000 seeds found in the core](first-simulator-runs.md)
 - [A full disk stopped a node for good](full-disk-stops-a-node.md)
+- [A merge that a full disk cut short is not tried again when room returns (open)](abandoned-merge-is-not-retried.md)
 - [Full followers went on filling through elections](full-followers-fill-through-elections.md)
 - [A stamp from the future kept deleted events on disk](future-stamp-keeps-deleted-events.md)
 - [The gRPC server wrote frames inside a frame](frames-inside-a-frame.md)
@@ -209,6 +210,9 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A copy that had left mended a later owner with a forgotten event](later-owner-takes-a-forgotten-mend.md)
 - [The only node of a cluster answered reads after a copy of its disk had taken its place](displaced-lone-node-reads.md)
 - [One change of limits took effect twice, and undid a later one](limits-set-twice.md)
+- [A set of gRPC metadata stayed half made (partly open)](metadata-half-set.md)
+- [A retry of a set of gRPC metadata sets its limits again (partly open)](metadata-retry-sets-limits-again.md)
+- [Metadata outlives a stream that is deleted for good by another API (open)](metadata-outlives-its-stream.md)
 - [Replaced metadata put its limits in force after its successor was confirmed](replaced-metadata-stays-in-force.md)
 - [A deletion was told "done" though its condition had failed](deletion-takes-credit-for-another.md)
 - [A gRPC read showed a stream that was being created anew as there and empty](recreated-stream-reads-as-empty.md)
@@ -268,8 +272,10 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [One epoch was described with two lists of nodes](new-node-has-no-name.md)
 - [A left copy was forgotten when its node became a sync node of that stream](sync-node-hides-a-left-copy.md)
 - [A stream that took no appends after its recovery was not shown as waiting](held-stream-is-not-shown-waiting.md)
+- [A recovered stream stayed held for as long as its leader was cut off from the registry](hold-outlasts-a-cut-from-the-registry.md)
 - [A node that got no answers from the registry looked healthy](unanswered-node-looks-healthy.md)
 - [Accepting the loss after a retirement by force reported success and changed nothing](late-acceptance-of-loss-does-nothing.md)
 - [A wave said that it waited for repair, but not that repair had too few nodes](wave-waits-for-a-repair-that-cannot-run.md)
 - [A node with a left copy could not be retired or replaced while a crashed peer waited for it](retirement-waits-for-a-report-that-cannot-come.md)
 - [A dead node cannot be retired while a peer gets no answers from the registry (open)](retirement-waits-for-an-unanswered-peer.md)
+- [A node rewrote the directory of an older version, and then refused it](refused-start-rewrites-an-old-directory.md)

@@ -12,6 +12,9 @@ With neither, it stamps by the later time (`DisputedClocks`). This moves only th
 
 **An attempt that failed.** At first the registry's clock alone overruled the peers. Seed 71 still failed, since the registry was the machine that had stood still.
 
+**A bug that the fix caused,** which another tester found. One late answer made a clock that was a year fast look as if it had fallen back and jumped again. The registry's verdict on it was dropped, and events were stamped a year late.
+A late answer now changes nothing that it is consistent with, and after a real jump only the gain is in doubt (`aLateAnswerDoesNotMakeItForgetThatTheRegistryContradictedThatClock`).
+
 **Test.** Three in `WokenMachineTest`, and seed 71, which `OneWrongMachineTest` now always runs.
 
 **Cost.** Wire version 8: a pong and the registry's time are 8 bytes longer. If the only peer within reach has no agreement and a fast clock, and the registry is down or shares that clock, events are stamped late.

@@ -17,3 +17,6 @@ Those at factor 1 are counted and listed as waiting once it reports that too few
 The other was a node whose heartbeats are lost, beside dead witnesses, whose streams were not listed as waiting. Taking witnesses that are down for dead was tried, and listed streams that served on the far side of a partition, so it was taken out.
 The node now says in its answer to an inspection whether it lacks witnesses, and that decides the list (`aNodeThatTheRegistryDoesNotHearSaysWhetherItLacksWitnesses`). The registry cannot know, so it counts those streams as unknown.
 This took wire version 8, and a node that is out of touch with the registry now keeps pinging its witnesses.
+
+**Still open** (`FrozenStreamIssues`). That count should say "waiting". And in a partition that leaves no node on the registry's side in touch with a stream's nodes, the stream is counted and listed as waiting, though it serves the clients on its own side.
+The registry hears the same whether those nodes are dead or cut off. The list could ask them all the same, but would then wait a second for each page of a dead node's streams. That was not tried.

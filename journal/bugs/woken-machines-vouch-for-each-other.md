@@ -11,7 +11,10 @@ Requiring the majority in any case would stop a stream whose own quorum is on th
 
 **Test.** `WokenMachineTest.guestsOfOneHostDoNotVouchForEachOtherWhileOthersAreWithinReach`. `aStreamServesOnTheSmallSideOfAPartition` holds the other side.
 
+**A bug that the fix caused,** which another tester found. A peer behind a link with a steady delay is never down, so appends waited for it, and failed once the delay was over two seconds.
+A peer that takes over 250 ms to answer is now waited for only if it is ahead, or if no other answers sooner (`norDoesItWaitForNodesThatAreFarAway`). The simulator's wires can now lag.
+
 **Cost.** Nothing in a cluster of up to three nodes. In a larger one, each turn with an append pings half of the nodes and one more, where it pinged two, and waits for the slowest but one of them.
 When most nodes fall silent at once, appends wait for 0.6 s, once.
 
-**Not covered.** If the guests' network returns more than 0.6 s after they do, they still stamp early (`ClockIssues`).
+**Not covered.** If the guests' network returns more than 0.6 s after they do, or all other nodes are over 250 ms away, they still stamp early (`ClockIssues`).

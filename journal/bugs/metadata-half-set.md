@@ -1,0 +1,16 @@
+# A set of gRPC metadata stayed half made (partly open)
+
+**Found by.** A tester of the clients.
+
+**How it showed.** With the registry paused, a `$maxCount` was raised from 3 to 1000. The call ended "unknown". Afterwards the metadata showed 1000, and the same call met a conflict, but 3 was still in force and deleted 17 of 20 new events.
+
+**Cause.** A set has two steps: it appends to `name$$`, which needs no registry, and then changes the limits, which does. Nothing finishes the second once the call has ended, and the stock client makes up a new id for each call.
+
+**Fix.** A set that would change a limit first makes a change that changes nothing. Without the registry that fails, and the set is refused with nothing stored.
+
+**Test.** `MetadataTest.withoutTheRegistryASetIsRefusedAndStoresNothing`.
+
+**Cost.** Such a set takes one more write to the registry, and one more read. One that then meets a conflict may have given an empty stream its record.
+
+**Open** (`metadata-stays-half-set`). A fault between the two steps still leaves it half made. After "unknown", set the metadata again until that succeeds.
+Closing this needs a mark in the stream's record of which metadata is in force, or the metadata in the record itself. Neither was tried.
