@@ -45,5 +45,11 @@ One narrower check found a bug: [an append waited for a stalled disk](append-wai
 - The simulator let every event expire 30 s early or late, so it hardly checked its limits of 1 s and 35 s. It now allows 3 s, and more only once a clock has been out.
 - The simulator did not time a node whose disk was slow.
 - In a fault run, a deletion that ended "unknown" excused the loss of every later event, and such a limit could take effect 90 s after a later one was answered. Both now end with the call, or 3 s after it over HTTP and gRPC.
+- The simulator skipped the stamps of two copies if a clock went wrong before the final read. It now goes by when the second copy was first seen.
+- A fault run let a node on a slightly old disk hang for any reason before it resumed a paused peer. That wait is now checked.
+
+One easing remains. With four nodes, that episode resumes the paused peer once the node has waited four seconds for its testimony, since it [cannot start without it](../../README.md#known-issues). Runs with more nodes keep the peer paused.
+
+One check was wrong. The widened check of the promises called "healthy" false while a node that had been drained, stopped and retired was still dead. It now leaves out a node that the same answer shows as retired.
 
 What is still excused beyond a promise belongs to a known issue: an old disk at factor 1, most clocks being wrong together, and the [open bugs](promises-that-limits-took-back.md) above.

@@ -117,7 +117,9 @@ class Operator:
             node, began = self.load.random.choice(self.c.present() or self.c.nodes), now()
             still = {server: server.still_since for server in self.c.servers if server.still_since and began - server.still_since > 8}
             status, reply = await node.http("GET", "/v1/cluster", timeout=12)
-            if still := [server for server, since in still.items() if server.still_since == since]:
+            listed = reply["nodes"] if status == 200 else []
+            retired = {n["name"] for n in listed} - {n["name"] for n in listed if n["state"] != "retired"}  # no longer of the cluster
+            if still := [server for server, since in still.items() if server.still_since == since and server.name not in retired]:
                 self.finding(45, status != 200 or not reply["healthy"], f"the cluster is called healthy though {still} has been dead or frozen for over 8 s")
 
     # Between episodes
