@@ -8,6 +8,9 @@
 
 **Fix.** Without the registry the hold now ends once the node's own timer has run for four minutes since it heard of the loss, and the recorded time of day has come, and a peer confirms that time. No single machine can shorten it.
 
+**A bug that the fix caused,** which another tester found. The node's time of day is carried by its timer, so when the timers of two machines jumped together, the hold ended and a retry was stored again.
+The system's clock must now have reached that time too (`butTwoTimersThatJumpTogetherDoNotEndIt`). Two machines whose timers and clocks all jump together can still end it, as the registry's and the leader's could before.
+
 **Test.** `HeldStreamTest.theHoldEndsThoughItsLeaderIsCutOffFromTheRegistry`.
 
 **Cost.** The registry's clock stands still while it is down, so after an outage it can count such a stream as waiting for a while after it serves. The list asks the leader.

@@ -548,7 +548,7 @@ public final class SteadyClock {
     /**
      * Whether the stream's last forced recovery lost the ids of deleted events, and their retries may still come. The
      * registry's clock may have run fast, so either this machine's timer or the time of day must also show that they cannot.
-     * Without the registry it takes both, and a peer that confirms the time of day.
+     * Without the registry it takes both, the system's clock, which no timer carries, and a peer that confirms the time.
      */
     public boolean isBlindToRetries(StreamRecord record) {
         ForcedRecovery recovery = record.recovery();
@@ -557,9 +557,10 @@ public final class SteadyClock {
         }
         boolean overByTimer = workedLongAgoMillis >= recovery.blindUntilMillis() - Limits.ID_MEMORY_MILLIS;
         boolean overByDay = earliestMillis() >= recovery.blindUntilWallMillis();
+        boolean overByOwnClock = host.wallMillis() >= recovery.blindUntilWallMillis();
         return registryWorkedMillis >= recovery.blindUntilMillis()
                 ? !overByTimer && !overByDay
-                : !(overByTimer && overByDay && isConfirmed() && goesByItsTimer());
+                : !(overByTimer && overByDay && overByOwnClock && isConfirmed() && goesByItsTimer());
     }
 
     /** Whether something that was stamped within {@link Limits#ID_MEMORY_MILLIS} may lie in the future. */

@@ -1,5 +1,6 @@
 package io.streamlift.sim.scenario;
 
+import java.time.Duration;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -93,6 +94,23 @@ class HeldStreamTest {
         cluster.registry().stop();
         cluster.runFor(ofSeconds(220));
         assertThat(takesAnAppend()).isTrue();
+    }
+
+    @Test
+    void butTwoTimersThatJumpTogetherDoNotEndIt() {
+        loseAndRecover(0);
+        cluster.runFor(ofSeconds(10));
+        cluster.registry().stop();
+        cluster.node("a").crash();
+        cluster.runFor(ofSeconds(5));
+
+        for (String name : List.of("b", "c")) {
+            cluster.node(name).gainTime(ofSeconds(250));
+            cluster.node(name).skewClock(Duration.ZERO);
+        }
+        cluster.runFor(ofSeconds(2));
+
+        assertThat(takesAnAppend()).isFalse();
     }
 
     /** As the command line decides it. */
