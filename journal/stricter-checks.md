@@ -60,7 +60,7 @@ A fifth came in seed 3094480. The operator wiped a disk 4 ms after it had asked 
 
 | check | what had been relaxed | now |
 |---|---|---|
-| `HalfUpgraded` | With a silent registry, streams that had moved off their slot were not checked at all. | They get one more second for each node that does not hold them, as [client.md](../docs/client.md) says. That held in 24 drills on 5 and 7 nodes with the wave aimed at fixed nodes. |
+| `HalfUpgraded` | With a silent registry, streams that had moved off their slot were not checked at all. | They get one more second for each node that does not hold them, as [client.md](../docs/client.md) says. That held in 24 drills on 5 and 7 nodes with the wave aimed at fixed nodes. They now get that second once, and a tenth of a second for each such node. |
 | `Statuses.requireFailover` | It asked a sample of 400 streams. | It asks all, 400 at a time. |
 | `SimStream.recover` | Any plan that skipped past its best copy counted as skipping damage. | A damaged copy must reach that far. |
 | `SmallHeapTest` | The readers that never read were cut from 100 to 30. | 100. |

@@ -53,7 +53,7 @@ record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
         }
         Metadata wanted = parse(events.getFirst().data());
         return streams.kept(stream)
-                .thenCompose(kept -> wanted.prepare(streams, stream, kept))
+                .thenCompose(kept -> wanted.prepare(streams, stream, kept, expected))
                 .thenCompose(_ -> streams.append(home, expected, events))
                 .thenCompose(stored -> stored.accepted()
                         ? requireStoredAsSent(streams, home, events.getFirst(), stored.nextPosition() - 1)
@@ -126,13 +126,22 @@ record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
      * Storing the event needs no registry, and changing the limits does. So a change that changes nothing goes first, or
      * every set during an outage would be left half made.
      */
-    private CompletableFuture<Void> prepare(Streams streams, String stream, Kept kept) {
+    private CompletableFuture<Void> prepare(Streams streams, String stream, Kept kept, Expectation expected) {
         if (truncateBefore > kept.nextPosition()) {
             throw Problem.malformed("$tb cannot be beyond the stream's end, which is " + kept.nextPosition());
         }
         if (isInForce(kept) && truncateBefore <= kept.retention().firstPosition()) {
             return completedFuture(null);
         }
+        if (expected.nextPosition() == 0 || expected.nextPosition() == StreamliftClient.ANY_POSITION) {
+            return requireRegistry(streams, stream);
+        }
+        // A set that will meet a conflict must not give the stream a record, or hold up the one that wins.
+        return streams.kept(stream + MARK)
+                .thenCompose(home -> expected.isMetBy(home) ? requireRegistry(streams, stream) : completedFuture(null));
+    }
+
+    private static CompletableFuture<Void> requireRegistry(Streams streams, String stream) {
         return streams.client().retention(stream).truncateBefore(0).handle((_, failure) -> {
             if (failure == null) {
                 return null;

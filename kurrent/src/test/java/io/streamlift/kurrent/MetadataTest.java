@@ -103,6 +103,24 @@ class MetadataTest {
     }
 
     @Test
+    void aSetThatMeetsAConflictChangesNoRecord() throws IOException {
+        try (ScriptedNode node = new ScriptedNode(request -> {
+            if (request instanceof Request.Retain retain) {
+                epoch.addAndGet(retain.onlyAsks() ? 0 : 1);
+                return new Response.Retained(
+                        request.id(), new StreamRecord(epoch.get(), NodeList.of(1), NodeList.EMPTY), 0, 0);
+            }
+            return new Response.WrongPosition(request.id(), 0);
+        })) {
+            assertThat(Metadata.set(node.streams(), "s$$", new Expectation(5), counting(100))
+                            .join()
+                            .accepted())
+                    .isFalse();
+            assertThat(epoch).hasValue(1);
+        }
+    }
+
+    @Test
     void anIdThatIsUsedAgainWithOtherLimitsSetsNone() throws IOException {
         Event first = counting(100).getFirst();
         Event second = new Event(

@@ -1,6 +1,5 @@
 package io.streamlift.sim.scenario;
 
-import java.time.Duration;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +14,7 @@ import io.streamlift.protocol.registry.StreamCondition;
 import io.streamlift.server.inspect.ReplicaReport;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +100,7 @@ class HeldStreamTest {
     void butTwoTimersThatJumpTogetherDoNotEndIt() {
         loseAndRecover(0);
         cluster.runFor(ofSeconds(10));
+        assertThat(stream.tryReadAll()).isPresent();
         cluster.registry().stop();
         cluster.node("a").crash();
         cluster.runFor(ofSeconds(5));
