@@ -52,4 +52,6 @@ One easing remains. With four nodes, that episode resumes the paused peer once t
 
 One check was wrong. The widened check of the promises called "healthy" false while a node that had been drained, stopped and retired was still dead. It now leaves out a node that the same answer shows as retired.
 
+`StaleWitnessTest` had come to pass without its fix, since a restart now takes longer than the test held a message back. A tester lengthened that from 800 to 1,500 ms, and saw it fail without the fix again.
+
 What is still excused beyond a promise belongs to a known issue: an old disk at factor 1, most clocks being wrong together, and the [open bugs](promises-that-limits-took-back.md) above.

@@ -159,8 +159,10 @@ class TransportTest {
                 Socket third = greet();
                 Socket newcomer = greet()) {
             steady.getOutputStream().write(frame, 0, 100);
-            awaitHeld(bytes -> bytes > 0);
-            long early = port.clientBytesHeld();
+            // Not a sample: the count is read without its lock, and dips while a share is moved to the back of the
+            // queue.
+            long early = (320 << 10) - (16 << 10);
+            awaitHeld(bytes -> bytes == early);
             for (Socket stalled : List.of(first, second, third)) {
                 stalled.getOutputStream().write(frame, 0, start);
             }
