@@ -110,9 +110,9 @@ public record HalfUpgraded(int streams, int gateways, Loss loss, boolean registr
         if (!owedAfterSearch.isEmpty()) {
             // The search waits once for the registry, and a tenth of a second at each node that does not hold the
             // stream (docs/client.md).
-            long asked = cluster.nodes().size() - FACTOR;
+            int asked = cluster.nodes().size() - FACTOR;
             Duration search = Duration.ofMillis(
-                    Math.min(Registrar.PATIENCE_MILLIS * asked, Registrar.PATIENCE_MILLIS + 100 * asked));
+                    Math.min(Registrar.PATIENCE_MILLIS * asked, Registrar.PATIENCE_MILLIS + 100L * asked));
             cluster.runFor(search);
             requireServed(owedAfterSearch, loss.limit.plus(search));
             cluster.count("drills_with_streams_off_their_slot");
