@@ -14,7 +14,9 @@ Requiring the majority in any case would stop a stream whose own quorum is on th
 **A bug that the fix caused,** which another tester found. A peer behind a link with a steady delay is never down, so appends waited for it, and failed once the delay was over two seconds.
 A peer that takes over 250 ms to answer is now waited for only if it is ahead, or if no other answers sooner (`norDoesItWaitForNodesThatAreFarAway`). The simulator's wires can now lag.
 
-**Cost.** Nothing in a cluster of up to three nodes. In a larger one, each turn with an append pings half of the nodes and one more, where it pinged two, and waits for the slowest but one of them.
+**A second one,** which `ThousandNodesTest` found. Each of a thousand nodes asked five hundred others. Four peers now do in any cluster, so five or more guests of one host can still vouch for each other.
+
+**Cost.** Nothing in a cluster of up to three nodes. In a larger one, each turn with an append pings half of the nodes and one more, up to five, where it pinged two, and waits for the slowest but one of them.
 When most nodes fall silent at once, appends wait for 0.6 s, once.
 It was timed only [together with all other fixes](../../docs/performance.md#what-the-fixes-of-correctness-cost).
 

@@ -37,6 +37,9 @@ public final class Peers {
     private static final long WATCH_MILLIS = 20_000;
     private static final long ASK_TIME_MILLIS = 500;
 
+    /** A majority of nine nodes. In a larger cluster no more are asked, or each node would talk to half of it. */
+    private static final int MOST_TO_CONFIRM = 4;
+
     /** No append waits for a peer that takes longer to tell the time, unless that peer is ahead or no other has told it. */
     private static final long PROMPT_MILLIS = 250;
 
@@ -428,7 +431,7 @@ public final class Peers {
         if (confirmed.length == 0) {
             return 0;
         }
-        int needed = (int) (timekeepers().count() + 1) / 2;
+        int needed = majorityOf(timekeepers());
         long byAllThatArePrompt = timekeepers()
                 .filter(peer -> !peer.down && (peer.ahead || !peer.distant))
                 .mapToLong(peer -> peer.confirmedTimeQuestion)
@@ -439,7 +442,11 @@ public final class Peers {
 
     /** How many peers make a majority with this node, and one more, so that one slow peer delays nothing. */
     public int mostAndOne() {
-        return (int) (others().filter(this::mayRun).count() + 1) / 2 + 1;
+        return majorityOf(others().filter(this::mayRun)) + 1;
+    }
+
+    private static int majorityOf(Stream<Peer> peers) {
+        return (int) (peers.limit(2L * MOST_TO_CONFIRM).count() + 1) / 2;
     }
 
     /** Whether the peers that have answered the question are, with this node, a majority of those that {@link #mayTellTheTime}. */

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * The guests of one host are suspended together, so one peer's word will not do while more are within reach.
  */
 public final class TimeCheck {
-    private static final int ALL_PEERS = Integer.MAX_VALUE;
+    private static final int PEERS_WHEN_LATE = 16;
 
     /** After this the registry's answer will do, or that of a single peer that is ahead. */
     private static final long PATIENCE_MILLIS = 500;
@@ -117,7 +117,7 @@ public final class TimeCheck {
                 first.passed().accept(false);
             } else {
                 if (waitedMillis(first) > elapsedMillis) {
-                    peers.putTimeQuestion(ALL_PEERS);
+                    peers.putTimeQuestion(PEERS_WHEN_LATE);
                 }
                 return;
             }
@@ -126,7 +126,7 @@ public final class TimeCheck {
 
     void flush() {
         if (due || dueToAll) {
-            peers.putTimeQuestion(dueToAll ? ALL_PEERS : peers.mostAndOne());
+            peers.putTimeQuestion(dueToAll ? Integer.MAX_VALUE : peers.mostAndOne());
             due = false;
             dueToAll = false;
         }
