@@ -278,4 +278,6 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A wave said that it waited for repair, but not that repair had too few nodes](wave-waits-for-a-repair-that-cannot-run.md)
 - [A node with a left copy could not be retired or replaced while a crashed peer waited for it](retirement-waits-for-a-report-that-cannot-come.md)
 - [A dead node cannot be retired while a peer gets no answers from the registry (open)](retirement-waits-for-an-unanswered-peer.md)
+- [A tail whose only node falls silent ends after 20 s, and not 10 (open)](silent-owner-doubles-a-tails-wait.md)
+- [The streams of a node that starts late are not listed as waiting (open)](late-starter-is-not-listed.md)
 - [A node rewrote the directory of an older version, and then refused it](refused-start-rewrites-an-old-directory.md)

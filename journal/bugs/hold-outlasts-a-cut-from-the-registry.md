@@ -10,6 +10,7 @@
 
 **A bug that the fix caused,** which another tester found. The node's time of day is carried by its timer, so when the timers of two machines jumped together, the hold ended and a retry was stored again.
 The system's clock must now have reached that time too (`butTwoTimersThatJumpTogetherDoNotEndIt`). Two machines whose timers and clocks all jump together can still end it, as the registry's and the leader's could before.
+And a leader whose clock is slow now holds the stream until the registry is back. `ClockIssues` has both.
 
 **Test.** `HeldStreamTest.theHoldEndsThoughItsLeaderIsCutOffFromTheRegistry`.
 

@@ -12,7 +12,7 @@
 
 **Cost.** Such a set takes one more write to the registry, and one more read. Setters that race each other get through several times more slowly.
 
-**A bug that the fix caused,** which another tester found. A set that met a conflict had given a stream that did not exist a record. It now looks at the revision first (`aSetThatMeetsAConflictChangesNoRecord`).
+**A bug that the fix caused,** which another tester found. A set that met a conflict had given a stream that did not exist a record. Such losers also held up the winner until it ended "unknown". A set now looks at the revision first (`aSetThatMeetsAConflictChangesNoRecord`).
 
 **Open** (`metadata-stays-half-set`). A fault between the two steps still leaves it half made. After "unknown", set the metadata again until that succeeds.
 Closing this needs a mark in the stream's record of which metadata is in force, or the metadata in the record itself. Neither was tried.

@@ -133,7 +133,7 @@ record Metadata(long truncateBefore, long maxAgeMillis, long maxCount) {
         if (isInForce(kept) && truncateBefore <= kept.retention().firstPosition()) {
             return completedFuture(null);
         }
-        if (expected.nextPosition() == 0 || expected.nextPosition() == StreamliftClient.ANY_POSITION) {
+        if (expected.nextPosition() == StreamliftClient.ANY_POSITION) {
             return requireRegistry(streams, stream);
         }
         // A set that will meet a conflict must not give the stream a record, or hold up the one that wins.

@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A set of a count of 100 is repeated, after another's of 200 has been stored. */
 class MetadataTest {
@@ -71,7 +72,8 @@ class MetadataTest {
                 yield new Response.Retained(request.id(), records.getLast(), 0, 5);
             }
         })) {
-            var set = Metadata.set(node.streams(), "s$$", new Expectation(0), counting(100));
+            var set =
+                    Metadata.set(node.streams(), "s$$", new Expectation(StreamliftClient.ANY_POSITION), counting(100));
 
             assertThat(set.handle((_, _) -> records.getLast().retention().maxCount())
                             .join())
@@ -90,7 +92,7 @@ class MetadataTest {
                 yield new Response.Appended(request.id(), 0, 1);
             }
             case Request.Retain retain
-            when retain.onlyAsks() -> ScriptedNode.retained(request, Retention.EVERYTHING, 1);
+            when retain.onlyAsks() -> ScriptedNode.retained(request, Retention.EVERYTHING, 0);
             default -> new Response.Failure(request.id(), code, "the registry does not answer");
         })) {
             Streams streams = node.streams().within(Optional.of(Duration.ofSeconds(3)));
@@ -102,17 +104,18 @@ class MetadataTest {
         }
     }
 
-    @Test
-    void aSetThatMeetsAConflictChangesNoRecord() throws IOException {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 5})
+    void aSetThatMeetsAConflictChangesNoRecord(long expected) throws IOException {
         try (ScriptedNode node = new ScriptedNode(request -> {
             if (request instanceof Request.Retain retain) {
                 epoch.addAndGet(retain.onlyAsks() ? 0 : 1);
                 return new Response.Retained(
-                        request.id(), new StreamRecord(epoch.get(), NodeList.of(1), NodeList.EMPTY), 0, 0);
+                        request.id(), new StreamRecord(epoch.get(), NodeList.of(1), NodeList.EMPTY), 0, 1);
             }
-            return new Response.WrongPosition(request.id(), 0);
+            return new Response.WrongPosition(request.id(), 1);
         })) {
-            assertThat(Metadata.set(node.streams(), "s$$", new Expectation(5), counting(100))
+            assertThat(Metadata.set(node.streams(), "s$$", new Expectation(expected), counting(100))
                             .join()
                             .accepted())
                     .isFalse();
