@@ -20,3 +20,6 @@ This took wire version 8, and a node that is out of touch with the registry now 
 
 **Still open** (`FrozenStreamIssues`). That count should say "waiting". And in a partition that leaves no node on the registry's side in touch with a stream's nodes, the stream is counted and listed as waiting, though it serves the clients on its own side.
 The registry hears the same whether those nodes are dead or cut off. The list could ask them all the same, but would then wait a second for each page of a dead node's streams. That was not tried.
+
+**A third gap,** which `FailureTest` found on a fast machine. A node that was cut off from the registry just after its first heartbeat was listed as waiting though it served, since that heartbeat had said that it lacked the time of day.
+For a node that is down, the list now takes the node's own word. The count still goes by that heartbeat.

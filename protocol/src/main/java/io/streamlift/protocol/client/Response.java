@@ -94,6 +94,7 @@ public sealed interface Response {
      * @param boot the number of the node's present boot
      * @param holdsAppends whether the node, as the leader, refuses every append since the stream has just been recovered
      * @param lacksWitnesses whether this is the only copy, and neither the registry nor enough witnesses answer its node
+     * @param takesAppends whether the node has room, and has heard a second machine's clock
      */
     record Inspected(
             long id,
@@ -106,7 +107,8 @@ public sealed interface Response {
             String setback,
             int boot,
             boolean holdsAppends,
-            boolean lacksWitnesses)
+            boolean lacksWitnesses,
+            boolean takesAppends)
             implements Response {}
 
     /**

@@ -84,6 +84,7 @@ final class ResponseCodec {
             out.varint(inspected.boot());
             out.bool(inspected.holdsAppends());
             out.bool(inspected.lacksWitnesses());
+            out.bool(inspected.takesAppends());
         } else if (response instanceof Response.CopyPart part) {
             writeHead(COPY_PART, response, out);
             out.varint(part.boot());
@@ -154,6 +155,7 @@ final class ResponseCodec {
                         NodeList.read(in),
                         in.string(),
                         in.varint(),
+                        in.bool(),
                         in.bool(),
                         in.bool());
             case COPY_PART ->

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param setback why the node gave up the stream's last move, or empty
  * @param holdsAppends whether it would refuse every append as the leader, since the stream has just been recovered
  * @param lacksWitnesses whether it is the only copy, and neither the registry nor enough witnesses answer its node
+ * @param takesAppends whether its node has room and the time of day. What the registry knows of one that it has missed may be stale
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ReplicaReport(
@@ -45,7 +46,8 @@ public record ReplicaReport(
         @Nullable String setback,
         @JsonIgnore byte @Nullable [] rank,
         @JsonIgnore boolean holdsAppends,
-        @JsonIgnore boolean lacksWitnesses) {
+        @JsonIgnore boolean lacksWitnesses,
+        @JsonIgnore boolean takesAppends) {
     public static final String HEADINGS = "NODE,ROLE,STATE,EPOCH,COMMITTED,END,WAITS FOR";
 
     private static final Duration PATIENCE = Duration.ofSeconds(3);
@@ -82,7 +84,8 @@ public record ReplicaReport(
                 copy.setback(),
                 copy.rank(),
                 copy.holdsAppends(),
-                copy.lacksWitnesses());
+                copy.lacksWitnesses(),
+                copy.takesAppends());
     }
 
     /** Adds to the registry's explanation what only the nodes know. */
@@ -145,8 +148,13 @@ public record ReplicaReport(
                 return names(status, silent).stream().sorted().toList();
             }
         }
+        IntPredicate takesAppends = id -> infoOf(status, id).state() == NodeInfo.State.UP
+                ? status.nodes().get(id - 1).takesAppends()
+                : replicas.stream()
+                        .anyMatch(replica -> replica.takesAppends
+                                && replica.node.equals(infoOf(status, id).name()));
         IntPredicate refusesAppends = id -> needs.containsKey(id)
-                && (!status.nodes().get(id - 1).takesAppends()
+                && (!takesAppends.test(id)
                         || (record.factor() == 1
                                 && (replicas.getFirst().lacksWitnesses
                                         || status.nodes().get(id - 1).lacksWitnesses())));
@@ -238,6 +246,6 @@ public record ReplicaReport(
     }
 
     private static ReplicaReport silent(NodeInfo node, String role, String state) {
-        return new ReplicaReport(node.name(), role, state, null, null, null, null, null, null, false, false);
+        return new ReplicaReport(node.name(), role, state, null, null, null, null, null, null, false, false, false);
     }
 }

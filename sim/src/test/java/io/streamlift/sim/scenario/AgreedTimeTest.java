@@ -293,7 +293,7 @@ class AgreedTimeTest {
 
         cluster.statuses().requireWaitingShown();
         assertThat(cluster.registry().status().waiting()).isEqualTo(1);
-        var answering = new ReplicaReport("a", "leader", "up", 1, 0L, 0L, List.of(), "", null, false, false);
+        var answering = new ReplicaReport("a", "leader", "up", 1, 0L, 0L, List.of(), "", null, false, false, true);
         assertThat(ReplicaReport.awaited(cluster.registry().status(), stream.record(), List.of(answering)))
                 .as("what `stream list --waiting` goes by")
                 .containsExactly("a");
