@@ -186,7 +186,7 @@ class ClockIssues {
         var cluster = SimulatedCluster.of(1, "a", "b", "c");
         SimStream stream = heldWithoutTheRegistry(cluster);
 
-        cluster.node("b").skewClock(ofMinutes(-60));
+        cluster.node("b").skewClock(Duration.ofHours(-1));
         cluster.runFor(ofMinutes(5));
 
         assertThat(appendOnB(cluster, stream)).isInstanceOf(Response.Appended.class);
