@@ -22,14 +22,14 @@
     <module>node</module>
     <module>kurrent</module>
     <module>server</module>
-    <module>authority</module>
-    <module>local-cluster</module>
-    <module>workload</module>
-    <module>fault-run</module>
-    <module>sim</module>
+    <module>tools/authority</module>
+    <module>tools/local-cluster</module>
+    <module>tools/workload</module>
+    <module>testing/fault-run</module>
+    <module>testing/sim</module>
     <module>cli</module>
-    <module>dist</module>
-    <module>system-tests</module>
+    <module>tools/dist</module>
+    <module>testing/system-tests</module>
   </modules>
 
   <properties>
@@ -146,7 +146,7 @@
     <profile>
       <id>kafka</id>
       <modules>
-        <module>kafka-comparison</module>
+        <module>testing/kafka-comparison</module>
       </modules>
     </profile>
     <!-- Static checks run in every build but the one bin/streamlift makes (-Dquick) to get a user going.

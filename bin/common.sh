@@ -51,7 +51,7 @@ with_build_lock() {
 # afterwards, so a new build cannot pull jars from under running processes.
 build_app() {
   local fingerprint
-  fingerprint=$(cd "$root" && find pom.xml ./*/pom.xml ./*/src/main -type f -exec cksum {} + | LC_ALL=C sort | cksum)
+  fingerprint=$(cd "$root" && find pom.xml {.,tools,testing}/*/{pom.xml,src/main} -type f -exec cksum {} + | LC_ALL=C sort | cksum)
   app=$root/$1/target/builds/${fingerprint%% *}
   [ -d "$app" ] || with_build_lock gather_jars "$@"
 }

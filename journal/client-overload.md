@@ -8,7 +8,7 @@ had waited 1.5 s, and the client then tried the other members, which canvassed. 
 
 **Choice.** `SendWindow` bounds the attempts at each node, and the rest waits in the client. It starts wide open, halves when a tenth of a tick's answers are refusals or
 750 ms late, and doubles in a round trip when answers are prompt. A call that has waited for longer than it has left is refused: with a queue as long as the deadline, every call
-would leave just too late. `Rations` does a different job, and bounds the repeats of calls that have failed.
+would leave just too late. `RetryBudgets` does a different job, and bounds the repeats of calls that have failed.
 
 | three nodes, three times the load that one can serve, scripted (`OverloadTest`) | acknowledged in 5 s, of 25,000 possible |
 |---|---|

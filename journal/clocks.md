@@ -6,7 +6,7 @@ from the future was copied to every later event, and the stream's `max_age` stop
 which it replaces, and any wrong clock anywhere switched off its checks of age for the rest of the seed.
 
 **What needs which clock.** A stamp, and whether a read shows an event, go by the system's clock as it is. Ids in memory expire by the monotonic clock. Two things compare stamps with the time and cannot be undone:
-leaving an id on disk as too old, and freeing an event. They use `SteadyClock`, which follows a step forward only once it has lasted 150 s. That keeps what the slewing clock gave, and costs at most 150 s.
+leaving an id on disk as too old, and freeing an event. They use `IntervalClock`, which follows a step forward only once it has lasted 150 s. That keeps what the slewing clock gave, and costs at most 150 s.
 
 **Options for a stamp from the future** (reasoned, not measured). A leader that finds the stream's last stamp far ahead cannot tell whether that clock was fast or its own is slow.
 

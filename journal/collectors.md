@@ -34,7 +34,7 @@ its threads at low priority, the loop stays 40% dearer for minutes.
 2. I took that for the answer, but 800,000 replicas gave 968 MiB, 150 s after loading. The collector's log showed 526 MiB in use and only young collections: the evicted replicas were dead in the old generation, and nothing
    gave it cause to look. On the next node a full collection went from 460 MiB to 118.
 3. `ZCollectionIntervalMajor=60` cured it: 335 MiB. But that collection took over half a second of the core, and a busy node would pay it every minute for nothing.
-4. So `Ebb` asks for one whenever the number of cached replicas has fallen to a quarter of its peak. With 800,000 replicas, the worst node then had at most 502 MiB and took 1.8% of a core in the fourth minute of its rest. **With 1,600,000, loaded in one go, it had 545 MiB and took 7.2%, which misses both.** That run was not profiled, so it is not known whether work from the loading was still going on.
+4. So `IdleGc` asks for one whenever the number of cached replicas has fallen to a quarter of its peak. With 800,000 replicas, the worst node then had at most 502 MiB and took 1.8% of a core in the fourth minute of its rest. **With 1,600,000, loaded in one go, it had 545 MiB and took 7.2%, which misses both.** That run was not profiled, so it is not known whether work from the loading was still going on.
 
 `TrimNativeHeapInterval` gave back about 100 MiB more. It is left off, since the target does not need it and its effect on a busy loop was not measured. Of the idle processor time, about 0.5% of a core is ZGC's
 director, which wakes a hundred times a second, and 1% the node's own ticks and heartbeats.
@@ -51,5 +51,5 @@ These are three nodes on 8 cores at a fixed pace, one run each; the machine was 
 | All touched at the start | 33, 51, 60 |
 | Generational Shenandoah in huge pages; the same, all touched | 89; 113 |
 
-Touching everything would break the target for an idle node. So `Plateau` now serves every node: its soft limit is what is live plus 768 MiB a loop, at most two thirds of the heap, and ordinary load fills that before a wave
+Touching everything would break the target for an idle node. So `HeapSizer` now serves every node: its soft limit is what is live plus 768 MiB a loop, at most two thirds of the heap, and ordinary load fills that before a wave
 comes. With it, on 32 cores, the longest turn in mid-wave was 6 to 49 ms in 17 runs. A node that has just been added has had no load, and still grows its heap during its first wave.

@@ -17,11 +17,11 @@ An append to a stream that was last written a second ago touched about 45 object
 
 | change | why |
 |---|---|
-| An idle `Leader` retires at the end of the turn, and leaves only its ids (`Dormant`). | Making 25 objects in the cache is cheaper than finding them outside it, and the collector never sees them. |
+| An idle `Leader` retires at the end of the turn, and leaves only its ids (`QuiescedLeader`). | Making 25 objects in the cache is cheaper than finding them outside it, and the collector never sees them. |
 | Unsealed events lie in one array for each log (`EventBuffer`). | They were three objects each, and lived just long enough to be copied by the collector. |
-| Equal records and ballots are one object (`Shared`). | Five fewer misses. |
+| Equal records and ballots are one object (`Interner`). | Five fewer misses. |
 | A batch's replicas are touched in short loops before any is worked on (`Prefetcher`, `ReplicaTable`). | The right-hand column above. |
-| A leader's first tick comes after 150 ms, from a list that it leaves for free (`Agenda`). | Under overload, ticks were a fifth of the loop, which made the overload worse. |
+| A leader's first tick comes after 150 ms, from a list that it leaves for free (`TickQueue`). | Under overload, ticks were a fifth of the loop, which made the overload worse. |
 | Our own sorted files. | See [sealed-store](sealed-store.md). |
 
 They were measured together, on a busy machine: with one loop a node, goodput went from nothing to about 100,000 appends/s, so what

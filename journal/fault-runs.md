@@ -63,7 +63,7 @@ By someone who wrote none of them, of every fault test that changed between 2563
 | what changed | verdict |
 |---|---|
 | `DisksTest`: a shrink onto a damaged copy used to say "lost" | Stricter. The history must now come through whole, and the old demand stays for an only copy. |
-| `ColdStartTest`, by `SurveyTest` and `RejoiningTest` | As strict. The rule changed, each old case has its counterpart, and the tests of old and blank disks in `RegistryServerTest` are untouched. |
+| `ColdStartTest`, by `RejoinSurveyTest` and `RejoiningTest` | As strict. The rule changed, each old case has its counterpart, and the tests of old and blank disks in `RegistryServerTest` are untouched. |
 | `RottenHistoryTest`, by `EveryBitTest` and `UpkeepTest` | Stricter in the main: every bit and the exact loss, where 25 flips had to be mostly mendable. But it reads only forward and in memory. Backward reads of damage rest on `HistoryTest`. |
 | `SealedFormatsFuzzTest`, by `TableFuzzTest` | **Less strict.** Indexes and lists of tables are fuzzed, but the decoders of a chunk, of its ids and of the rest of the manifest no longer meet bad bytes with a good checksum. |
 | `HistoryTest` mends with 100 seeds in two layouts, where it had 300 in one | **A smaller workload.** It passed with 300 in both, and has 300 again. |
@@ -86,7 +86,7 @@ Before that, the review's seeds had found a real fault (4480): appends that were
 
 ## Review of the scenarios that changed with unopposed ballots
 
-By someone who wrote neither the change nor those scenarios, and who compared the code with the [model](../spec/README.md) too. No rule differed.
+By someone who wrote neither the change nor those scenarios, and who compared the code with the [model](../testing/spec/README.md) too. No rule differed.
 
 | what changed | verdict |
 |---|---|

@@ -28,7 +28,7 @@ be finished before the code drops that rule.
 
 ## What proved wrong
 
-Each has a weakened rule in `spec/runs` that shows it. The first three were found by reasoning while writing the model, and
+Each has a weakened rule in `testing/spec/runs` that shows it. The first three were found by reasoning while writing the model, and
 then confirmed by it; the others by the search.
 
 - Equal summaries do not prove a replica after a promotion: [a leader that has left](bugs/comparison-misses-departed-leader.md).
@@ -77,5 +77,5 @@ The model now has the least form of the rule: only a member that has been rolled
 Its weakening for ABC -> BCD held when first tried from a sitting leader, for want of that ballot, and fails from an empty start.
 
 Three of the runs first tried outgrew 6 GB, at 23 to 28 million states, with no failure: A -> ABC with four ballots and two events, the same with A old and local reads, and A -> ABC -> BCD
-with four ballots. The chain with B old failed after 18 million states, before the rule above was added; that failure was not traced. Those, and three more that were stopped, are in `spec/runs` with smaller bounds.
+with four ballots. The chain with B old failed after 18 million states, before the rule above was added; that failure was not traced. Those, and three more that were stopped, are in `testing/spec/runs` with smaller bounds.
 "Marks only" has no event, which still finds a lost mark.

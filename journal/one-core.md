@@ -33,7 +33,7 @@ their host, which makes a fresh page very dear. A wave doubles the rate of alloc
 | Every 10 s, with a soft limit of half | under 30 | A little more collecting, and little room over what is live |
 | **Every 40 to 60 s, with a soft limit of two thirds** | under 30, on three nodes | Ordinary load reaches the limit, and a wave only collects sooner |
 
-The last was taken (`Plateau`), at first for one core only, and [later for all](collectors.md#fresh-pages-on-many-cores). Ordinary load would not fill a larger heap in 40 s, and a wave would then grow it by more than before. A larger node on such a machine can have
+The last was taken (`HeapSizer`), at first for one core only, and [later for all](collectors.md#fresh-pages-on-many-cores). Ordinary load would not fill a larger heap in 40 s, and a wave would then grow it by more than before. A larger node on such a machine can have
 `-Xms` equal to `-Xmx`, `-XX:+AlwaysPreTouch` and `-XX:-ZUncommit`, and keeps its memory when idle.
 
 ## Turns

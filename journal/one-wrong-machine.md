@@ -49,4 +49,4 @@ The simulator therefore excuses late expiry for that long, by the error that was
 ## Tests
 
 `OneWrongMachineTest` draws clusters of one to four nodes, a wrong machine, steps, drifts, suspensions, crashes and failovers, and holds every read against rules 1 and 2. Before these rules, most of its seeds failed. `OneWrongClockTest` has the single cases.
-The models in `spec/` have no time of day.
+The models in `testing/spec/` have no time of day.

@@ -10,11 +10,11 @@ This entry is unfinished. The design below is built, and the targets of 45 s and
 
 | part | what it does |
 |---|---|
-| `Pace` | One integral controller for each shard, fed only by that shard's own flush times. Its rate goes out in every frame to a peer. Good and bad ticks weigh the same, and the noise seen at rest is added to what is tolerated. |
-| `Strain` | Relearns its baseline when there is no background work, or when two seconds on the floor have not helped. |
+| `RateController` | One integral controller for each shard, fed only by that shard's own flush times. Its rate goes out in every frame to a peer. Good and bad ticks weigh the same, and the noise seen at rest is added to what is tolerated. |
+| `CongestionSignal` | Relearns its baseline when there is no background work, or when two seconds on the floor have not helped. |
 | `Pacer` | Admits work that has room in the shard's own budget and in each target's. Starts and bytes have one unit. Long copies get half of the budget, in grants of up to 1 MiB. It runs 16 steps and then lets the loop read its sockets. |
-| `Deadline` | Turns `--finish-in` into a floor, from the streams and bytes that are left. Only that wave's work may draw on it. |
-| `Mover`, `Jobs` | Queue streams by target, pull more by the number that have not begun, and begin with the long streams that were last written to. |
+| `DeadlineRate` | Turns `--finish-in` into a floor, from the streams and bytes that are left. Only that wave's work may draw on it. |
+| `MoveScheduler`, `JobPoller` | Queue streams by target, pull more by the number that have not begun, and begin with the long streams that were last written to. |
 | `Move`, `Importer` | A stream of over 16 MiB goes joint a second after it caught up, and may then hold an append for a second. An import begins only at position 0, or with 8 MiB left. |
 
 Repairs have a floor of their own, of 16 MiB/s for each loop.
@@ -47,7 +47,7 @@ The owner of a hot giant sends three to four times what the other nodes do, and 
 - **That the floor could be halved, and shared among senders**, once noise no longer held the pace there. On a saturated machine it still does. `hearthline-faults.json` then had not finished its wave when it drained one of the wave's three targets, and then could not end. Builds were running on that machine too.
   The floor is again what it was, and is shared only among more than four senders.
 - **That a stream is in sync for an unbroken second.** One that takes large batches never is, and its wave never ended. A review found that, and that one wave's deadline was spent on another's streams.
-- **That one tolerance suits every machine.** Under flushes with a long tail, the noise alone used nearly all of it. `PaceTest` showed that.
+- **That one tolerance suits every machine.** Under flushes with a long tail, the noise alone used nearly all of it. `RateControllerTest` showed that.
 
 ## Not built, by reasoning
 

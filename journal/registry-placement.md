@@ -36,7 +36,7 @@ The price is in bytes: the hot nodes keep 53 slots where the others have up to 1
 ## Bytes
 
 A node knows its disk's use, and the registry its number of replicas, but nobody a slot's bytes: that would take a scan. So what a node holds beyond the
-median for its replicas is taken as a lump, and its share of slots shrinks by as much. Computed, not run, for 30 nodes with twelve giant slots (`BulkTest`):
+median for its replicas is taken as a lump, and its share of slots shrinks by as much. Computed, not run, for 30 nodes with twelve giant slots (`DiskWeightsTest`):
 
 | the fullest node over the mean | factor 1 | factor 3 |
 |---|---|---|
@@ -45,7 +45,7 @@ median for its replicas is taken as a lump, and its share of slots shrinks by as
 | and the most grown slots stay (chosen) | 1.00 | 1.27; 1.17 after a second rebalance |
 
 The first version made things worse: a node that shed a fifth of its slots shed a fifth of the giants, onto nodes that were also given more. A giant became one
-by being busy, and nodes report their busy slots anyway, so the registry now adds those reports up (`Growth`) and moves such slots last. It misses a giant that grew slowly,
+by being busy, and nodes report their busy slots anyway, so the registry now adds those reports up (`HotSlotHistory`) and moves such slots last. It misses a giant that grew slowly,
 or from few large events. Shares in proportion to disk size were rejected on paper: a disk twice as large would bring its node twice the traffic.
 
 ## Waves

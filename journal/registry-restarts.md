@@ -23,7 +23,7 @@ under an id that its log does not name, Ratis holds no election, which lets a wa
 whole snapshot, so it ran through the least-used paths of Ratis, and [got stuck there](bugs/registry-member-deaf-after-cold-start.md).
 
 **Second design: a floor.** Option 2 had been dropped for want of hooks. Carrying Raft's messages ourselves (`Transport`, 200 lines) gives them, and
-a leader's thread of our own (`Feeder`) forgets what a follower acknowledged when it turns out not to have it. A restarted member now keeps its id,
+a leader's thread of our own (`FollowerAppender`) forgets what a follower acknowledged when it turns out not to have it. A restarted member now keeps its id,
 and asks every voter what it may have forgotten. Whatever it voted for, a candidate knows; whatever it acknowledged, a leader holds.
 
 - *Every* voter must answer, even of five. Hearing a majority of the others is enough for logs, but not for votes: the one unheard member may be a
@@ -43,7 +43,7 @@ These were reasoned, and the last was built.
 1. *Wait for an operator.* Safe, but one disk would then stop a registry of two voters.
 2. *Copy the other's directory.* After a power cut the logs differ by a few entries, and the members behind would each copy a gigabyte.
 3. *Let the best member lead without votes until the other has caught up.* Every rule that rests on one leader in a term would need a new proof.
-4. *Fetch what is missing, and hand it to Ratis as if from a leader*, while the member stands by under an id with no vote (`Copier`). Nothing is acknowledged
+4. *Fetch what is missing, and hand it to Ratis as if from a leader*, while the member stands by under an id with no vote (`LogFetcher`). Nothing is acknowledged
    and nothing committed, and Ratis forgets the pretence when it is started again. No log is set aside any more.
 
 `CatchingUpTest` plays a candidate that tells of its log and withholds it. The old code voted in all three of its cases, and the old rule fails in the model.
@@ -51,7 +51,7 @@ The test also found that the new code waited a minute after a snapshot, since lo
 source, it counts as a voter when it is within 256 entries. Ordinary restarts of all members now take the copying path, so it is not a rare one.
 
 Reading Ratis's source for the second design turned up two more things, neither seen in a run. Its linearizable read skips the round with the followers if the commit
-index has been confirmed before, so a leader that has just been cut off answers from the past; `Rounds` replaces it. And it flushes nothing of a received
+index has been confirmed before, so a leader that has just been cut off answers from the past; `ReadIndexRounds` replaces it. And it flushes nothing of a received
 snapshot before it drops the log; `Snapshots.flushReceived` does.
 
 **Nodes' late `Boot` requests.** The first idea was to retire an id as soon as a `Boot` showed a disk behind. But a request

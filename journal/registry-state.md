@@ -71,7 +71,7 @@ Commands that are not full are still 15 ms apart. Halving that would double the 
 
 | | seconds | what the logs showed |
 |---|---|---|
-| An election as soon as the leader is silent (`Vigil`). Ratis's own timer takes 0.5 to 2 s | 3.9 | No gain. Also six needless elections while the nodes joined, presumably as Raft's messages waited behind views |
+| An election as soon as the leader is silent (`ElectionTimer`). Ratis's own timer takes 0.5 to 2 s | 3.9 | No gain. Also six needless elections while the nodes joined, presumably as Raft's messages waited behind views |
 | and a thread of their own for those messages | 4.1 | No needless election. But 3.4 s from standing to leading, when the other survivor had just restarted |
 | and no wait for that follower's backlog (chosen) | 1.2 | |
 

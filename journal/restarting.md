@@ -10,7 +10,7 @@
 - *Digests of ranges.* Both sides must still read every state to make them, unless storage kept a digest for each peer and range through every seal and merge. And under load the streams that differ are spread
   evenly by name: at one in a hundred, every range of a thousand differs.
 - *Listing only what the peer changed since the node's last heartbeat.* That would do away with the walk. But a peer may have had an entry long before this node accepted it, so it is another rule than the one in
-  `spec/`, and needs the model first.
+  `testing/spec/`, and needs the model first.
 
 **What the profile showed**, with async-profiler on five of the cores:
 

@@ -13,7 +13,7 @@ streams) on one 32-core machine with one disk, often a busy one. They show direc
 | | design | what happened | commit |
 |---|---|---|---|
 | 1 | Cut the rate whenever a flush takes over 8 ms; floor 1 MiB/s. | On any busy machine that is always. Waves sat at the floor: 450 to 550 streams/s, and the demo took five minutes. | `03e3f5c` |
-| 2 | Judge flushes against the usual wait, learnt while nothing moves (`Strain`). | The rate ran away to 1.4 GB/s, far above what was used, so a cut took seconds to bite. | not kept |
+| 2 | Judge flushes against the usual wait, learnt while nothing moves (`CongestionSignal`). | The rate ran away to 1.4 GB/s, far above what was used, so a cut took seconds to bite. | not kept |
 | 3 | The same, with the rate held within twice what is used. | Back at the floor, with p99 still over 100 ms, and thousands of leaders ticking. See the first wrong guess. | not kept |
 | 4 | First pieces go ahead of new moves; floor 4 MiB/s, or 512 KiB/s for a node that is stalled most of the time. | The demo's wave takes 19 s. But a noisy host looks just like a stalled node: 240 to 340 streams/s. | `c4d59fe` |
 | 5 | One floor, 4 MiB/s. | On an idle machine, p99 of 10 and 15 ms, in 78 and 72 s. | `2097c35` |
@@ -88,6 +88,6 @@ then take 15 s or more besides, since their owners have 60% more bytes to send t
 
 1. **A budget for each target**, so that a strained new node slows only what goes to it.
 2. **Hot streams first, and a budget that is not cut by their own owner's strain.** They decide when a wave ends, here and on 160 machines, where they ended only after the load did.
-3. Counting the moves that wait instead of pages (`Jobs`). One move in a hundred takes seconds and holds its page, which caps a node at about 3,000 streams/s.
+3. Counting the moves that wait instead of pages (`JobPoller`). One move in a hundred takes seconds and holds its page, which caps a node at about 3,000 streams/s.
 
 The stalls of up to 12 s that design 5 showed half a minute into a fast wave were never explained. They have not been seen since RocksDB left the node.

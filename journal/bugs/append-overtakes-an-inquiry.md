@@ -6,7 +6,7 @@
 
 **Cause.** A node that does not know a stream's latest record holds its requests while it asks the registry. If a peer brought the record first, new requests went straight to the leader, past those that were still held.
 
-**Fix.** Before a request is routed, the held requests of its stream that are no longer in doubt are routed, in their order (`Inquiries.release`). To queue it behind them would have put the registry on the path of a settled stream.
+**Fix.** Before a request is routed, the held requests of its stream that are no longer in doubt are routed, in their order (`PendingLookups.release`). To queue it behind them would have put the registry on the path of a settled stream.
 
 **Test.** `OvertakingTest`.
 

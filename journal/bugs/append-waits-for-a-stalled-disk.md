@@ -7,7 +7,7 @@ The documents took that back for a stalled disk, and the simulator stopped its c
 
 **Cause.** Every queue that a call can wait in gave it up after 1.5 s, except the wait for its replica to be loaded. An answer from the registry waits for that too, if the replica has been evicted meanwhile.
 
-**Fix.** `Router` and `Inquiries` time those calls out too, with a redirect that says that nothing was stored. The simulator now times a node whatever its disk does.
+**Fix.** `Router` and `PendingLookups` time those calls out too, with a redirect that says that nothing was stored. The simulator now times a node whatever its disk does.
 
 The first fix missed a conditional append whose expected position is read from the disk before it is told of a conflict (seed 5501079). That times out too, and further ones are refused while the read is stuck.
 A read of history [waits for longer](read-waits-for-a-stalled-disk.md), so that it succeeds on a very slow disk.

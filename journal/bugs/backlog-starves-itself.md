@@ -10,7 +10,7 @@ The same log showed something worse. For 16 s after the killed node served again
   with a few milliseconds left. Every token went to such a call, which expired before a node that had just started could answer it. With no successes the bucket stayed empty, so the head stayed that old.
 - A node that has just returned often stumbles: it is silent for 700 ms, or refuses a request. A new call that met this joined the same queue, behind the 45,000 calls that had gathered during the outage.
 
-**Fix.** A call that has waited until its last second gets only the tokens that no other call wants (`Ration`). And calls are marked with the outage in which they first had to wait.
+**Fix.** A call that has waited until its last second gets only the tokens that no other call wants (`RetryBudget`). And calls are marked with the outage in which they first had to wait.
 Those of one outage keep their order, and the outages take turns, both for tokens and for room in the node's window (`Backlogs`).
 
 **Tests.** In `OverloadTest`, `theBacklogOfAnOutageAsLongAsTheDeadlineIsServed` and `aNewCallThatIsRefusedOnceDoesNotWaitForTheBacklogOfAnOutage`. Both fail without the fix.

@@ -4,7 +4,7 @@
 
 **Cause.** The leader flushes its doubt about the record before it asks the registry, and nothing timed the call out meanwhile. When the disk came back, it sent the change, however long ago its caller had given up.
 
-**Fix.** The flush has 1.5 s. After that the call ends as unknown, and the change is never sent (`Proposals.propose`). The deadline covers only the flush, so a slow registry cuts nothing short.
+**Fix.** The flush has 1.5 s. After that the call ends as unknown, and the change is never sent (`RetentionProposals.propose`). The deadline covers only the flush, so a slow registry cuts nothing short.
 
 **Test.** `ChangeInDoubtTest.aChangeThatItsLeadersDiskHoldsUpIsAnsweredAndNotSentLater`.
 

@@ -13,7 +13,7 @@ One narrower check found a bug: [an append waited for a stalled disk](append-wai
 | 80c77fa | 10,000 creations came in five bursts. | The single burst is back beside them. 8,192 must be deferred, which is the documented bound, and the rest refused in the same 20 ms. |
 | 5ccd80d | A slow leader's peers had heard of its slowness. | The first workload is back beside it. It takes 176 ms, so its limit is 200 ms and not the first 100. **That is less strict**, and within the promised second. |
 | c2777e3 | The test of a returning node first waited 20 s. | The first workload is back beside it. The node still wins an election there, which no promise forbids, so it requires an append in 100 ms instead. **That is a different check.** |
-| 945ac35 | `PaceTest` had 45 ticks. | Restored to 30. |
+| 945ac35 | `RateControllerTest` had 45 ticks. | Restored to 30. |
 | 810e25d | After a "safe" status, streams were asked 400 at a time, each batch with 4 s of its own. | All are asked at once again, and share 4 s. 12,000 are retried once a second and not four times, which the simulator cannot take in. `MassFailoverTest` has [callers that never pause](eager-callers-stall-a-failover.md). |
 | 67ae6c5, 534ea63 | A recovery forgets what clients saw beyond the copy's committed end. | As strict. A recovery must keep uncommitted appends, which may lie where clients saw others. |
 | d088b4f, 708849a, 908d971, 0b8b252 | Wrong clocks excused second copies and ages in the fault runs. | No clock excuses a second copy or an early expiry, and a wrong boot lasts 35 s. |
@@ -34,7 +34,7 @@ One narrower check found a bug: [an append waited for a stalled disk](append-wai
 | `StaleRequestsTest` and `LongPause` cut the sleeper off. | Stricter. Its peers' old frames made it remember ids for longer, which hid the planted bug. Four long pauses in ten still have no cut. |
 | Once most clocks had been wrong, late expiry and space were excused for the rest of a seed. | It was looser. A wrong agreement now counts like a wrong clock, for the 245 s that a node keeps it, and space is checked after that. |
 | The stamps of two copies were not compared once any clock had been wrong. | It was looser. Only a clock that was wrong between the two skips that, and the check of positions above needs no clock. |
-| The registry's test scene reports dead peers. | As strict. A real node pings each node that is down (`Shunning`), and `ClaimsTest` covers one that answers. |
+| The registry's test scene reports dead peers. | As strict. A real node pings each node that is down (`PeerFencing`), and `DuplicateNodeGuardTest` covers one that answers. |
 | Two tests of excuses were deleted. | `StreamHistoryTest` has a stricter one. The two assertions of `DoctoredDeletionsTest` that still apply are back. |
 | After the faults, a stream that the registry said needs a recovery could refuse appends. | It was looser, since the system excused itself. The operator must now have retired one member by force and kept its disk, and another member must have restarted. |
 | A tail that started beyond the known end of a recovered stream could be told "lost", and was then dropped. | It was looser. The answer must name an end that is possible and lies before the start, and the tail is opened again and owed its events. The "lost" itself is [the cost of a fix](resumed-tail-skips-new-events.md). |

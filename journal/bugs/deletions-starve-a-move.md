@@ -8,7 +8,7 @@ Repairs are moves too. A plan also named the epoch at which the registry had han
 **Fix.** The first change still ends the move. The leader then shelters the next attempt for twice as long as the last one ran, and refuses changes meanwhile (`Move.giveWayToRetention`). The shelter at least doubles
 with each attempt, so some attempt outlasts the copy, and it always runs out, so a move that is stuck holds no change for ever. A deletion for good is never refused. Nor is the lifting of a limit, which a tester of this fix pointed out: the old limit would go on deleting meanwhile.
 At first every raising of a limit was let through too, and the next tester starved a move by raising one every 3 s.
-A plan that is refused only because the retention has changed is made again at once, for the new epoch (`Mover.plan`). No rule of replication has changed.
+A plan that is refused only because the retention has changed is made again at once, for the new epoch (`MoveScheduler.plan`). No rule of replication has changed.
 
 **Test.** `TruncatedWhileMovingTest`.
 

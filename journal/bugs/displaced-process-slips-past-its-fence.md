@@ -22,7 +22,7 @@
 
 The model has no second process under one id, so it does not cover these rules.
 
-**Tests.** `CloneTest` and `PanelsTest`, and the planted bugs `witness-ignores-closing` and `lone-owner-reads-unconfirmed`.
+**Tests.** `CloneTest` and `WitnessAssignmentTest`, and the planted bugs `witness-ignores-closing` and `lone-owner-reads-unconfirmed`.
 
 **Cost.** A node that reaches neither the registry nor a peer ends its tails at factor 1 after a few seconds, even if nothing has displaced it. A lookup of a stream that the node owns alone takes a commit of the registry.
 A node seldom needs one, since it has those records.

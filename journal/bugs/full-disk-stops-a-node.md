@@ -7,7 +7,7 @@ With nobody writing, the merge of one long stream did the same to disks that wer
 
 **Cause.** Nothing asked how much room there was, except before a new copy. A merge commits only between two streams, so it copies a long one whole. What a crash left behind was deleted only after the first spill, which needs room itself.
 
-**Fix.** The end of the disk is divided (`Room`). Three journal segments are kept free, and as much as has yet to be spilled. Above that there is room to rewrite the largest table, which a follower does not use for events,
+**Fix.** The end of the disk is divided (`DiskSpaceGuard`). Three journal segments are kept free, and as much as has yet to be spilled. Above that there is room to rewrite the largest table, which a follower does not use for events,
 and above that one more table, which a leader does not use for appends. Merges are planned to need at most half of what is spare, and are abandoned if that runs out. A start on a full disk first deletes
 drafts, unlisted tables and the segments that it does not need.
 

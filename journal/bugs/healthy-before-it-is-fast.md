@@ -23,7 +23,7 @@ There were four causes.
    fair share: the kernel treats each of up to 18 optimizing threads as a loop's equal. `Compilers` now lowers their priority.
 2. **Clients set the nodes against each other.** A call that had found no node at all was left *insisting*, and the first node to greet was given every such call. So members stood for
    election against the leader that they knew. Such a call now starts afresh, and waits up to a second for its own leader (`RestartTest`).
-3. **The registry could have 5 s of work to replay**, as timed in a warm JVM, and no node starts before that is done. A member that is not busy now takes a snapshot every 10 s (`ReplayDebt`).
+3. **The registry could have 5 s of work to replay**, as timed in a warm JVM, and no node starts before that is done. A member that is not busy now takes a snapshot every 10 s (`SnapshotPolicy`).
    Its share of the gain was not measured apart.
 4. **`/healthz` waited in line.** One thread answered it, and also ran the HTTP API's first, interpreted, requests. That work has moved to workers (`HttpApiTest`).
 

@@ -12,6 +12,6 @@ The registry already answers a repeated request with the same boot, so it sees w
 **A bug that the fix caused.** A tester who attacked it put a machine back, with its memory, to just after such a kill. The registry repeated the boot, which had run meanwhile, without looking at the disk, and confirmed events were lost.
 It now repeats a boot only while nothing has been heard of it (`PutBackWithMemoryTest.aStartThatWasKilledIsNotTakenUpAgainOnceItsBootHasRun`).
 
-**Tests.** `SameMachineTest.aStartThatIsKilledBeforeItHearsOfItsBootIsNoReboot` and `SharedMemoryScratchpadTest`.
+**Tests.** `SameMachineTest.aStartThatIsKilledBeforeItHearsOfItsBootIsNoReboot` and `SharedMemoryWatermarkTest`.
 
 **Cost.** 24 more bytes in the note.

@@ -4,8 +4,8 @@
 
 **Cause.** The requests that wait for the registry were bounded by their number, 1,024, and each of these takes 260 KB.
 
-**Fix.** Such a request takes one more of the 1,024 places for each KiB (`Errands`).
+**Fix.** Such a request takes one more of the 1,024 places for each KiB (`AdminProxy`).
 
-**Test.** `ErrandsTest.onlyAFewLargeRequestsWaitForASilentRegistry`.
+**Test.** `AdminProxyTest.onlyAFewLargeRequestsWaitForASilentRegistry`.
 
 **Cost.** A token that is not the cluster's admin can have only one of the largest requests open at each node. The others are refused, and retried.

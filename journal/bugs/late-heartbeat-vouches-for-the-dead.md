@@ -13,4 +13,4 @@ The other was then retired with no `--force`. The first came back on a slightly 
 
 **Cost.** A retirement waits until the peers' heartbeats are steady. A node's row has one more number.
 
-The same tester found that the refusal said that no stream would serve after `--force` until it was recovered. Those at factor 1 that only lose a witness do, and it now says so. `PanelsTest` checks those words.
+The same tester found that the refusal said that no stream would serve after `--force` until it was recovered. Those at factor 1 that only lose a witness do, and it now says so. `WitnessAssignmentTest` checks those words.

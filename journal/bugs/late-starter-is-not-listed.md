@@ -6,4 +6,4 @@
 
 **Cause.** Not established. Such a node [waits before it believes the agreed time](paused-registry-takes-the-time-back.md), and presumably counts as up meanwhile. No fix was tried.
 
-**Test.** `known-issues/late-starter-is-not-listed`.
+**Test.** `testing/known-issues/late-starter-is-not-listed`.

@@ -7,6 +7,6 @@ and the stream moved to another node. That node's history was then damaged, and 
 
 **Fix.** A leader sends its partings with every piece of its log, and a follower stores those that it lacks before it answers (`Replicas.inherit`). A promotion needs an answer from every new member, so each has them.
 
-**Tests.** `LateAbortTest.norDoesItMendALaterOwner`, and `PartingTest`.
+**Tests.** `LateAbortTest.norDoesItMendALaterOwner`, and `DivergencePointTest`.
 
 **Cost.** One byte in each message that carries a piece, and a new kind of record in the journal.

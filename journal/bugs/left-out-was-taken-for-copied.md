@@ -11,7 +11,7 @@
 5. A node that returned deleted the last copy of a stream that was known to be lost. So did the other survivors of a forced recovery.
 6. An aborted growth deleted events that three disks had acknowledged. That one has [its own entry](owner-aborts-without-asking.md).
 
-**Fix.** Leaving and freeing are two steps. A replica that is left out stops voting and following at once, and keeps its events (`Change.Leave`). They are freed (`LeftCopies`) only when
+**Fix.** Leaving and freeing are two steps. A replica that is left out stops voting and following at once, and keeps its events (`Change.Leave`). They are freed (`ReplicaGc`) only when
 
 - the registry orders it, which is 30 s later at the earliest, never for a lost stream, and only while a majority of the quorum is up; and
 - a majority of that quorum has answered, each member in its present boot, that it durably holds the log of a later epoch and has just read its history back.

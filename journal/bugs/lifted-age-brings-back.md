@@ -7,7 +7,7 @@
 **Cause.** The change writes down what has expired when it is proposed. Reads went on hiding by the old limit until it was made, on that leader or on its successor.
 
 **Fix.** A change that loosens an age now closes the stream first, as one that loosens a count does, and writes down what had expired when the closed ballot was won. While a stream is closed and only its age
-limit hides some event, every leader refuses reads and new tails, and lets no tail skip. The client retries. The models in `spec/` do not cover this.
+limit hides some event, every leader refuses reads and new tails, and lets no tail skip. The client retries. The models in `testing/spec/` do not cover this.
 
 **Test.** `LiftedAgeTest`. `RetentionTest.theAnswerToANewLimitSaysWhatTheNextReadShows` required the wrong answer on its way, and now requires the reads during and after the change to agree.
 

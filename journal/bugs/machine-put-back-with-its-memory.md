@@ -10,7 +10,7 @@ If it held a running process, that went on under the same boot number, and nothi
 **Fix.** Others can show it.
 - A start that its machine vouches for now hears those of its witnesses that are running. It still waits for none that is down.
 - Every frame between peers, and each answer of the registry to a heartbeat or a change, says how far its sender has heard the receiver come: its latest heartbeat, and its journal's position in this boot and the one before.
-  A node that is told of a future that it has not had stops before it reads the rest of that frame (`Continuity`). It strikes the boot from its directory, so that the next start finds the disk old, even if the journal has grown since.
+  A node that is told of a future that it has not had stops before it reads the rest of that frame (`RollbackDetector`). It strikes the boot from its directory, so that the next start finds the disk old, even if the journal has grown since.
 - Peers drop what a node sends under a heartbeat that is ten seconds older than one that they have heard, except for pings. So a leader that wakes cannot feed a follower before it has been told.
 
 **A hole in the first fix.** It compared only heartbeats within a boot, and those go on being counted while a node is cut off. A tester who attacked the fix kept a machine out of touch for as long as the time that it had lost, and it was never found out.

@@ -6,7 +6,7 @@
 
 **Cause.** A node had one budget for all its jobs, and the strictest cap set it. Whether a move was a repair was decided once, when its copy began.
 
-**Fix.** Each job has its own budget (`Caps`), and a move is charged to the job that drives it. If two want the same move, the looser cap applies. A move that no job has claimed on its leader goes by the loosest.
+**Fix.** Each job has its own budget (`RateLimits`), and a move is charged to the job that drives it. If two want the same move, the looser cap applies. A move that no job has claimed on its leader goes by the loosest.
 A move becomes a repair whenever a member of its quorum is down, and a copy that is waiting for its cap is looked at again on every tick.
 
 **Tests.** `CapsTest`.

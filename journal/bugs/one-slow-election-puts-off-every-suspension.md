@@ -8,6 +8,6 @@
 
 **Fix.** The time is ten seconds, or the leader's longest election timeout if that is more, which is 16 s at most.
 
-**Test.** `PatienceTest.oneSlowElectionDoesNotPutOffEverySuspension`.
+**Test.** `ElectionBackoffTest.oneSlowElectionDoesNotPutOffEverySuspension`.
 
 **Cost.** A member that is starved so badly that it answers nothing for ten seconds is now suspended, and rejoins by itself.

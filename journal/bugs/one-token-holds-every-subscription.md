@@ -12,6 +12,6 @@
 And all of a node's HTTP and gRPC tails counted as one caller. A port allows 20,000 calls, which is more than one loop of a small node holds, so a token with 14,000 gRPC subscriptions kept every other user of that port from the loop's streams.
 A node now names the caller in each subscription that it makes for one (`onBehalfOf`). Only the cluster's admin is believed.
 
-**Tests.** `GreedySubscriberTest` and `GateTest`.
+**Tests.** `GreedySubscriberTest` and `AuthenticatorTest`.
 
 **Cost.** About 50 bytes for each subscription, and one more flag in the native protocol. At the bound an open tail can be ended, and its client then tries to open it again.

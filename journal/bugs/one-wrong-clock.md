@@ -7,9 +7,9 @@ A step of one second's length hid events for as long as the leader stayed awake,
 
 **Cause.** Each node stamped events, judged their age and chose which ids to load by its own clock. `Keeper` also remembered what had expired after the clock had gone back.
 
-**Fix.** The clocks vote, and a node carries the result forward on its monotonic clock ([retention.md](../../docs/retention.md#time); `Clocks`, `Timekeeping`, `SteadyClock`). The result is an interval, as in Spanner's TrueTime: events are stamped
+**Fix.** The clocks vote, and a node carries the result forward on its monotonic clock ([retention.md](../../docs/retention.md#time); `ClockAgreement`, `ClockSync`, `IntervalClock`). The result is an interval, as in Spanner's TrueTime: events are stamped
 by its late end and judged by its early end. Ids are loaded back to the slowest time that the node, its last process or a peer has lately stamped by. A node that is far off is shown as `wrong_clock`.
-The simulator and the fault runs no longer excuse a duplicate under any clock, or an early expiry under one. The models in `spec/` have no time of day, and are unchanged.
+The simulator and the fault runs no longer excuse a duplicate under any clock, or an early expiry under one. The models in `testing/spec/` have no time of day, and are unchanged.
 
 **Not chosen.** Comparing with the registry's clock alone fails when a member shares a machine with the node. Always loading ids by the log's own stamps needs no clock, but reads history for every append to an idle stream, and freezes one whose last chunk is damaged.
 

@@ -19,6 +19,6 @@ Asking only the nodes that answer would not have waited, but loses the events wh
 [Witnesses](old-disk-passes-for-good.md) have since closed both. They expose the old disk before the owner can take anything back, so the stream is then lost until it is recovered from the copies.
 
 **A bug that keeping copies caused.** In that case the owner gives a position out again, and a copy that had left could later mend it with the forgotten event. A replica that finds itself alone after a restart now stores where its log ended
-(`Parting`, a few bytes in its state), and takes no mend beyond that from a copy of that time. `LateAbortTest` shows it. The model has no mends.
-The first version kept only the latest parting, and refused every mend from before it; seed 9104400 found a stream that stayed damaged for that (`PartingTest`).
+(`DivergencePoint`, a few bytes in its state), and takes no mend beyond that from a copy of that time. `LateAbortTest` shows it. The model has no mends.
+The first version kept only the latest parting, and refused every mend from before it; seed 9104400 found a stream that stayed damaged for that (`DivergencePointTest`).
 Nor did a node that joined the stream later [know of the parting](later-owner-takes-a-forgotten-mend.md).

@@ -7,7 +7,7 @@
 **Cause.** Before it calls the move off, such an owner asks every target what it holds, in case its own disk is old. [Witnesses](old-disk-passes-for-good.md) have since made that a second line of defence, for when their disks are old as well.
 
 **Fix.** The owner still asks every target that runs. It does not wait for one that is down if enough witnesses have vouched for its disk whose machines have not rebooted since the owner's last heartbeat.
-Those cannot have forgotten anything, so no case that the wait protected is given up. The registry keeps the boot since which that has held (`Panels.vouchFor`), so that a second reboot cannot launder the first.
+Those cannot have forgotten anything, so no case that the wait protected is given up. The registry keeps the boot since which that has held (`WitnessAssignment.vouchFor`), so that a second reboot cannot launder the first.
 The model's "witnessed" runs now let the owner pass over any sync node. Without witnesses that fails, as `BREAK=ABORTS_UNASKED` shows.
 
 **Tests.** `WitnessesTest.norIsADeadSyncNodeOnceWitnessesThatRanOnHaveVouchedForTheDisk`, and for the cases that must still wait, `itIsIfOneOfThemRebootedTooHoweverOftenTheOwnerRebootsAfterwards`.

@@ -7,7 +7,7 @@ If the frame was the last, it did not even warn.
 
 **Cause.** The salvage used a restart's replay, which stops at the first bad frame and takes a bad last frame for a torn write. A copy had no way to say that its end was in doubt.
 
-**Fix.** `Remains` reads every intact frame, and reports each break in order. A stream whose next change follows on by version is whole. After a missing change, `Salvage` goes on with the log
+**Fix.** `JournalSalvage` reads every intact frame, and reports each break in order. A stream whose next change follows on by version is whole. After a missing change, `Salvage` goes on with the log
 if the next write continues it, and otherwise keeps the two pieces as two copies. A stream with no write after the break has a hidden end, and stays lost until the operator gives `--on-damage`.
 
 A first version dropped that doubt as soon as another copy was longer by one event, though the broken frames may have held thousands more, and also if the damaged copy looked abandoned

@@ -11,7 +11,7 @@ For the cure, Raft ranks logs by term, the old copies had elected a leader since
 **Fix.** A `RegistryMark` names a command by its position and by a number that its leader made up at its start. A term would not do, since an old copy uses the same terms again.
 The node's link sends its mark with every request, and flushes it before it hands over a boot or a changed record. The registry checks it against a table of who proposed what (`History`).
 Members of a registry that is found behind mark their directories, and count as empty from then on. Each member also keeps its own last committed mark, and neither follows nor copies a log that lacks it.
-The model in spec/ has one old disk, and does not cover this.
+The model in testing/spec/ has one old disk, and does not cover this.
 
 Putting the mark in the node's journal was considered and dropped: the journal is recycled within seconds, and an idle node writes none.
 

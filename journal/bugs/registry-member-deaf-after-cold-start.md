@@ -16,7 +16,7 @@ in one process, five of five runs with a snapshot every 40 commands got stuck, a
 3. If the leader's thread for a joining member ends with an exception, it is not replaced, and with nobody left to wait for the member is then declared caught up.
    That would give exactly the second symptom. It was found by reading, and **was not reproduced**: 150 cold starts in the loop did not show it.
 
-**Fix.** The leader's thread is now ours (`Feeder`). It sends a snapshot only to a member whose log it cannot continue, survives every exception, and makes Ratis look at
+**Fix.** The leader's thread is now ours (`FollowerAppender`). It sends a snapshot only to a member whose log it cannot continue, survives every exception, and makes Ratis look at
 a joining member that has gone silent. A restart [no longer changes the membership at all](../registry-restarts.md). The watchdog is gone.
 
 **Lessons.** A loop that does one thing found in a minute what the runs of

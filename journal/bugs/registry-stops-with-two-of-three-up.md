@@ -6,7 +6,7 @@
 
 **Cause.** Nothing on a disk shows that it is not an old copy, so a restarted member had to hear from every voter what it might have forgotten.
 
-**Fix.** The member keeps that floor itself, in a file under `/dev/shm` (`FloorFile`), and raises it before a vote, an acknowledgement or a commit can be seen outside. The file outlasts the process, and no copy of the disk has it.
+**Fix.** The member keeps that floor itself, in a file under `/dev/shm` (`VoteWatermarkFile`), and raises it before a vote, an acknowledgement or a commit can be seen outside. The file outlasts the process, and no copy of the disk has it.
 If the next process has a log that reaches the floor, a majority's answers are enough. Otherwise it waits for all, as before.
 
 A first version kept, of a leader's own entries, only those that it had committed. The model showed a member that then voted without an entry that it had once held and that others had committed since. It now keeps all that it has flushed when it sends.

@@ -12,7 +12,7 @@ reaches it, the registry treats the start as one after a clean stop.
 **An attempt that the model refuted.** At first that was all. But a leader sends entries before it has flushed them, and a peer on an old disk that has yet to compare with it counts on it to remember them.
 With both taken for proven, an entry that the peer and a third node had committed was lost. So the machine's word now does not spare the comparison while any peer has yet to compare with the node.
 
-**Tests.** `SameMachineTest`, `SharedMemoryScratchpadTest`, and the model's "same machine" runs. The simulator kills processes and puts back disks both with and without a reboot.
+**Tests.** `SameMachineTest`, `SharedMemoryWatermarkTest`, and the model's "same machine" runs. The simulator kills processes and puts back disks both with and without a reboot.
 
 **Cost.** A store to memory for each flush, and a page of `/dev/shm` for each data directory, which a clean stop gives back.
 

@@ -7,7 +7,7 @@ A node was also retired without force while all the new nodes of a stream that h
 
 **Cause.** A retirement counted a left copy only if its stream was lost already.
 
-**Fix.** A left copy that has not been freed now counts unless its stream has two members or more, and a majority of them is proven and has reported on the retirement's probe (`Dependents`).
+**Fix.** A left copy that has not been freed now counts unless its stream has two members or more, and a majority of them is proven and has reported on the retirement's probe (`SoleCopies`).
 A single copy never stands in for it, since only reading that back shows damage. Force counts these streams, and `--replace-lost-disk` still passes, since that disk is gone.
 So that a drained node can still be stopped and retired at once, `node drain --watch` now waits until the node has freed its copies of streams at factor 1. It exits 1 if none is freed for 90 s.
 

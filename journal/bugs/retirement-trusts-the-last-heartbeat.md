@@ -11,7 +11,7 @@ or by a start on an empty directory. When the peer returned on an older disk, th
 
 **Cause.** The registry asked whether the peer was heard 2 s after the node was last heard. Neither time says when a process ran, and a peer that has outlived a node so far may still have dealings with it.
 
-**Fix.** Only what a heartbeat echoes counts (`Departures`, `Dependents`).
+**Fix.** Only what a heartbeat echoes counts (`RetirementCheck`, `SoleCopies`).
 
 - A request's first attempt starts a probe, as the restart check does. A peer that looks up counts only once it has reported on that probe.
 - Without force, a majority of each of the node's quorums must also have shunned it. That is a fence: the registry has witnessed all their dealings, and they resume none without its knowledge. A node that still answers its peers is refused.

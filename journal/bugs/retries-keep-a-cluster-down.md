@@ -11,7 +11,7 @@ that loaded sent about 250 MB/s each, of which 5 to 10 were stored.
 **How found.** By the first run on separate machines. On one large machine no node had been short of processor for long enough.
 
 **Fix.** Each call already backed off, to four attempts a second. That bounds nothing when calls keep coming and each lives for 30 s. Repeats now draw on a ration
-for each quorum (`Rations`), which refills with success. `RoutingTest` has both cases. The loader also keeps a window for each node.
+for each quorum (`RetryBudgets`), which refills with success. `RoutingTest` has both cases. The loader also keeps a window for each node.
 
 **What it taught.** A refusal is not free: on these machines it costs the node most of what the answer would have. And the simulator cannot
 find such a thing, because work takes no time there.

@@ -8,6 +8,6 @@
 
 **Fix.** That query has a thread of its own. Dry runs and listings have two others, with a short queue from which those that have waited 3 s are dropped. A node passes on only 8 of them at a time for tokens that are not the cluster's admin.
 
-**Tests.** `SeparateQueriesTest`, `ErrandsTest.onlyAFewScansAreOpenAtATime`.
+**Tests.** `SeparateQueriesTest`, `AdminProxyTest.onlyAFewScansAreOpenAtATime`.
 
 **Cost.** Many dry runs or listings at once are refused, and retried.

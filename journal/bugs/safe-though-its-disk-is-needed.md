@@ -7,7 +7,7 @@
 
 **Who found it.** A tester who attacked the operator's tools.
 
-**Cause.** `node retire` counts both kinds of stream (`Dependents`), and the check had rules of its own (`RestartCheck`), which lacked them.
+**Cause.** `node retire` counts both kinds of stream (`SoleCopies`), and the check had rules of its own (`RestartCheck`), which lacked them.
 
 **Fix.** The check counts the node's left copies of streams that are lost or may be waiting, and the streams of a lone owner that needs it as a sync node. A node that has just died still looks up,
 so the owner must have reported since the check began, and if the node has left copies, so must a majority of every quorum. Both kinds count as unreplicated, as lost streams do.

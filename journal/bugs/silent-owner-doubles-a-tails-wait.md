@@ -6,4 +6,4 @@
 
 **Cause.** The client waits 10 s before it gives up a silent link, and only then does the tail's own deadline begin. It should count from when the node was last heard. That was not tried.
 
-**Test.** `known-issues/silent-owner-doubles-a-tails-wait`.
+**Test.** `testing/known-issues/silent-owner-doubles-a-tails-wait`.

@@ -9,6 +9,6 @@
 **Fix.** A leader whose flushes end more than an election timeout after those of a majority without it, one after the other for 5 s, falls silent for the rest of its term. It does not if it is ahead of them at any moment,
 as it is when all disks are slow. No rule of the model changes.
 
-**Test.** `OwnDiskTest`.
+**Test.** `SlowDiskDetectorTest`.
 
 **Cost.** Such a disk now causes an election, even if it would have recovered.

@@ -15,6 +15,6 @@ signals, so that each ran for 50 ms about once a second. All of these were taken
 Three more runs are left out: a hang-up signal from the shell ended their members early.
 
 **Fix.** A member that sees a majority running and nothing committed starts Ratis again with timeouts 4, then 16 times as long
-(`Patience`). Longer timeouts at all times would slow every ordinary failover. The original fault run was not repeated at that load.
+(`ElectionBackoff`). Longer timeouts at all times would slow every ordinary failover. The original fault run was not repeated at that load.
 
 **Lesson.** The check for slowness had a short timeout of its own, and failed for the very reason it was there to find.

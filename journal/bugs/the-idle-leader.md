@@ -7,7 +7,7 @@
 3. Open requests were bounded by memory, which allowed a queue of 20 s. All of it was served, after its clients had given up.
 4. Every open leader was visited at every tick.
 
-**How found.** `saturate.json` gave no result; a profile showed the loop in `Canvass.ask`. The first cause was found apart, as the trigger of the
+**How found.** `saturate.json` gave no result; a profile showed the loop in `PreVote.ask`. The first cause was found apart, as the trigger of the
 [nine-second append](late-answer-without-registry.md).
 
 **Fix.** Headway counts from when the leader has something to do. Nothing is sent again until a later ping has come back without the answer

@@ -8,7 +8,7 @@
 
 **Fix.** The word now comes from whoever knows. The registry says which changes of retention it did not make, the leader says whether this very request emptied the stream, and the client
 succeeds only on that word. Without it the client reports a conflict, or "unknown" if an attempt of its own may have been made. A leader proposes one such deletion at a time, so that the loser
-of an ordinary race gets a plain conflict. The same holds for a deletion for good, whose loser is told "deleted". The models in `spec/` do not cover this.
+of an ordinary race gets a plain conflict. The same holds for a deletion for good, whose loser is told "deleted". The models in `testing/spec/` do not cover this.
 
 **Test.** `StreamExistsTest.ofTwoDeletionsThatRaceOneSucceedsAndTheOtherIsToldThatItDidNot`. The simulator's checker now rejects two such successes at one position.
 

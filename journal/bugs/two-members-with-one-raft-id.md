@@ -13,6 +13,6 @@ and fails if one of three voters takes it; it has no addresses. A predecessor th
 
 Letting the borrowed id lead just long enough to replace itself was considered and dropped: the registry would pass through a single voter, and two processes could still hold the id meanwhile.
 
-**Tests.** In `RejoiningTest`, `oneOfTwoVotersThatMovesGetsANewIdAndItsOldMachineNoVote`, `theOnlyMemberMovesWithItsDirectory` and `aCopyOfADirectoryDoesNotVoteWhileItsAddressLeadsToTheOriginal`, and three cases in `SurveyTest`.
+**Tests.** In `RejoiningTest`, `oneOfTwoVotersThatMovesGetsANewIdAndItsOldMachineNoVote`, `theOnlyMemberMovesWithItsDirectory` and `aCopyOfADirectoryDoesNotVoteWhileItsAddressLeadsToTheOriginal`, and three cases in `RejoinSurveyTest`.
 
 **Cost.** Members have one new call and one new field between them. If two of three voters change their addresses at once, the registry now waits for the operator.

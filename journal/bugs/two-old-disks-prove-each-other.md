@@ -8,7 +8,7 @@
 When the model was given a second old disk, it found the same loss with no shunning: the follower compares with the third member before the entry arrives there, and with the leader after that has forgotten it.
 
 **Fix.** An unproven member's word counts only beside all whom it needs, and whom those need in turn (`Voters`). In a comparison, a peer that has yet to hear from some third member says so for each stream with five nodes,
-and agreeing with it then proves nothing (`Witnessing`). Such a replica is proven by a round.
+and agreeing with it then proves nothing (`RejoinResponder`). Such a replica is proven by a round.
 
 **What failed first.** The first fix had a peer say so only about members that the asker had shunned. It passed the reproduction, and the model broke it within seconds.
 

@@ -10,7 +10,7 @@
 The dropped voters count as suspended, and join again by themselves. If the survivor lacks commands that a node has seen, [the registry stops](registry-behind-its-nodes.md). A member without a majority names those that it lacks.
 This step rests on the operator's word, so the model does not cover it.
 
-**Tests.** In `RejoiningTest`, `survivorsThatAreVouchedForServeAgainThoughOneHadBeenSuspended` and `theOnlyDiskThatIsLeftSaysWhomItLacksAndOnTheOperatorsWordFillsTheOthers`, and one case in `SurveyTest`.
+**Tests.** In `RejoiningTest`, `survivorsThatAreVouchedForServeAgainThoughOneHadBeenSuspended` and `theOnlyDiskThatIsLeftSaysWhomItLacksAndOnTheOperatorsWordFillsTheOthers`, and one case in `RejoinSurveyTest`.
 
 **Cost.** A member's `/healthz` now fails while it has no majority, and a vouched member's until there is a leader.
 

@@ -1,11 +1,11 @@
 package io.streamlift.node;
 
-import io.streamlift.node.agent.Shards;
 import io.streamlift.node.call.Caller;
 import io.streamlift.node.host.ClientLink;
 import io.streamlift.node.replica.Prefetcher;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.shard.Shard;
+import io.streamlift.node.shard.Shards;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;

@@ -5,14 +5,14 @@ import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.registry.link.RegistryLink;
-import io.streamlift.server.access.Gate;
+import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.loop.Loop;
 import io.streamlift.server.net.PeerLinks;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** One shard's world, for real. */
-record LoopHost(Loop loop, PeerLinks peers, RegistryLink registry, Gate gate) implements Host {
+record LoopHost(Loop loop, PeerLinks peers, RegistryLink registry, Authenticator gate) implements Host {
     @Override
     public void execute(Runnable task) {
         loop.execute(task);

@@ -9,13 +9,13 @@ import io.streamlift.node.ClientSession;
 import io.streamlift.node.Node;
 import io.streamlift.node.host.ClientLink;
 import io.streamlift.node.host.Host;
+import io.streamlift.node.host.LocalWatermark;
 import io.streamlift.node.host.NodeSettings;
-import io.streamlift.node.host.Scratchpad;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.registry.link.MembersFile;
 import io.streamlift.registry.link.RegistryLink;
-import io.streamlift.server.access.Gate;
+import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.access.GrpcDoorkeeper;
 import io.streamlift.server.fault.FaultSwitch;
 import io.streamlift.server.http.HttpApi;
@@ -68,7 +68,7 @@ public final class NodeServer {
     private final MachineLoad machine = new MachineLoad();
     private final List<Loop> loops;
     private final RegistryLink registry;
-    private final Gate gate;
+    private final Authenticator gate;
     private final NativePort port;
     private final KurrentApi kurrent;
     private final HttpApi http;
@@ -100,7 +100,7 @@ public final class NodeServer {
                 options.registry(),
                 options.tls(),
                 new MembersFile(options.dataDir().resolve(DiskStorage.REGISTRY_MEMBERS)));
-        gate = new Gate(options.tls(), registry::ask);
+        gate = new Authenticator(options.tls(), registry::ask);
         port = new NativePort(Addresses.resolve(options.listen()), gate, acceptor, loops, heapBytes / 4);
 
         Optional<SslContext> peerTls = gate.peerTls();
@@ -117,12 +117,13 @@ public final class NodeServer {
                 options.advertisedHttp(),
                 heapBytes / 3,
                 options.replacesLostDisk());
-        Scratchpad scratchpad = SharedMemoryScratchpad.open(Path.of("/dev/shm"), options.dataDir());
-        node = new Node(settings, storage.storage(), scratchpad, hosts, UUID::randomUUID, new Outcome());
+        LocalWatermark localWatermark = SharedMemoryWatermark.open(Path.of("/dev/shm"), options.dataDir());
+        node = new Node(settings, storage.storage(), localWatermark, hosts, UUID::randomUUID, new Outcome());
 
-        Ebb ebb = new Ebb(() -> node.stats().snapshot().getOrDefault("cached_replicas", 0L), Ebb::collectInBackground);
-        acceptor.repeat(Ebb.CHECK_MILLIS, ebb::check);
-        Plateau.of(options.loops()).ifPresent(plateau -> acceptor.repeat(Plateau.CHECK_MILLIS, plateau::level));
+        IdleGc ebb = new IdleGc(
+                () -> node.stats().snapshot().getOrDefault("cached_replicas", 0L), IdleGc::collectInBackground);
+        acceptor.repeat(IdleGc.CHECK_MILLIS, ebb::check);
+        HeapSizer.of(options.loops()).ifPresent(plateau -> acceptor.repeat(HeapSizer.CHECK_MILLIS, plateau::level));
         kurrent = new KurrentApi(
                 options.advertisedHttp(), new GrpcDoorkeeper(gate), this::ownClient, node::view, this::isServing);
         http = new HttpApi(

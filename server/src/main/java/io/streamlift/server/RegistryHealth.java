@@ -15,7 +15,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.tls.Tls;
 import io.streamlift.registry.server.RegistryServer;
-import io.streamlift.server.access.Gate;
+import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.http.HttpPort;
 import java.io.ByteArrayOutputStream;
 import java.net.InetSocketAddress;
@@ -43,7 +43,7 @@ public final class RegistryHealth extends SimpleChannelInboundHandler<HttpObject
     public static void serve(InetSocketAddress address, @Nullable Tls tls, RegistryServer member) {
         var _ = new HttpPort(
                 address,
-                Optional.ofNullable(tls).map(Gate::publicTlsOf),
+                Optional.ofNullable(tls).map(Authenticator::publicTlsOf),
                 1,
                 new Budget(MAX_CONNECTIONS),
                 (pipeline, _) -> pipeline.addLast(HttpPort.newCodec(), new RegistryHealth(member)));

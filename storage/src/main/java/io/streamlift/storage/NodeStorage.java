@@ -1,6 +1,6 @@
 package io.streamlift.storage;
 
-import io.streamlift.protocol.registry.Witness;
+import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.UUID;
@@ -52,7 +52,7 @@ public interface NodeStorage {
     void setAside();
 
     /** The most that shards have been given to {@link ShardStorage#witness} of each node. May also be called while they run. */
-    List<Witness> witnessed();
+    List<DiskWatermark> witnessed();
 
     /** Opens one shard's access. Its callbacks run on {@code loop}. */
     ShardStorage openShard(Executor loop);

@@ -1,6 +1,6 @@
 package io.streamlift.storage;
 
-import io.streamlift.protocol.registry.Witness;
+import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.function.Consumer;
@@ -43,7 +43,7 @@ public interface ShardStorage {
     void afterSealsDurable(Runnable durable);
 
     /** Stores how far another node's journal has come. It may never call back, if the disk is full or far behind. */
-    void witness(Witness disk, Runnable durable);
+    void witness(DiskWatermark disk, Runnable durable);
 
     /**
      * Fetches sealed states, in order. Null stands for a stream that has none, and an empty array for a state of more

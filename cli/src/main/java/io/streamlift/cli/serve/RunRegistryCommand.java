@@ -2,7 +2,7 @@ package io.streamlift.cli.serve;
 
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
-import io.streamlift.registry.raft.FloorFile;
+import io.streamlift.registry.raft.VoteWatermarkFile;
 import io.streamlift.registry.server.RegistryServer;
 import io.streamlift.registry.server.RegistrySettings;
 import io.streamlift.server.Compilers;
@@ -82,7 +82,7 @@ public final class RunRegistryCommand implements Callable<Integer> {
                 .withVouched(vouched)
                 .withTls(tls);
         RegistryServer member =
-                RegistryServer.start(settings, FloorFile.inSharedMemory(), reason -> Halt.now(reason, null));
+                RegistryServer.start(settings, VoteWatermarkFile.inSharedMemory(), reason -> Halt.now(reason, null));
         if (faultFile != null) {
             new FaultSwitch(faultFile).govern(member);
         }

@@ -1,7 +1,7 @@
 package io.streamlift.cli.stream;
 
-import io.streamlift.node.log.RecoveryPlan;
-import io.streamlift.node.log.Salvage;
+import io.streamlift.node.recovery.RecoveryPlan;
+import io.streamlift.node.recovery.Salvage;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.ClusterStatus.NodeStatus;
 import io.streamlift.protocol.stream.StreamName;

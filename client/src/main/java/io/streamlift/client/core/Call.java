@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One operation, over all its attempts. Until it is done it is in exactly one place: on a {@link Link}, pausing
- * before a retry, waiting for its {@link Rations ration} or its turn to {@linkplain Searches search}, or parked
+ * before a retry, waiting for its {@link RetryBudgets ration} or its turn to {@linkplain Searches search}, or parked
  * for want of any node to ask.
  */
 abstract class Call {
@@ -32,7 +32,7 @@ abstract class Call {
     /** If it has waited, how many times a node had returned by then. That tells the calls of one outage from later ones. */
     long backlog;
 
-    /** When it last began to wait in a {@link Ration}. */
+    /** When it last began to wait in a {@link RetryBudget}. */
     long rationedMillis;
 
     /** Whether its caller would rather wait than be told of overload. */

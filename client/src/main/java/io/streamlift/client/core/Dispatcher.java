@@ -34,7 +34,7 @@ final class Dispatcher {
      */
     private static final int SETBACKS_BEFORE_DETOUR = 12;
 
-    /** Enough to ask three members and an outsider. A turn from {@link Rations} pays for that many attempts. */
+    /** Enough to ask three members and an outsider. A turn from {@link RetryBudgets} pays for that many attempts. */
     private static final int ATTEMPTS_IN_A_ROUND = 4;
 
     /** Nodes that were all away come back when the registry does, and so within about this long of each other. */
@@ -49,7 +49,7 @@ final class Dispatcher {
     private final Router router;
     private final Seeds seeds;
     private final Counters counters = new Counters();
-    private final Rations rations = new Rations(this::dispatch);
+    private final RetryBudgets rations = new RetryBudgets(this::dispatch);
     private final Searches searches = new Searches(this::dispatch);
     private final Queue<Pause> paused =
             new PriorityQueue<>(Comparator.comparingLong(Pause::untilMillis).thenComparingLong(Pause::sequence));

@@ -137,10 +137,10 @@ final class Router {
         return newer && onward;
     }
 
-    Rations.Group groupOf(StreamCall call) {
+    RetryBudgets.Group groupOf(StreamCall call) {
         NodeList quorum = call.route.quorum();
         NodeList nodes = quorum.isEmpty() ? NodeList.of(links.homeOf(call.stream)) : quorum;
-        return new Rations.Group(nodes, call.route.next(), call.foundUnavailable);
+        return new RetryBudgets.Group(nodes, call.route.next(), call.foundUnavailable);
     }
 
     static boolean isStale(StreamCall call, Response.Redirect redirect) {

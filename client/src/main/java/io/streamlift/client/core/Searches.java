@@ -23,24 +23,24 @@ final class Searches {
     /** Makes up for attempts that are never answered. */
     private static final int HOPELESS_TURNS_FOR_A_TICK = 32;
 
-    private final Ration hopeful;
-    private final Ration hopeless;
+    private final RetryBudget hopeful;
+    private final RetryBudget hopeless;
 
     Searches(Consumer<StreamCall> send) {
-        hopeful = new Ration(MOST_AT_ONCE, HOPEFUL_TURNS_FOR_A_TICK, new ArrayDeque<>(), send);
-        hopeless = new Ration(MOST_AT_ONCE, HOPELESS_TURNS_FOR_A_TICK, new ArrayDeque<>(), send);
+        hopeful = new RetryBudget(MOST_AT_ONCE, HOPEFUL_TURNS_FOR_A_TICK, new ArrayDeque<>(), send);
+        hopeless = new RetryBudget(MOST_AT_ONCE, HOPELESS_TURNS_FOR_A_TICK, new ArrayDeque<>(), send);
     }
 
     /** Sends the call when its turn comes, or its deadline. */
     void enqueue(StreamCall call, long nowMillis) {
-        Ration ration = call.hasRecentRoute() && call.route.next().isEmpty() ? hopeless : hopeful;
+        RetryBudget ration = call.hasRecentRoute() && call.route.next().isEmpty() ? hopeless : hopeful;
         call.searchingUnder = ration;
         ration.enqueue(call, nowMillis);
     }
 
     /** The call's attempt is over. If that was a search, another may begin. */
     void ended(StreamCall call) {
-        Ration ration = call.searchingUnder;
+        RetryBudget ration = call.searchingUnder;
         if (ration != null) {
             call.searchingUnder = null;
             ration.grant(1);

@@ -17,12 +17,12 @@ abstract class StreamCall extends Call {
 
     boolean insist;
 
-    /** Whose {@link Rations ration} it last drew on, if any. */
-    Rations.@Nullable Group rationedUnder;
+    /** Whose {@link RetryBudgets ration} it last drew on, if any. */
+    RetryBudgets.@Nullable Group rationedUnder;
 
     /** Set while it waits to make a {@linkplain Searches search}, and while that attempt is out. */
     @Nullable
-    Ration searchingUnder;
+    RetryBudget searchingUnder;
 
     /** Whether the last node to answer knew nothing of the stream, or named a quorum that is down. */
     boolean foundUnavailable;

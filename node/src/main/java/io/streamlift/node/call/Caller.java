@@ -1,6 +1,6 @@
 package io.streamlift.node.call;
 
-import io.streamlift.node.batch.Replies;
+import io.streamlift.node.outbox.Replies;
 import io.streamlift.protocol.client.Response;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,10 +10,10 @@ import java.util.Map;
 public final class Caller {
     final Replies.Client client;
     private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
-    final Intake intake;
+    final AdmissionControl intake;
     final Object identity;
 
-    Caller(Replies.Client client, Object identity, Intake intake) {
+    Caller(Replies.Client client, Object identity, AdmissionControl intake) {
         this.client = client;
         this.identity = identity;
         this.intake = intake;

@@ -1,11 +1,11 @@
 package io.streamlift.node.leader;
 
-import io.streamlift.node.ballot.Term;
 import io.streamlift.node.call.Call;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.replication.LeaderTerm;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.NodeList;
 import java.util.ArrayList;
@@ -17,14 +17,14 @@ public final class Leaders {
     private static final int HANDOVERS_PER_TICK = 100;
 
     private final ShardContext shard;
-    private final Agenda agenda = new Agenda();
+    private final TickQueue tickQueue = new TickQueue();
     private final List<Leader> toReview = new ArrayList<>();
-    final Patrol patrol;
+    final LeadershipCheck leadershipCheck;
     private int handoversLeft;
 
     public Leaders(ShardContext shard) {
         this.shard = shard;
-        patrol = new Patrol(shard);
+        leadershipCheck = new LeadershipCheck(shard);
     }
 
     /** The replica's leader role, if it has one in memory. */
@@ -35,7 +35,7 @@ public final class Leaders {
     /** As {@link #of}, but also takes up again a ballot that this node still holds. */
     public @Nullable Leader current(Replica replica) {
         Leader leader = of(replica);
-        if (leader == null && Term.canResume(shard, replica) && canReachMajority(replica)) {
+        if (leader == null && LeaderTerm.canResume(shard, replica) && canReachMajority(replica)) {
             leader = new Leader(shard, this, replica);
             leader.resume();
         }
@@ -55,7 +55,7 @@ public final class Leaders {
         return of(replica) == null
                 && last.node() != NodeList.NOBODY
                 && !shard.peers.isInBoot(last.node(), last.boot())
-                && shard.membership.needs(replica.state()).isEmpty()
+                && shard.membership.requiredPeers(replica.state()).isEmpty()
                 && canReachMajority(replica);
     }
 
@@ -88,7 +88,7 @@ public final class Leaders {
             if (call != null) {
                 leader.enqueue(call);
             }
-            leader.canvass();
+            leader.preVote();
             return;
         }
         shard.refresh(replica.stream());
@@ -130,7 +130,7 @@ public final class Leaders {
         }
         int last = replica.state().promised().node();
         int live = NodeList.NOBODY;
-        if (leader != null && leader.isSitting()) {
+        if (leader != null && leader.isLeaderOrCandidate()) {
             live = shard.self();
             // The candidate has evidently missed something.
             leader.confirm();
@@ -145,7 +145,8 @@ public final class Leaders {
         shard.send(
                 candidate,
                 replica,
-                new StreamMessage.Opinion(live, replica.state().promised(), shard.membership.needs(replica.state())));
+                new StreamMessage.PreVoteResponse(
+                        live, replica.state().promised(), shard.membership.requiredPeers(replica.state())));
     }
 
     /**
@@ -174,18 +175,18 @@ public final class Leaders {
     public void tick() {
         handoversLeft = HANDOVERS_PER_TICK;
         long now = shard.nowMillis();
-        for (Leader leader = agenda.nextDue(now); leader != null; leader = agenda.nextDue(now)) {
+        for (Leader leader = tickQueue.nextDue(now); leader != null; leader = tickQueue.nextDue(now)) {
             if (leader.isOver() || !leader.tick()) {
                 leader.onAgenda.unlist();
                 review(leader);
             }
         }
-        patrol.tick();
+        leadershipCheck.tick();
     }
 
     void keepTicking(Leader leader) {
         if (!leader.onAgenda.isListed()) {
-            agenda.add(leader.onAgenda, shard.nowMillis());
+            tickQueue.add(leader.onAgenda, shard.nowMillis());
             // However long it had nothing to do, it was not stuck.
             leader.noteHeadway();
         }

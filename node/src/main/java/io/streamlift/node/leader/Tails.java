@@ -1,9 +1,9 @@
 package io.streamlift.node.leader;
 
-import io.streamlift.node.ballot.Term;
 import io.streamlift.node.call.Subscription;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ShardContext;
+import io.streamlift.node.replication.LeaderTerm;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -27,7 +27,7 @@ final class Tails implements Subscription.Source {
 
     private final ShardContext shard;
     private final Replica replica;
-    private final Keeper keeper;
+    private final RetentionHandler retentionHandler;
     private final Runnable needsTicks;
     private final List<Subscription> subscriptions = new ArrayList<>(1);
 
@@ -38,8 +38,8 @@ final class Tails implements Subscription.Source {
     private long announcedEnd;
     private boolean blocked;
 
-    Tails(ShardContext shard, Replica replica, Keeper keeper, Runnable needsTicks) {
-        this.keeper = keeper;
+    Tails(ShardContext shard, Replica replica, RetentionHandler retentionHandler, Runnable needsTicks) {
+        this.retentionHandler = retentionHandler;
         this.shard = shard;
         this.replica = replica;
         this.needsTicks = needsTicks;
@@ -52,7 +52,8 @@ final class Tails implements Subscription.Source {
         }
         subscriptions.add(subscription);
         long last = subscription.lastEventPosition();
-        if (last >= keeper.firstKept() && last < replica.log().committed().position()) {
+        if (last >= retentionHandler.firstKept()
+                && last < replica.log().committed().position()) {
             openIfItFollows(subscription, last);
         } else {
             open(subscription);
@@ -63,7 +64,7 @@ final class Tails implements Subscription.Source {
     private void openIfItFollows(Subscription subscription, long last) {
         subscription.awaitLastEvent(this);
         read(subscription, last, last + 1, 1, () -> isStillOpening(subscription), events -> {
-            if (last < keeper.firstKept() || (events.count() > 0 && subscription.follows(events))) {
+            if (last < retentionHandler.firstKept() || (events.count() > 0 && subscription.follows(events))) {
                 open(subscription);
             } else if (events.count() == 0) {
                 subscription.failToRead(replica.record(), shard.self());
@@ -82,10 +83,11 @@ final class Tails implements Subscription.Source {
     }
 
     private void open(Subscription subscription) {
-        if (keeper.refusesInDoubt(subscription)) {
+        if (retentionHandler.refusesInDoubt(subscription)) {
             return;
         }
-        subscription.open(this, keeper.firstKept(), replica.log().committed().position(), replica.record());
+        subscription.open(
+                this, retentionHandler.firstKept(), replica.log().committed().position(), replica.record());
         pump(subscription);
     }
 
@@ -119,7 +121,7 @@ final class Tails implements Subscription.Source {
     }
 
     /** Delivers what has been committed since the last call. */
-    void advance(Term term) {
+    void advance(LeaderTerm term) {
         long committed = replica.log().committed().position();
         if (replica.record().retention().deleted() && term.hasCommittedMark()) {
             List.copyOf(subscriptions).forEach(Subscription::failAsDeleted);
@@ -244,12 +246,12 @@ final class Tails implements Subscription.Source {
         if (!canTake(subscription)) {
             return;
         }
-        if (subscription.next() < keeper.firstKept() && keeper.hidesInDoubt()) {
+        if (subscription.next() < retentionHandler.firstKept() && retentionHandler.hidesInDoubt()) {
             blocked = true;
             needsTicks.run();
             return;
         }
-        subscription.skipTo(keeper.firstKept(), replica.record());
+        subscription.skipTo(retentionHandler.firstKept(), replica.record());
         if (subscription.next() >= committed) {
             return;
         }
@@ -260,7 +262,7 @@ final class Tails implements Subscription.Source {
                     subscription.failToRead(replica.record(), shard.self());
                     return;
                 }
-                if (keeper.mayShow(subscription, subscription.next(), events)) {
+                if (retentionHandler.mayShow(subscription, subscription.next(), events)) {
                     subscription.deliver(events);
                 }
             }

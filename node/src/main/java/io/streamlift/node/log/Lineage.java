@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Says how much of an old copy the stream still has, after the forced recoveries that have come since. */
-final class Lineage {
+public final class Lineage {
     private static final int RANK_BYTES = Point.START.rank().length;
 
     private Lineage() {}
@@ -17,7 +17,7 @@ final class Lineage {
      *
      * @param copyEpoch that of the record which the copy is stored with
      */
-    static Point sharedEnd(ForcedRecovery recovery, int copyEpoch, Point last, Point committed) {
+    public static Point sharedEnd(ForcedRecovery recovery, int copyEpoch, Point last, Point committed) {
         if (recovery.continues(copyEpoch, last.rank())) {
             return last;
         }
@@ -40,7 +40,7 @@ final class Lineage {
      * How far a copy that is committed to that point is known to have the events of another log. An entry of an earlier
      * ballot than the other's last may have been committed only after that ballot, in place of the other's tail.
      */
-    static Point agreement(Point committed, Point otherLast, Point otherCommitted) {
+    public static Point agreement(Point committed, Point otherLast, Point otherCommitted) {
         return shorter(committed, committed.ballot().equals(otherLast.ballot()) ? otherLast : otherCommitted);
     }
 
@@ -49,12 +49,12 @@ final class Lineage {
     }
 
     /** Whether any event of the copy is known to be the stream's. */
-    static boolean sharesEvents(ForcedRecovery recovery, int copyEpoch, Point last, Point committed) {
+    public static boolean sharesEvents(ForcedRecovery recovery, int copyEpoch, Point last, Point committed) {
         return sharedEnd(recovery, copyEpoch, last, committed).position() > 0;
     }
 
     /** What a record remembers of the copy that a recovery chooses: two ranks. */
-    static Rank describe(Point end, Point committed) {
+    public static Rank describe(Point end, Point committed) {
         return Rank.of(ByteBuffer.allocate(2 * RANK_BYTES)
                 .put(end.rank())
                 .put(committed.rank())

@@ -1,7 +1,7 @@
 package io.streamlift.node.replica;
 
-import io.streamlift.node.batch.Turn;
 import io.streamlift.node.host.Host;
+import io.streamlift.node.loop.Turn;
 import java.util.ArrayDeque;
 
 /**

@@ -2,9 +2,9 @@ package io.streamlift.node.replica;
 
 import static java.util.Objects.requireNonNull;
 
-import io.streamlift.node.batch.Turn;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.ReplicaState;
+import io.streamlift.node.loop.Turn;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.cluster.NodeList;

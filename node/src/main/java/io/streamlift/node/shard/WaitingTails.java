@@ -137,7 +137,7 @@ final class WaitingTails implements Subscription.Source {
         waiting.putLast(stream, waiting.get(stream));
         lookupsOut++;
         shard.stats.count(Stat.WAITING_TAIL_LOOKUPS);
-        shard.registrar.lookUp(stream, record -> lookedUp(stream, record));
+        shard.registryClient.lookUp(stream, record -> lookedUp(stream, record));
     }
 
     private void lookedUp(StreamName stream, @Nullable StreamRecord record) {

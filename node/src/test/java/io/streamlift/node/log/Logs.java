@@ -8,16 +8,16 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 
 /** Builds small logs for tests. An event's id is its ballot's term and its position, so a fork shows in the ids. */
-final class Logs {
-    static final StreamName STREAM = StreamName.of("chat/1");
+public final class Logs {
+    public static final StreamName STREAM = StreamName.of("chat/1");
 
     private Logs() {}
 
-    static Ballot term(int term) {
+    public static Ballot term(int term) {
         return new Ballot(1, false, term, 1, 1);
     }
 
-    static EventBlock events(int term, long first, int count, int bytesEach) {
+    public static EventBlock events(int term, long first, int count, int bytesEach) {
         return EventBlock.of(IntStream.range(0, count)
                 .mapToObj(i -> new Event(new UUID(term, first + i), "", new byte[0], new byte[bytesEach], false))
                 .toList());
@@ -27,20 +27,20 @@ final class Logs {
     static void lead(StreamLog log, int term, int count, int bytesEach) {
         long end = log.last().position();
         if (!log.last().ballot().equals(term(term))) {
-            log.write(new Piece(log.last(), List.of(Run.mark(term(term), end)), log.committed()));
+            log.write(new LogSlice(log.last(), List.of(Run.mark(term(term), end)), log.committed()));
         }
         if (count > 0) {
-            log.write(new Piece(
+            log.write(new LogSlice(
                     log.last(),
                     List.of(new Run(term(term), end, events(term, end, count, bytesEach))),
                     log.committed()));
         }
     }
 
-    static void accept(StreamLog log, Piece piece) {
-        Piece lacking = log.lacking(piece);
+    static void accept(StreamLog log, LogSlice slice) {
+        LogSlice lacking = log.lacking(slice);
         if (lacking == null) {
-            log.commit(piece.committed().min(piece.end()));
+            log.commit(slice.committed().min(slice.end()));
         } else {
             log.write(lacking);
         }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.streamlift.node.peer.Connectivity;
-import io.streamlift.node.peer.Continuity;
 import io.streamlift.node.peer.PeerFrame;
+import io.streamlift.node.peer.RollbackDetector;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.wire.MalformedException;
@@ -33,7 +33,7 @@ class NodeFuzzTest {
                                 true,
                                 Connectivity.LOSSY,
                                 6,
-                                new Continuity.Heard(7, 8, 9, 10)))))
+                                new RollbackDetector.Heard(7, 8, 9, 10)))))
                 .toList();
     }
 

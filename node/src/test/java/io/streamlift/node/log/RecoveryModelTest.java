@@ -2,9 +2,10 @@ package io.streamlift.node.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.streamlift.node.log.RecoveryPlan.Copy;
-import io.streamlift.node.log.RecoveryPlan.Share;
-import io.streamlift.node.log.RecoveryPlan.Stretch;
+import io.streamlift.node.recovery.RecoveryPlan;
+import io.streamlift.node.recovery.RecoveryPlan.Copy;
+import io.streamlift.node.recovery.RecoveryPlan.Share;
+import io.streamlift.node.recovery.RecoveryPlan.Stretch;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
@@ -90,15 +91,15 @@ class RecoveryModelTest {
         }
 
         void play() {
-            Log heir = new Log(record.epoch(), List.of(), 0);
+            Log successor = new Log(record.epoch(), List.of(), 0);
             for (int recoveries = 0; recoveries < 5; recoveries++) {
-                replicate(heir);
+                replicate(successor);
                 for (int tries = 0; tries < 10; tries++) {
                     check(plan());
                 }
                 checkEveryPair();
-                heir = recover(plan());
-                everHeld.add(heir);
+                successor = recover(plan());
+                everHeld.add(successor);
             }
         }
 
@@ -216,11 +217,11 @@ class RecoveryModelTest {
                     NodeList.EMPTY,
                     Retention.EVERYTHING,
                     record.recovery().then(epoch, request.source(), request.end()));
-            Log heir = new Log(epoch, List.of(), 0);
+            Log successor = new Log(epoch, List.of(), 0);
             for (int event : kept) {
-                heir = heir.plus(Point.ofRank(plan.rank()).ballot(), event);
+                successor = successor.plus(Point.ofRank(plan.rank()).ballot(), event);
             }
-            return new Log(epoch, heir.entries, kept.size());
+            return new Log(epoch, successor.entries, kept.size());
         }
     }
 }

@@ -31,7 +31,7 @@ class StreamLogTest {
     @Test
     void aLateMessageDoesNotShortenTheLog() {
         lead(leader, 1, 2, 10);
-        Piece early = leader.pieceAfter(Point.START, 1000);
+        LogSlice early = leader.pieceAfter(Point.START, 1000);
         lead(leader, 1, 2, 10);
         accept(follower, leader.pieceAfter(Point.START, 1000));
 
@@ -48,7 +48,7 @@ class StreamLogTest {
         lead(leader, 2, 3, 10);
         leader.commit(leader.last());
 
-        accept(follower, new Piece(shared, List.of(), leader.committed()));
+        accept(follower, new LogSlice(shared, List.of(), leader.committed()));
 
         assertThat(follower.committed()).isEqualTo(shared);
     }
@@ -58,7 +58,7 @@ class StreamLogTest {
         lead(follower, 1, 2, 10);
         follower.commit(follower.last());
 
-        assertThatThrownBy(() -> follower.write(new Piece(Point.START, List.of(Run.mark(term(2), 0)), Point.START)))
+        assertThatThrownBy(() -> follower.write(new LogSlice(Point.START, List.of(Run.mark(term(2), 0)), Point.START)))
                 .hasMessageContaining("never cut");
     }
 
@@ -135,10 +135,10 @@ class StreamLogTest {
 
             Point sent = source.commonPoint(branch.last(), branch.committed());
             while (source.last().isAfter(sent)) {
-                Piece piece = source.pieceAfter(sent, 1);
-                assertThat(branch.holds(piece.after())).as("seed %d", seed).isTrue();
-                accept(branch, piece);
-                sent = piece.end();
+                LogSlice slice = source.pieceAfter(sent, 1);
+                assertThat(branch.holds(slice.after())).as("seed %d", seed).isTrue();
+                accept(branch, slice);
+                sent = slice.end();
             }
 
             assertThat(authors(branch)).as("seed %d", seed).isEqualTo(authors(source));

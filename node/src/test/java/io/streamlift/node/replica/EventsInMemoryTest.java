@@ -3,16 +3,16 @@ package io.streamlift.node.replica;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.streamlift.node.batch.Journal;
-import io.streamlift.node.batch.Turn;
 import io.streamlift.node.host.Host;
-import io.streamlift.node.host.Scratchpad;
+import io.streamlift.node.host.LocalWatermark;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.Change;
-import io.streamlift.node.log.Piece;
+import io.streamlift.node.log.LogSlice;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.log.Run;
 import io.streamlift.node.log.StreamLog;
+import io.streamlift.node.loop.Turn;
+import io.streamlift.node.outbox.JournalWriter;
 import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
@@ -55,7 +55,8 @@ class EventsInMemoryTest {
 
     private final Host host = stub(Host.class, (_, _, _) -> 0L);
     private final Turn turn = new Turn(host);
-    private final Journal journal = new Journal(host, storage, Scratchpad.NONE, turn, new Stats(), 0, _ -> {});
+    private final JournalWriter journal =
+            new JournalWriter(host, storage, LocalWatermark.NONE, turn, new Stats(), 0, _ -> {});
     private final ReplicaCache cache = new ReplicaCache(storage, turn, new Stats(), 32 * MIB, new IdBudget(MIB));
 
     @Test
@@ -128,7 +129,7 @@ class EventsInMemoryTest {
 
     private static Change write(StreamLog log) {
         return new Change.Write(
-                new Piece(log.last(), List.of(new Run(BALLOT, log.last().position(), MEBIBYTE)), log.committed()));
+                new LogSlice(log.last(), List.of(new Run(BALLOT, log.last().position(), MEBIBYTE)), log.committed()));
     }
 
     private Replica load(String name) {

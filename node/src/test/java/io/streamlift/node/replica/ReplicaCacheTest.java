@@ -2,8 +2,8 @@ package io.streamlift.node.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.streamlift.node.batch.Turn;
 import io.streamlift.node.host.Host;
+import io.streamlift.node.loop.Turn;
 import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.ShardStorage;

@@ -2,11 +2,11 @@ package io.streamlift.node.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.streamlift.node.batch.Journal;
-import io.streamlift.node.batch.Turn;
 import io.streamlift.node.host.Host;
-import io.streamlift.node.host.Scratchpad;
+import io.streamlift.node.host.LocalWatermark;
 import io.streamlift.node.log.ReplicaState;
+import io.streamlift.node.loop.Turn;
+import io.streamlift.node.outbox.JournalWriter;
 import io.streamlift.node.stats.Stats;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.ShardStorage;
@@ -30,7 +30,7 @@ class SealerTest {
     private final Stats stats = new Stats();
     private final Sealer sealer = new Sealer(
             storage,
-            new Journal(host, storage, Scratchpad.NONE, turn, stats, 0, _ -> {}),
+            new JournalWriter(host, storage, LocalWatermark.NONE, turn, stats, 0, _ -> {}),
             new ReplicaCache(storage, turn, stats, LIMIT_BYTES, new IdBudget(LIMIT_BYTES)),
             turn,
             stats,

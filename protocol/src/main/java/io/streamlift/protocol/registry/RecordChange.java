@@ -32,7 +32,7 @@ public sealed interface RecordChange {
      * Makes {@code next} the quorum, and witnesses the disks relied on. Refused if any of them is retired or has booted
      * again, if a member of {@code next} is not among them, or if no majority of {@code next} is up.
      */
-    record Promote(StreamName stream, int epoch, List<Witness> reliedOn) implements RecordChange {}
+    record Promote(StreamName stream, int epoch, List<DiskWatermark> reliedOn) implements RecordChange {}
 
     /** Clears {@code next} and keeps the quorum. */
     record Abort(StreamName stream, int epoch) implements RecordChange {}

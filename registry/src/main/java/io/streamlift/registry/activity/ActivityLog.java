@@ -1,8 +1,8 @@
 package io.streamlift.registry.activity;
 
 import io.streamlift.protocol.registry.Activity;
+import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.Timeline;
-import io.streamlift.protocol.registry.Witness;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +29,7 @@ public final class ActivityLog {
     private long nowMillis;
 
     /** Takes a heartbeat that the registry has accepted. A repeat of the last is not counted again. */
-    public void take(Witness sender, long sequence, Activity activity) {
+    public void take(DiskWatermark sender, long sequence, Activity activity) {
         Node node = nodes.computeIfAbsent(sender.node(), _ -> new Node());
         if (node.boot == sender.boot() && node.sequence >= sequence) {
             return;

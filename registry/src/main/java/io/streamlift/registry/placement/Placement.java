@@ -104,12 +104,12 @@ public final class Placement {
     }
 
     private int[] candidates(NodeList usual, int owner, int variant) {
-        int[] neighbours = ring.neighbours(owner, variant);
-        int[] all = new int[usual.size() + neighbours.length];
+        int[] memberRpc = ring.memberRpc(owner, variant);
+        int[] all = new int[usual.size() + memberRpc.length];
         for (int i = 0; i < usual.size(); i++) {
             all[i] = usual.get(i);
         }
-        System.arraycopy(neighbours, 0, all, usual.size(), neighbours.length);
+        System.arraycopy(memberRpc, 0, all, usual.size(), memberRpc.length);
         return all;
     }
 

@@ -70,7 +70,7 @@ final class Ring {
      * The accepting nodes after this one, best first: the window of those in other zones, begun at a place that the
      * variant picks, then the reserve.
      */
-    int[] neighbours(int node, int variant) {
+    int[] memberRpc(int node, int variant) {
         int start = contains(node) ? indexById[node] : node;
         int[] window = new int[WINDOW];
         int[] reserve = new int[RESERVE];

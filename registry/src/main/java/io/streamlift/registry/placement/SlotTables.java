@@ -28,11 +28,11 @@ public final class SlotTables {
 
     /** Gives each accepting node an equal share of the slots. Moves few homes, and keeps replicas where it can. */
     public static List<NodeList> spread(List<NodeList> old, Placement placement) {
-        return spread(old, placement, Heat.NONE, Bulk.NONE);
+        return spread(old, placement, HotSlots.NONE, DiskWeights.NONE);
     }
 
     /** As above, but hot slots are kept apart, and their nodes get fewer of the others, as do those with much on their disks. */
-    public static List<NodeList> spread(List<NodeList> old, Placement placement, Heat heat, Bulk bulk) {
+    public static List<NodeList> spread(List<NodeList> old, Placement placement, HotSlots heat, DiskWeights bulk) {
         NodeList nodes = placement.accepting();
         if (nodes.isEmpty()) {
             return old;
@@ -102,7 +102,8 @@ public final class SlotTables {
         return List.copyOf(rows);
     }
 
-    private static Map<Integer, List<Integer>> dealHomes(List<NodeList> old, NodeList nodes, Heat heat, Bulk bulk) {
+    private static Map<Integer, List<Integer>> dealHomes(
+            List<NodeList> old, NodeList nodes, HotSlots heat, DiskWeights bulk) {
         Map<Integer, List<Integer>> slotsByHome = new LinkedHashMap<>();
         Map<Integer, Long> extras = new LinkedHashMap<>();
         for (int i = 0; i < nodes.size(); i++) {
@@ -144,7 +145,7 @@ public final class SlotTables {
     }
 
     /** Slots are also what evens out bytes, so heat changes a node's share by no more than about half. */
-    private static Map<Integer, Integer> quotas(Map<Integer, Long> extras, Bulk bulk) {
+    private static Map<Integer, Integer> quotas(Map<Integer, Long> extras, DiskWeights bulk) {
         long share = Math.ceilDiv(StreamName.SLOTS, extras.size());
         long meanExtra = extras.values().stream().mapToLong(Long::longValue).sum() / extras.size();
         Map<Integer, Long> wishes = new LinkedHashMap<>();

@@ -23,7 +23,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
-/** Hands the messages of other members to Ratis, as far as this member's {@link Floor} allows. */
+/** Hands the messages of other members to Ratis, as far as this member's {@link VoteWatermark} allows. */
 final class Inbox {
     /** Each leader has two messages under way at most, and each follower one. */
     private static final int QUEUED_MESSAGES = 64;
@@ -42,7 +42,7 @@ final class Inbox {
     /** The last trial vote that each candidate was granted, since a leader was last heard. Only the one thread uses it. */
     private final Map<ByteString, Trial> grantedTrials = new HashMap<>();
 
-    private final Donor donor;
+    private final LogFetchHandler fetchHandler;
 
     /** One thread, since Ratis writes to disk in these calls and they must keep their order. */
     private final ExecutorService thread = new ThreadPoolExecutor(
@@ -57,7 +57,7 @@ final class Inbox {
         this.division = division;
         this.machine = machine;
         this.transport = transport;
-        donor = new Donor(machine);
+        fetchHandler = new LogFetchHandler(machine);
     }
 
     /** Fails if the message is refused. */
@@ -68,9 +68,9 @@ final class Inbox {
                             try {
                                 return switch (message.kind()) {
                                     case COPY ->
-                                        CompletableFuture.completedFuture(
-                                                donor.give(division, Copy.Want.decode(message.payload()))
-                                                        .encode());
+                                        CompletableFuture.completedFuture(fetchHandler
+                                                .give(division, LogFetch.Want.decode(message.payload()))
+                                                .encode());
                                     case HOLDS ->
                                         CompletableFuture.completedFuture(new byte[] {
                                             (byte)

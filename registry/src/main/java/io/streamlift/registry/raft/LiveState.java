@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.registry.command.Command;
 import io.streamlift.registry.kv.RocksStore;
-import io.streamlift.registry.state.Command;
 import io.streamlift.registry.state.Registry;
-import io.streamlift.registry.table.History;
+import io.streamlift.registry.table.LeaderEpochs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -37,7 +37,7 @@ final class LiveState {
     private final ReadWriteLock commands = new ReentrantReadWriteLock();
     private @Nullable Open open;
     private volatile @Nullable UUID cluster;
-    private volatile @Nullable History history;
+    private volatile @Nullable LeaderEpochs history;
 
     void open(Path directory) {
         lifetime.writeLock().lock();
@@ -75,7 +75,7 @@ final class LiveState {
     }
 
     /** Never waits. The state must have been opened once. */
-    History history() {
+    LeaderEpochs history() {
         return requireNonNull(history);
     }
 

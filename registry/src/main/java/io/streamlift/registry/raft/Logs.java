@@ -2,8 +2,8 @@ package io.streamlift.registry.raft;
 
 import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.wire.WireReader;
-import io.streamlift.registry.state.Command;
-import io.streamlift.registry.table.History;
+import io.streamlift.registry.command.Command;
+import io.streamlift.registry.table.LeaderEpochs;
 import io.streamlift.registry.wire.LogEnd;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -33,7 +33,7 @@ final class Logs {
     }
 
     /** Whether the member has that command. A member that stands by has applied only its snapshot, so the log is looked at too. */
-    static boolean holds(RaftServer.Division division, History history, RegistryMark mark) throws IOException {
+    static boolean holds(RaftServer.Division division, LeaderEpochs history, RegistryMark mark) throws IOException {
         LogEntryProto entry = division.getRaftLog().get(mark.position() - 1);
         if (entry == null) {
             return mark.position() <= history.latest().position() && history.holds(mark);

@@ -5,11 +5,11 @@ import static io.streamlift.protocol.Invariants.check;
 import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.wire.WireWriter;
-import io.streamlift.registry.state.Command;
+import io.streamlift.registry.command.Command;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.LogEnd;
+import io.streamlift.registry.wire.MemberState;
 import io.streamlift.registry.wire.Peer;
-import io.streamlift.registry.wire.Standing;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -67,10 +67,10 @@ public final class RaftDivision implements AutoCloseable {
     private final RaftServer server;
     private final RaftServer.Division division;
     private final RatisStateMachine machine;
-    private final Carrier carrier;
+    private final RaftSender carrier;
     private final Transport transport;
     private final Inbox inbox;
-    private final Rounds rounds = new Rounds();
+    private final ReadIndexRounds rounds = new ReadIndexRounds();
     private final RaftGroupId group;
     private final List<Peer> founders;
     private final ClientId client = ClientId.randomId();
@@ -78,7 +78,8 @@ public final class RaftDivision implements AutoCloseable {
     private volatile boolean caughtUp;
     private volatile RegistryMark committedBefore = RegistryMark.NONE;
 
-    RaftDivision(RaftSetup setup, Carrier carrier, FloorFile kept, RatisStateMachine machine) throws IOException {
+    RaftDivision(RaftSetup setup, RaftSender carrier, VoteWatermarkFile kept, RatisStateMachine machine)
+            throws IOException {
         this.machine = machine;
         this.carrier = carrier;
         founders = setup.founders();
@@ -133,17 +134,17 @@ public final class RaftDivision implements AutoCloseable {
         }
     }
 
-    Vigil newVigil() {
-        return new Vigil(division, transport);
+    ElectionTimer newVigil() {
+        return new ElectionTimer(division, transport);
     }
 
     /** Only for a member that stands by. */
-    public Copier copierFrom(Peer donor) {
-        return new Copier(division, machine, carrier, donor);
+    public LogFetcher copierFrom(Peer fetchHandler) {
+        return new LogFetcher(division, machine, carrier, fetchHandler);
     }
 
     /**
-     * Appends new voters to the log in a new term, with no election, and returns once that is on disk. As for a {@link Copier},
+     * Appends new voters to the log in a new term, with no election, and returns once that is on disk. As for a {@link LogFetcher},
      * the member must be standing by, and be started again afterwards.
      */
     public void imposeVoters(List<Peer> voters, long term) throws IOException {
@@ -170,11 +171,11 @@ public final class RaftDivision implements AutoCloseable {
         }
     }
 
-    public Floor floor() {
+    public VoteWatermark floor() {
         return transport.floor();
     }
 
-    public void setFloor(Floor floor) {
+    public void setFloor(VoteWatermark floor) {
         transport.setFloor(floor);
     }
 
@@ -227,10 +228,10 @@ public final class RaftDivision implements AutoCloseable {
     }
 
     /** The log of this member, as that peer's. */
-    public Standing standing(Peer peer, long process, Standing.Phase phase) {
+    public MemberState standing(Peer peer, long process, MemberState.Phase phase) {
         RaftConfiguration configuration = division.getRaftConf();
         RaftConfiguration settled = ((RaftStorageImpl) division.getRaftStorage()).readRaftConfiguration();
-        return new Standing(
+        return new MemberState(
                 peer,
                 process,
                 phase,

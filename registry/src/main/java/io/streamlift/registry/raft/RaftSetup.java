@@ -13,7 +13,13 @@ import java.util.UUID;
  * @param slowness what to multiply the election timeouts by
  */
 public record RaftSetup(
-        Path directory, UUID group, String id, List<Peer> founders, Floor floor, long snapshotEntries, int slowness) {
+        Path directory,
+        UUID group,
+        String id,
+        List<Peer> founders,
+        VoteWatermark floor,
+        long snapshotEntries,
+        int slowness) {
     /** Where Ratis keeps its log and snapshots. */
     static Path logDirectory(Path directory) {
         return directory.resolve("raft");

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.wire.WireReader;
-import io.streamlift.registry.state.Command;
-import io.streamlift.registry.table.History;
+import io.streamlift.registry.command.Command;
+import io.streamlift.registry.table.LeaderEpochs;
 import io.streamlift.registry.wire.LogEnd;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -58,8 +58,8 @@ final class RatisStateMachine extends BaseStateMachine {
     private final LiveState state;
     private final Path liveDirectory;
     private final Snapshots snapshots;
-    private final ReplayDebt debt;
-    private final FloorFile kept;
+    private final SnapshotPolicy debt;
+    private final VoteWatermarkFile kept;
     private final BiConsumer<String, Throwable> onFailure;
     private final AtomicBoolean checkpointing = new AtomicBoolean();
     private final AtomicInteger snapshotHolds = new AtomicInteger();
@@ -76,17 +76,17 @@ final class RatisStateMachine extends BaseStateMachine {
             LiveState state,
             Path directory,
             long snapshotEntries,
-            FloorFile kept,
+            VoteWatermarkFile kept,
             BiConsumer<String, Throwable> onFailure) {
         this.kept = kept;
         this.state = state;
-        debt = new ReplayDebt(snapshotEntries, System.nanoTime());
+        debt = new SnapshotPolicy(snapshotEntries, System.nanoTime());
         this.onFailure = onFailure;
         liveDirectory = directory.resolve("state");
         snapshots = new Snapshots(directory.resolve("checkpoint"));
     }
 
-    History history() {
+    LeaderEpochs history() {
         return state.history();
     }
 

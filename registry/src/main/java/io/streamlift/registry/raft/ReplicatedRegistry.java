@@ -6,9 +6,9 @@ import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.wire.MalformedException;
-import io.streamlift.registry.state.Command;
+import io.streamlift.registry.command.Command;
 import io.streamlift.registry.state.Registry;
-import io.streamlift.registry.table.History;
+import io.streamlift.registry.table.LeaderEpochs;
 import io.streamlift.storage.DamagedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -44,8 +44,8 @@ public final class ReplicatedRegistry implements AutoCloseable {
 
     private final LiveState state = new LiveState();
     private final RaftDivision raft;
-    private final Chronicle chronicle = new Chronicle();
-    private final Vigil vigil;
+    private final NodeEventLogger nodeEvents = new NodeEventLogger();
+    private final ElectionTimer electionTimer;
     private final Proposer proposer;
     private final ReadBarrier barrier;
     private final ReadBarrier commitBarrier;
@@ -68,13 +68,14 @@ public final class ReplicatedRegistry implements AutoCloseable {
             Thread.ofPlatform().name("registry-query-", 0).daemon().factory());
 
     /** Starts Ratis on the directory. {@code onFailure} is told when this member must stop. */
-    public ReplicatedRegistry(RaftSetup setup, Carrier carrier, BiConsumer<String, Throwable> onFailure)
+    public ReplicatedRegistry(RaftSetup setup, RaftSender carrier, BiConsumer<String, Throwable> onFailure)
             throws IOException {
-        this(setup, carrier, FloorFile.none(), onFailure);
+        this(setup, carrier, VoteWatermarkFile.none(), onFailure);
     }
 
     /** As above, and raises that floor as it goes. */
-    public ReplicatedRegistry(RaftSetup setup, Carrier carrier, FloorFile kept, BiConsumer<String, Throwable> onFailure)
+    public ReplicatedRegistry(
+            RaftSetup setup, RaftSender carrier, VoteWatermarkFile kept, BiConsumer<String, Throwable> onFailure)
             throws IOException {
         this.onFailure = onFailure;
         raft = new RaftDivision(
@@ -83,7 +84,7 @@ public final class ReplicatedRegistry implements AutoCloseable {
                 kept,
                 new RatisStateMachine(state, setup.directory(), setup.snapshotEntries(), kept, onFailure));
         proposer = new Proposer(requests -> raft.commit(stamp(requests)), raft::hasStraggler, leaderThread);
-        vigil = raft.newVigil();
+        electionTimer = raft.newVigil();
         barrier = new ReadBarrier(raft::catchUp, barrierThread);
         commitBarrier = new ReadBarrier(this::commitTick, barrierThread);
         scheduleTick(0);
@@ -103,7 +104,7 @@ public final class ReplicatedRegistry implements AutoCloseable {
         return state.read(Registry::invitedMembers).orElse(List.of());
     }
 
-    public History history() {
+    public LeaderEpochs history() {
         return state.history();
     }
 
@@ -233,7 +234,7 @@ public final class ReplicatedRegistry implements AutoCloseable {
     private void tick() {
         if (!raft.isLeader()) {
             scheduleTick(FOLLOWER_CHECK_MILLIS);
-            vigil.look(leaderThread);
+            electionTimer.look(leaderThread);
             if (raft.knowsLeader() && raft.hasCaughtUp()) {
                 observeClock();
             }
@@ -242,7 +243,7 @@ public final class ReplicatedRegistry implements AutoCloseable {
         var _ = commitTick()
                 .whenCompleteAsync(
                         (_, _) -> {
-                            state.read(Registry::view).ifPresent(chronicle::observe);
+                            state.read(Registry::view).ifPresent(nodeEvents::observe);
                             scheduleTick(Math.max(
                                     state.read(Registry::tickDelayMillis).orElse(FOLLOWER_CHECK_MILLIS),
                                     raft.hasStraggler() ? STRAGGLER_TICK_MILLIS : 0));

@@ -29,25 +29,25 @@ import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.ProtoUtils;
 
-/** Sends Raft's messages, in place of Ratis's gRPC, and keeps the member's {@link Floor}. They arrive at an {@link Inbox}. */
+/** Sends Raft's messages, in place of Ratis's gRPC, and keeps the member's {@link VoteWatermark}. They arrive at an {@link Inbox}. */
 final class Transport implements RaftServerRpc {
-    private final Carrier carrier;
-    private final FloorFile kept;
+    private final RaftSender carrier;
+    private final VoteWatermarkFile kept;
     private final Map<RaftPeerId, String> addresses = new ConcurrentHashMap<>();
 
-    private volatile Floor floor;
+    private volatile VoteWatermark floor;
 
-    Transport(Carrier carrier, Floor floor, FloorFile kept) {
+    Transport(RaftSender carrier, VoteWatermark floor, VoteWatermarkFile kept) {
         this.kept = kept;
         this.carrier = carrier;
         this.floor = floor;
     }
 
-    Floor floor() {
+    VoteWatermark floor() {
         return floor;
     }
 
-    void setFloor(Floor next) {
+    void setFloor(VoteWatermark next) {
         floor = next;
     }
 

@@ -10,11 +10,11 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 
-/** Plugs {@link Transport} and {@link Feeder} into Ratis, which finds this class by its name. */
+/** Plugs {@link Transport} and {@link FollowerAppender} into Ratis, which finds this class by its name. */
 public final class TransportType implements RpcType {
     private static final String KEY = "streamlift.factory";
 
-    static Parameters parameters(Transport transport, Rounds rounds, RatisStateMachine machine) {
+    static Parameters parameters(Transport transport, ReadIndexRounds rounds, RatisStateMachine machine) {
         Parameters parameters = new Parameters();
         parameters.put(KEY, new Factory(transport, rounds, machine), Factory.class);
         return parameters;
@@ -30,7 +30,8 @@ public final class TransportType implements RpcType {
         return parameters.getNonNull(KEY, Factory.class);
     }
 
-    private record Factory(Transport transport, Rounds rounds, RatisStateMachine machine) implements ServerFactory {
+    private record Factory(Transport transport, ReadIndexRounds rounds, RatisStateMachine machine)
+            implements ServerFactory {
         @Override
         public RpcType getRpcType() {
             return new TransportType();
@@ -43,7 +44,7 @@ public final class TransportType implements RpcType {
 
         @Override
         public LogAppender newLogAppender(RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
-            return new Feeder(division, leader, follower, transport, rounds, machine);
+            return new FollowerAppender(division, leader, follower, transport, rounds, machine);
         }
     }
 }

@@ -2,17 +2,17 @@ package io.streamlift.registry.server;
 
 import static java.util.Objects.requireNonNull;
 
-import io.streamlift.registry.raft.Floor;
-import io.streamlift.registry.raft.FloorFile;
 import io.streamlift.registry.raft.RaftDivision;
 import io.streamlift.registry.raft.RaftSetup;
 import io.streamlift.registry.raft.ReplicatedRegistry;
+import io.streamlift.registry.raft.VoteWatermark;
+import io.streamlift.registry.raft.VoteWatermarkFile;
 import io.streamlift.registry.server.MemberDirectory.Membership;
 import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.LogEnd;
+import io.streamlift.registry.wire.MemberState;
 import io.streamlift.registry.wire.Peer;
-import io.streamlift.registry.wire.Standing;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -40,8 +40,8 @@ final class Member implements AutoCloseable {
 
     private final RegistrySettings settings;
     private final MemberDirectory directory;
-    private final Wires wires;
-    private final FloorFile kept;
+    private final RaftConnections raftConnections;
+    private final VoteWatermarkFile kept;
     private final BiConsumer<String, Throwable> onFailure;
 
     /** Never stored before it is used, so it has certainly never voted. */
@@ -53,7 +53,7 @@ final class Member implements AutoCloseable {
     private int slowness = 1;
 
     /** The floors that earlier processes on this machine left, each as of before this one took part under that id. */
-    private final Map<Peer, Optional<FloorFile.Kept>> recalled = new HashMap<>();
+    private final Map<Peer, Optional<VoteWatermarkFile.Kept>> recalled = new HashMap<>();
 
     /** What its floor is kept with; see {@link Call.Claim}. It is 0 until there is a floor. */
     private volatile long claim;
@@ -61,11 +61,11 @@ final class Member implements AutoCloseable {
     Member(
             RegistrySettings settings,
             MemberDirectory directory,
-            Wires wires,
-            FloorFile kept,
+            RaftConnections raftConnections,
+            VoteWatermarkFile kept,
             BiConsumer<String, Throwable> onFailure) {
         this.kept = kept;
-        this.wires = wires;
+        this.raftConnections = raftConnections;
         this.settings = settings;
         this.directory = directory;
         this.onFailure = onFailure;
@@ -116,32 +116,34 @@ final class Member implements AutoCloseable {
 
     /** Null while Ratis is being started on its data, when its log cannot be told. */
     @Nullable
-    Standing standing() {
+    MemberState standing() {
         Run current = run;
         Membership membership = directory.membership();
         if (directory.unfit() != null) {
-            return Standing.withoutData(founder, Standing.Phase.BLANK);
+            return MemberState.withoutData(founder, MemberState.Phase.BLANK);
         }
         if (membership == null) {
-            return Standing.withoutData(founder, settings.create() ? Standing.Phase.FOUNDING : Standing.Phase.BLANK);
+            return MemberState.withoutData(
+                    founder, settings.create() ? MemberState.Phase.FOUNDING : MemberState.Phase.BLANK);
         }
         if (current == null || !current.raft().isAlive()) {
             return null;
         }
-        Standing.Phase phase = !current.admitted()
-                ? Standing.Phase.WAITING
-                : current.raft().isLeader() ? Standing.Phase.LEADING : Standing.Phase.RUNNING;
+        MemberState.Phase phase = !current.admitted()
+                ? MemberState.Phase.WAITING
+                : current.raft().isLeader() ? MemberState.Phase.LEADING : MemberState.Phase.RUNNING;
         return current.raft().standing(new Peer(membership.id(), settings.advertised()), process, phase);
     }
 
     /** The most that it can have promised before this start, if the machine remembers that and the log is not behind it. */
-    Optional<FloorFile.Kept> keptFloor(Standing own) throws IOException {
+    Optional<VoteWatermarkFile.Kept> keptFloor(MemberState own) throws IOException {
         return recall(own.group(), own.peer())
                 .filter(left -> own.log().reaches(left.floor().log()));
     }
 
     /** Stores the floor with which it is about to resume. Unless a proof goes on, the claim is a new one, which voids all earlier floors. */
-    void prepare(UUID group, Peer peer, Floor floor, FloorFile.@Nullable Kept proof) throws IOException {
+    void prepare(UUID group, Peer peer, VoteWatermark floor, VoteWatermarkFile.@Nullable Kept proof)
+            throws IOException {
         keepFloor(group, peer, floor, proof == null ? process : proof.claim());
         kept.close();
     }
@@ -158,14 +160,14 @@ final class Member implements AutoCloseable {
         return new Answer.Claims(kept.claimOf(other.group(), settings.name(), other.peer()), claim);
     }
 
-    private Optional<FloorFile.Kept> recall(UUID group, Peer peer) throws IOException {
+    private Optional<VoteWatermarkFile.Kept> recall(UUID group, Peer peer) throws IOException {
         if (!recalled.containsKey(peer)) {
             recalled.put(peer, kept.recall(group, peer));
         }
         return requireNonNull(recalled.get(peer));
     }
 
-    private void keepFloor(UUID group, Peer peer, Floor floor, long with) throws IOException {
+    private void keepFloor(UUID group, Peer peer, VoteWatermark floor, long with) throws IOException {
         var _ = recall(group, peer);
         kept.open(group, peer, floor, with);
         claim = with;
@@ -174,11 +176,11 @@ final class Member implements AutoCloseable {
     /** Starts a blank directory as one of the first members. */
     void found(UUID group, List<Peer> founders) throws IOException {
         directory.save(new Membership(group, founder.id(), founders));
-        resume(Floor.NONE);
+        resume(VoteWatermark.NONE);
     }
 
     /** Takes on the id of a voter, which may be its own, now that its log has all that the voter can have acknowledged. */
-    void resumeAs(Peer voter, Standing best, Floor floor) throws IOException {
+    void resumeAs(Peer voter, MemberState best, VoteWatermark floor) throws IOException {
         close();
         directory.save(new Membership(best.group(), voter.id(), best.voters()));
         resume(floor);
@@ -192,11 +194,11 @@ final class Member implements AutoCloseable {
 
     /** Opens the data under a new id, out of reach. With an id that its log does not name, Ratis asks for no votes. */
     void standBy() throws IOException {
-        start(Peer.fresh(settings.name(), settings.advertised()), Floor.NONE, false);
+        start(Peer.fresh(settings.name(), settings.advertised()), VoteWatermark.NONE, false);
     }
 
     /** Opens the data under the id it was written with, and takes part as far as the floor allows. */
-    void resume(Floor floor) throws IOException {
+    void resume(VoteWatermark floor) throws IOException {
         start(new Peer(requireNonNull(directory.membership()).id(), settings.advertised()), floor, true);
     }
 
@@ -209,7 +211,7 @@ final class Member implements AutoCloseable {
     /** Takes on the new id of a member that stands by, and lets the leader reach it. Ratis would give it a vote a little before it has that leader's log. */
     void admit(LogEnd leadersLog) throws IOException {
         Run current = requireNonNull(run);
-        current.raft().setFloor(new Floor(0, leadersLog));
+        current.raft().setFloor(new VoteWatermark(0, leadersLog));
         Membership old = requireNonNull(directory.membership());
         keepFloor(old.group(), current.peer(), current.raft().floor(), process);
         directory.save(new Membership(old.group(), current.peer().id(), old.founders()));
@@ -227,7 +229,7 @@ final class Member implements AutoCloseable {
         kept.close();
     }
 
-    private void start(Peer peer, Floor floor, boolean admitted) throws IOException {
+    private void start(Peer peer, VoteWatermark floor, boolean admitted) throws IOException {
         close();
         Membership membership = requireNonNull(directory.membership());
         if (admitted) {
@@ -243,11 +245,12 @@ final class Member implements AutoCloseable {
                             floor,
                             settings.snapshotEntries(),
                             slowness),
-                    wires,
+                    raftConnections,
                     kept,
                     onFailure);
             registry.raft().setCommittedBefore(directory.committed().latest());
-            run = new Run(registry, new MembershipChanges(registry, peer, wires, namesToInvite), peer, admitted);
+            run = new Run(
+                    registry, new MembershipChanges(registry, peer, raftConnections, namesToInvite), peer, admitted);
         } catch (IOException | RuntimeException e) {
             throw new IOException(
                     "cannot load " + directory.path() + ": " + e

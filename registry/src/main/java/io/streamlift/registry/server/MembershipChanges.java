@@ -31,13 +31,14 @@ final class MembershipChanges {
     private final ReplicatedRegistry registry;
     private final RaftDivision raft;
     private final Peer self;
-    private final Wires wires;
+    private final RaftConnections raftConnections;
     private final Set<String> namesToInvite;
     private final AtomicBoolean busy = new AtomicBoolean();
 
-    MembershipChanges(ReplicatedRegistry registry, Peer self, Wires wires, Set<String> namesToInvite) {
+    MembershipChanges(
+            ReplicatedRegistry registry, Peer self, RaftConnections raftConnections, Set<String> namesToInvite) {
         this.namesToInvite = namesToInvite;
-        this.wires = wires;
+        this.raftConnections = raftConnections;
         this.registry = registry;
         this.self = self;
         raft = registry.raft();
@@ -57,7 +58,7 @@ final class MembershipChanges {
             boolean leads = peer.id().equals(self.id());
             CompletableFuture<Boolean> up = leads || !raft.hears(peer)
                     ? CompletableFuture.completedFuture(leads)
-                    : wires.serves(peer.address(), requireNonNull(registry.cluster()));
+                    : raftConnections.serves(peer.address(), requireNonNull(registry.cluster()));
             byName.put(
                     peer.name(),
                     up.thenCompose(serves ->

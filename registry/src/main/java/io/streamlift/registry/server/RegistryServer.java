@@ -7,7 +7,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.streamlift.registry.raft.DamagedSnapshotException;
-import io.streamlift.registry.raft.FloorFile;
+import io.streamlift.registry.raft.VoteWatermarkFile;
 import io.streamlift.registry.wire.RegistryTls;
 import java.io.IOException;
 import java.util.List;
@@ -35,29 +35,29 @@ public final class RegistryServer implements AutoCloseable {
 
     private final Member member;
     private final Port port;
-    private final Admission admission;
+    private final MemberRejoin admission;
     private final Thread admissionThread;
     private final AtomicBoolean ended = new AtomicBoolean();
 
     private RegistryServer(
-            RegistrySettings settings, MemberDirectory directory, FloorFile kept, Consumer<String> onFailure)
+            RegistrySettings settings, MemberDirectory directory, VoteWatermarkFile kept, Consumer<String> onFailure)
             throws IOException {
         this.directory = directory;
         this.onFailure = onFailure;
         SslContext calling = RegistryTls.calling(settings.tls());
-        member = new Member(settings, directory, new Wires(raftLoop.next(), calling), kept, this::fail);
-        Neighbours neighbours = new Neighbours(loops, calling, settings.members());
+        member = new Member(settings, directory, new RaftConnections(raftLoop.next(), calling), kept, this::fail);
+        MemberRpc memberRpc = new MemberRpc(loops, calling, settings.members());
         try {
             port = new Port(
                     settings.listen(),
                     settings.tls(),
                     loops,
-                    new Service(member, neighbours, new Wires(loops.next(), calling))::answer);
+                    new Service(member, memberRpc, new RaftConnections(loops.next(), calling))::answer);
         } catch (IOException e) {
             stopNetwork();
             throw e;
         }
-        admission = new Admission(settings, directory, member, neighbours, this::fail);
+        admission = new MemberRejoin(settings, directory, member, memberRpc, this::fail);
         admissionThread =
                 Thread.ofPlatform().name("registry-admission").daemon().start(admission);
     }
@@ -70,11 +70,11 @@ public final class RegistryServer implements AutoCloseable {
      * @throws IOException with a sentence for the operator, if the directory or the port cannot be used
      */
     public static RegistryServer start(RegistrySettings settings, Consumer<String> onFailure) throws IOException {
-        return start(settings, FloorFile.none(), onFailure);
+        return start(settings, VoteWatermarkFile.none(), onFailure);
     }
 
     /** As above. With a floor that outlasts the process, it can vote again after a restart though another voter is dead. */
-    public static RegistryServer start(RegistrySettings settings, FloorFile kept, Consumer<String> onFailure)
+    public static RegistryServer start(RegistrySettings settings, VoteWatermarkFile kept, Consumer<String> onFailure)
             throws IOException {
         MemberDirectory directory = MemberDirectory.open(settings.dataDirectory(), settings.name());
         try {

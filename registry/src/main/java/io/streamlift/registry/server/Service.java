@@ -9,7 +9,7 @@ import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.registry.RequestLimits;
 import io.streamlift.protocol.wire.Hello;
 import io.streamlift.registry.state.Registry;
-import io.streamlift.registry.table.History;
+import io.streamlift.registry.table.LeaderEpochs;
 import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.Peer;
@@ -24,13 +24,13 @@ final class Service {
     private static final Answer NOT_HERE = new Answer.Directions(false, List.of());
 
     private final Member member;
-    private final Neighbours neighbours;
-    private final Wires relays;
+    private final MemberRpc memberRpc;
+    private final RaftConnections relays;
 
     /** The relays have connections of their own, so that nodes cannot hold up Raft's messages. */
-    Service(Member member, Neighbours neighbours, Wires relays) {
+    Service(Member member, MemberRpc memberRpc, RaftConnections relays) {
         this.relays = relays;
-        this.neighbours = neighbours;
+        this.memberRpc = memberRpc;
         this.member = member;
     }
 
@@ -43,7 +43,7 @@ final class Service {
                 CompletableFuture.completedFuture(Objects.requireNonNullElse(member.standing(), NOT_HERE));
             case Call.Claim claim -> CompletableFuture.completedFuture(answerClaim(claim));
             case Call.Introduce(Peer peer) -> {
-                neighbours.alsoProbe(peer.address());
+                memberRpc.alsoProbe(peer.address());
                 yield CompletableFuture.completedFuture(NOT_HERE);
             }
             case Call.Locate(UUID cluster)
@@ -125,7 +125,7 @@ final class Service {
     private static CompletableFuture<Answer> wrap(
             Member.Run run, RegistryMark seen, CompletableFuture<RegistryReply> reply) {
         return reply.handle((value, failure) -> {
-            History history = run.registry().history();
+            LeaderEpochs history = run.registry().history();
             RegistryMark mark = history.holds(seen) ? history.latest() : RegistryMark.NONE;
             return failure == null ? new Answer.Reply(value, addresses(run).hashCode(), mark) : NOT_HERE;
         });

@@ -1,6 +1,6 @@
 package io.streamlift.registry.state;
 
-import static io.streamlift.registry.state.Rejection.require;
+import static io.streamlift.registry.command.Rejection.require;
 
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.ForcedRecovery;
@@ -12,6 +12,10 @@ import io.streamlift.protocol.registry.AdminRequest.Retire;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Done;
 import io.streamlift.protocol.registry.RegistryReply.Records;
+import io.streamlift.registry.command.Rejection;
+import io.streamlift.registry.nodes.NodeLifecycle;
+import io.streamlift.registry.nodes.RetirementCheck;
+import io.streamlift.registry.nodes.SoleCopies;
 import io.streamlift.registry.table.Globals;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
@@ -26,16 +30,16 @@ final class ClusterCommands {
 
     private final Tables tables;
     private final NodeTable nodes;
-    private final Roster roster;
+    private final NodeLifecycle lifecycle;
     private final RecordChanges changes;
-    private final Departures departures;
+    private final RetirementCheck departures;
 
-    ClusterCommands(Tables tables, Roster roster, RecordChanges changes) {
+    ClusterCommands(Tables tables, NodeLifecycle lifecycle, RecordChanges changes) {
         this.tables = tables;
-        this.roster = roster;
+        this.lifecycle = lifecycle;
         this.changes = changes;
         nodes = tables.nodes;
-        departures = new Departures(tables);
+        departures = new RetirementCheck(tables);
     }
 
     Done setDefaultFactor(int factor) {
@@ -62,7 +66,7 @@ final class ClusterCommands {
             return new Done(retired);
         }
         String asker = "ticket " + firstTicket;
-        Dependents dependents = new Dependents(tables, node, departures.probeFor(node, asker));
+        SoleCopies dependents = new SoleCopies(tables, node, departures.probeFor(node, asker));
         if (!request.force()) {
             requireHarmless(node, dependents);
         }
@@ -80,7 +84,7 @@ final class ClusterCommands {
             nodes.setUnvouched(node.id(), dependents.unvouched());
             departures.part(node, dependents.partners());
         }
-        roster.retire(node.id());
+        lifecycle.retire(node.id());
         return new Done(retired + consequences(dependents, request.acceptDataLoss()));
     }
 
@@ -109,7 +113,7 @@ final class ClusterCommands {
                         + " the streams that they shared with it will wait for `streamlift stream recover`");
     }
 
-    private static String consequences(Dependents dependents, boolean acceptDataLoss) {
+    private static String consequences(SoleCopies dependents, boolean acceptDataLoss) {
         long goingOn = dependents.unasked + dependents.witnessed + (acceptDataLoss ? dependents.unproven : 0);
         long waiting = dependents.stranded + (acceptDataLoss ? 0 : dependents.unproven);
         long lost = dependents.total() - goingOn - waiting - dependents.unconfirmed;
@@ -129,7 +133,7 @@ final class ClusterCommands {
                                 + " streams that had left it; keep its disk until they have been read in full");
     }
 
-    private void requireHarmless(NodeEntry node, Dependents dependents) {
+    private void requireHarmless(NodeEntry node, SoleCopies dependents) {
         long held = tables.census.sum(shape -> shape.lists(node.id()));
         require(
                 !node.isUp() || held == 0,

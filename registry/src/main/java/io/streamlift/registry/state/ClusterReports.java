@@ -13,6 +13,9 @@ import io.streamlift.protocol.registry.RegistryReply.Streams;
 import io.streamlift.protocol.registry.StreamCondition;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.command.Rejection;
+import io.streamlift.registry.nodes.Availability;
+import io.streamlift.registry.nodes.ClockAgreement;
 import io.streamlift.registry.table.Globals;
 import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeTable;
@@ -29,9 +32,9 @@ final class ClusterReports {
     private final Tables tables;
     private final NodeTable nodes;
     private final Waves waves;
-    private final Clocks clocks;
+    private final ClockAgreement clocks;
 
-    ClusterReports(Tables tables, Waves waves, Clocks clocks) {
+    ClusterReports(Tables tables, Waves waves, ClockAgreement clocks) {
         this.waves = waves;
         this.clocks = clocks;
         this.tables = tables;

@@ -1,6 +1,6 @@
 package io.streamlift.registry.state;
 
-import static io.streamlift.registry.state.Rejection.require;
+import static io.streamlift.registry.command.Rejection.require;
 
 import io.streamlift.protocol.registry.AdminRequest.AddMember;
 import io.streamlift.protocol.registry.AdminRequest.CancelWave;
@@ -20,6 +20,7 @@ import io.streamlift.protocol.registry.RegistryCodec;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Ticket;
 import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.registry.command.Rejection;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.table.TicketTable;

@@ -1,12 +1,13 @@
 package io.streamlift.registry.state;
 
-import static io.streamlift.registry.state.Rejection.require;
+import static io.streamlift.registry.command.Rejection.require;
 
 import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.registry.AdminRequest.CreateToken;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Tokens;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.command.Rejection;
 import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.table.TokenTable;
 import java.util.List;

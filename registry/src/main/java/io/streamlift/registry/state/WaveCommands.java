@@ -1,6 +1,6 @@
 package io.streamlift.registry.state;
 
-import static io.streamlift.registry.state.Rejection.require;
+import static io.streamlift.registry.command.Rejection.require;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.protocol.cluster.NodeList;
@@ -15,6 +15,8 @@ import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus.Kind;
 import io.streamlift.protocol.registry.WaveStatus.State;
+import io.streamlift.registry.command.Rejection;
+import io.streamlift.registry.nodes.NodeLifecycle;
 import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
@@ -39,13 +41,13 @@ final class WaveCommands {
     private final Tables tables;
     private final NodeTable nodes;
     private final Waves waves;
-    private final Roster roster;
+    private final NodeLifecycle lifecycle;
     private final WaveReports reports;
 
-    WaveCommands(Tables tables, Waves waves, Roster roster) {
+    WaveCommands(Tables tables, Waves waves, NodeLifecycle lifecycle) {
         this.tables = tables;
         this.waves = waves;
-        this.roster = roster;
+        this.lifecycle = lifecycle;
         nodes = tables.nodes;
         reports = new WaveReports(tables, waves);
     }
@@ -91,7 +93,7 @@ final class WaveCommands {
                     starved.and(wave -> !wave.spec().isDelegated()), "would have fewer nodes left than its factor");
             // The admin of a prefix must not be able to forbid a drain.
             waves.active().stream().filter(starved).forEach(wave -> waves.setState(wave, State.CANCELLED));
-            roster.setDraining(node.id(), true);
+            lifecycle.setDraining(node.id(), true);
             WaveSpec spec = WaveSpec.of(Selection.ofNode(node.name()), 0).withCap(request.capBytesPerSecond());
             return waves.start(request.token(), Kind.DRAIN, spec, node.id());
         });
@@ -106,7 +108,7 @@ final class WaveCommands {
                     "moves streams onto chosen nodes, which a rebalance would undo");
             require(!nodes.placement().accepting().isEmpty(), "no node is up and has room");
             requireEveryZone();
-            roster.spreadSlots();
+            lifecycle.spreadSlots();
             WaveSpec spec = WaveSpec.of(Selection.EVERYTHING, 0).withCap(request.capBytesPerSecond());
             return waves.start(request.token(), Kind.REBALANCE, spec, NodeList.NOBODY);
         });
@@ -118,7 +120,7 @@ final class WaveCommands {
                 requireActive(wave);
                 waves.setState(wave, state);
                 if (state == State.CANCELLED && wave.kind() == Kind.DRAIN) {
-                    roster.setDraining(
+                    lifecycle.setDraining(
                             requireNonNull(nodes.named(nodes.get(wave.drained()).name()))
                                     .id(),
                             false);

@@ -65,7 +65,7 @@ public final class DropTable {
     private final Map<Copy, Note> unwritten = new HashMap<>();
 
     /** For each node, its notes by the present quorum of their streams, and by the next if that lists it. Reading a million notes would stop the registry for seconds. */
-    private final Map<Integer, Tally> tallies = new TreeMap<>();
+    private final Map<Integer, RecordCounts> tallies = new TreeMap<>();
 
     DropTable(KeyValueStore store, Writes writes, Meta meta, NodeTable nodes) {
         this.store = store;
@@ -126,7 +126,7 @@ public final class DropTable {
     public void removeAll(int node) {
         writes.batch().deleteRange(DROPS, Keys.ofNode(node, Keys.LOWEST), Keys.ofNode(node, Keys.HIGHEST));
         nodes.edit(node).toDrop = 0;
-        Tally tally = tallies.remove(node);
+        RecordCounts tally = tallies.remove(node);
         if (tally != null) {
             tally.clear();
         }
@@ -156,7 +156,7 @@ public final class DropTable {
 
     /** As {@link #count}. A shape has its next quorum only if that lists the node. */
     public long countShapes(int node, Predicate<Shape> test) {
-        Tally tally = tallies.get(node);
+        RecordCounts tally = tallies.get(node);
         return tally == null ? 0 : tally.sum(test);
     }
 
@@ -165,12 +165,12 @@ public final class DropTable {
         tallies.computeIfAbsent(node, this::load).add(new Shape(record.quorum(), next, 0, 0), delta);
     }
 
-    private Tally load(int node) {
-        return new Tally(meta, Meta.key(Meta.Kind.DROP_TALLY, node));
+    private RecordCounts load(int node) {
+        return new RecordCounts(meta, Meta.key(Meta.Kind.DROP_TALLY, node));
     }
 
     void save() {
-        tallies.values().forEach(Tally::save);
+        tallies.values().forEach(RecordCounts::save);
     }
 
     private void put(Copy copy, Note note) {

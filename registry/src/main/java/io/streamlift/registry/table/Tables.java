@@ -11,7 +11,7 @@ public final class Tables {
 
     public final Meta meta;
     public final Globals globals;
-    public final History history;
+    public final LeaderEpochs history;
     public final NodeTable nodes;
     public final RecordTable records;
     public final DropTable drops;
@@ -20,7 +20,7 @@ public final class Tables {
     public final TicketTable tickets;
 
     /** How many records there are of each shape. */
-    public final Tally census;
+    public final RecordCounts census;
 
     private final Writes writes;
 
@@ -28,9 +28,9 @@ public final class Tables {
         writes = new Writes(store);
         meta = new Meta(store, writes);
         globals = new Globals(meta);
-        history = new History(meta, globals);
+        history = new LeaderEpochs(meta, globals);
         nodes = new NodeTable(meta, globals);
-        census = new Tally(meta, Meta.key(Meta.Kind.CENSUS, 0));
+        census = new RecordCounts(meta, Meta.key(Meta.Kind.CENSUS, 0));
         records = new RecordTable(store, writes, meta, MovingRows.LIMIT);
         census.forEach((shape, _) -> records.noteQuorum(shape.quorum()));
         drops = new DropTable(store, writes, meta, nodes);

@@ -9,7 +9,7 @@ import io.streamlift.protocol.wire.WireWriter;
 import java.util.List;
 
 /** What a member says to a {@link Call}. */
-public sealed interface Answer permits Answer.Reply, Answer.Directions, Answer.Claims, Answer.Raft, Standing {
+public sealed interface Answer permits Answer.Reply, Answer.Directions, Answer.Claims, Answer.Raft, MemberState {
     /** {@code members} is the hash of the list that {@link Directions} would give, or 0, so that a change is noticed at once. {@code mark} covers all that the reply tells of. */
     record Reply(RegistryReply reply, int members, RegistryMark mark) implements Answer {
         public Reply(RegistryReply reply) {
@@ -41,7 +41,7 @@ public sealed interface Answer permits Answer.Reply, Answer.Directions, Answer.C
         return switch (code) {
             case 1 -> new Reply(RegistryCodec.readReply(in), in.fixed32(), RegistryMark.read(in));
             case 2 -> new Directions(in.bool(), in.list(WireReader::string));
-            case 3 -> Standing.readFields(in);
+            case 3 -> MemberState.readFields(in);
             case 4 -> new Raft(in.bytes());
             case 5 -> new Claims(in.fixed64(), in.fixed64());
             default -> throw new MalformedException("unknown answer " + code);
@@ -61,7 +61,7 @@ public sealed interface Answer permits Answer.Reply, Answer.Directions, Answer.C
                 out.bool(leads);
                 out.list(members, (address, to) -> to.string(address));
             }
-            case Standing standing -> {
+            case MemberState standing -> {
                 out.u8(3);
                 standing.writeFields(out);
             }

@@ -19,7 +19,7 @@ public sealed interface Call {
     /** Answered {@code Directions} at once, which also shows that the process is running. */
     record Locate(UUID cluster) implements Call {}
 
-    /** From another member. Answered {@code Standing}. */
+    /** From another member. Answered {@code MemberState}. */
     record Probe() implements Call {}
 
     /** From a member that is not where the voters expect it, so that they probe it too. Answered {@code Directions}. */

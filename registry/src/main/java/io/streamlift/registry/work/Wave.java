@@ -13,9 +13,9 @@ import io.streamlift.registry.placement.SlotTables;
 import io.streamlift.registry.table.Meta;
 import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.RecordCounts;
 import io.streamlift.registry.table.Row;
 import io.streamlift.registry.table.Tables;
-import io.streamlift.registry.table.Tally;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -41,13 +41,13 @@ public final class Wave {
     final long startedMillis;
 
     /** The streams counted so far that obey this wave and are short of its goal. */
-    final Tally pending;
+    final RecordCounts pending;
 
     /** Those that are short of its goal, but obey a later wave. */
-    final Tally overruled;
+    final RecordCounts overruled;
 
     /** Those that have its goal's shape. A node of theirs may be retired at any time, and only the shape tells. */
-    final Tally reached;
+    final RecordCounts reached;
 
     /** The nodes that were retired while a drain was active. A stream may have been moved to one just before. */
     NodeList retiredMeanwhile = NodeList.EMPTY;
@@ -95,9 +95,9 @@ public final class Wave {
         range = NameRange.of(spec.selection());
         onto = new HashSet<>(spec.onto());
         nodes = tables.nodes;
-        pending = new Tally(tables.meta, Meta.key(Meta.Kind.WAVE_TALLY, id));
-        overruled = new Tally(tables.meta, Meta.key(Meta.Kind.WAVE_OVERRULED, id));
-        reached = new Tally(tables.meta, Meta.key(Meta.Kind.WAVE_REACHED, id));
+        pending = new RecordCounts(tables.meta, Meta.key(Meta.Kind.WAVE_TALLY, id));
+        overruled = new RecordCounts(tables.meta, Meta.key(Meta.Kind.WAVE_OVERRULED, id));
+        reached = new RecordCounts(tables.meta, Meta.key(Meta.Kind.WAVE_REACHED, id));
     }
 
     public long id() {
@@ -185,7 +185,7 @@ public final class Wave {
         return counted || (sweptTo != null && stream.compareTo(sweptTo) <= 0);
     }
 
-    List<Tally> tallies() {
+    List<RecordCounts> tallies() {
         return List.of(pending, overruled, reached);
     }
 

@@ -8,10 +8,10 @@ import io.streamlift.protocol.registry.WaveStatus.Kind;
 import io.streamlift.protocol.registry.WaveStatus.State;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.table.Meta;
+import io.streamlift.registry.table.RecordCounts;
 import io.streamlift.registry.table.Row;
 import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
-import io.streamlift.registry.table.Tally;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -163,7 +163,7 @@ public final class Waves {
             wave.shortAtEnd = shortOfGoal(wave, _ -> true);
             wave.lostAtEnd = shortOfGoal(wave, shape -> tables.nodes.isLost(shape.quorum()));
             wave.windingDown = state == State.CANCELLED || movers().contains(wave.id);
-            wave.tallies().forEach(Tally::clear);
+            wave.tallies().forEach(RecordCounts::clear);
             wave.forgetOwnSlots();
             wave.endRank = tables.globals.wavesEnded++;
             wave.endedMillis = tables.globals.wallMillis;
@@ -303,7 +303,7 @@ public final class Waves {
     public void save() {
         for (Wave wave : dirty) {
             tables.meta.put(Meta.key(Meta.Kind.WAVE, wave.id), wave::write);
-            wave.tallies().forEach(Tally::save);
+            wave.tallies().forEach(RecordCounts::save);
         }
         dirty.clear();
     }
@@ -425,7 +425,7 @@ public final class Waves {
     private void recount(Predicate<Wave> affected) {
         for (Wave wave : active) {
             if (affected.test(wave)) {
-                wave.tallies().forEach(Tally::clear);
+                wave.tallies().forEach(RecordCounts::clear);
                 wave.selected = 0;
                 wave.counted = false;
                 wave.sweptTo = null;

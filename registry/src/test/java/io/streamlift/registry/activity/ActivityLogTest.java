@@ -3,9 +3,9 @@ package io.streamlift.registry.activity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.registry.Activity;
+import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.Latencies;
 import io.streamlift.protocol.registry.Timeline;
-import io.streamlift.protocol.registry.Witness;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -84,7 +84,7 @@ class ActivityLogTest {
                 .findFirst()
                 .orElseThrow();
         Activity activity = new Activity(1_000, List.of(new Activity.Bucket(bucket, appends)), 0, 0);
-        log.take(new Witness(node, 1, 0), ++sequence, activity);
+        log.take(new DiskWatermark(node, 1, 0), ++sequence, activity);
     }
 
     private void pass(long millis) {

@@ -91,10 +91,10 @@ class SlotTablesTest {
                         IntStream.of(20, 40, 60, 80, 100)
                                 .flatMap(home -> slotsOf(before, home).limit(1)))
                 .toArray();
-        Heat heat = Heat.of(List.of(
+        HotSlots heat = HotSlots.of(List.of(
                 Traffic.of(250_000, Arrays.stream(hot).mapToObj(slot -> new Traffic.Hot(slot, 4_000)))));
 
-        List<NodeList> after = SlotTables.spread(before, placement, heat, Bulk.NONE);
+        List<NodeList> after = SlotTables.spread(before, placement, heat, DiskWeights.NONE);
 
         assertThat(busiest(before, hot, 1)).isGreaterThan(13_000);
         assertThat(busiest(after, hot, 1))
@@ -108,7 +108,7 @@ class SlotTablesTest {
                         .filter(slot ->
                                 after.get(slot).get(0) != before.get(slot).get(0)))
                 .hasSizeLessThanOrEqualTo(3);
-        List<NodeList> again = SlotTables.spread(after, placement, heat, Bulk.NONE);
+        List<NodeList> again = SlotTables.spread(after, placement, heat, DiskWeights.NONE);
         assertThat(IntStream.range(0, StreamName.SLOTS))
                 .as("no home moves a second time")
                 .allMatch(slot -> again.get(slot).get(0) == after.get(slot).get(0));

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.LogEnd;
+import io.streamlift.registry.wire.MemberState;
 import io.streamlift.registry.wire.Peer;
-import io.streamlift.registry.wire.Standing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -32,15 +32,17 @@ class DamagedSnapshotsTest {
     private static final Peer A = new Peer("a@1", "a:1");
     private static final Peer B = new Peer("b@1", "b:1");
     private static final long NO_MORE_SNAPSHOTS = 1_000_000;
-    private static final Carrier NOWHERE = (_, _) -> CompletableFuture.failedFuture(new IOException("cut off"));
+    private static final RaftSender NOWHERE = (_, _) -> CompletableFuture.failedFuture(new IOException("cut off"));
 
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
     @TempDir
     Path root;
 
-    private ReplicatedRegistry start(String name, String id, long snapshotEntries, Carrier carrier) throws IOException {
-        RaftSetup setup = new RaftSetup(root.resolve(name), GROUP, id, List.of(A), Floor.NONE, snapshotEntries, 1);
+    private ReplicatedRegistry start(String name, String id, long snapshotEntries, RaftSender carrier)
+            throws IOException {
+        RaftSetup setup =
+                new RaftSetup(root.resolve(name), GROUP, id, List.of(A), VoteWatermark.NONE, snapshotEntries, 1);
         return new ReplicatedRegistry(setup, carrier, (_, cause) -> failures.add(cause));
     }
 
@@ -91,8 +93,8 @@ class DamagedSnapshotsTest {
         }
     }
 
-    private static void copyAll(Copier copier, ReplicatedRegistry from) throws IOException {
-        LogEnd end = from.raft().standing(A, 1, Standing.Phase.WAITING).log();
+    private static void copyAll(LogFetcher copier, ReplicatedRegistry from) throws IOException {
+        LogEnd end = from.raft().standing(A, 1, MemberState.Phase.WAITING).log();
         while (!copier.hasReached(end)) {
             try {
                 copier.copyPiece();

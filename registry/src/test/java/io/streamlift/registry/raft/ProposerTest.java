@@ -8,15 +8,15 @@ import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.registry.RequestLimits;
-import io.streamlift.protocol.registry.Witness;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireWriter;
-import io.streamlift.registry.state.Command;
+import io.streamlift.registry.command.Command;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -35,7 +35,7 @@ class ProposerTest {
 
     @Test
     void aFloodOfTheLargestValidRequestsIsBoundedAndSplitIntoEntriesThatFitTheLog() {
-        Witness disk = new Witness(Integer.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE);
+        DiskWatermark disk = new DiskWatermark(Integer.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE);
         RecordChange promotion = new RecordChange.Promote(
                 StreamName.of(LONGEST), Integer.MAX_VALUE, nCopies(RequestLimits.MAX_NODES_IN_CHANGE, disk));
         RegistryRequest changes = new NodeRequest.Change(disk, nCopies(10_000, promotion));

@@ -8,8 +8,8 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.LogEnd;
+import io.streamlift.registry.wire.MemberState;
 import io.streamlift.registry.wire.Peer;
-import io.streamlift.registry.wire.Standing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -53,7 +53,7 @@ class ReplicatedRegistryTest {
     @TempDir
     Path root;
 
-    private ReplicatedRegistry start(int index, Floor floor) throws IOException {
+    private ReplicatedRegistry start(int index, VoteWatermark floor) throws IOException {
         Peer peer = PEERS.get(index);
         RaftSetup setup = new RaftSetup(root.resolve(peer.name()), GROUP, peer.id(), PEERS, floor, 1000, 1);
         ReplicatedRegistry member =
@@ -95,9 +95,9 @@ class ReplicatedRegistryTest {
     /** The others have votes, and cannot stand. */
     private ReplicatedRegistry startWithLeaderA() throws Exception {
         mayNotStand.addAll(List.of("b:1", "c:1"));
-        ReplicatedRegistry a = start(0, Floor.NONE);
-        start(1, Floor.NONE);
-        start(2, Floor.NONE);
+        ReplicatedRegistry a = start(0, VoteWatermark.NONE);
+        start(1, VoteWatermark.NONE);
+        start(2, VoteWatermark.NONE);
         await(() -> status(a) instanceof RegistryReply.Cluster);
         return a;
     }
@@ -129,8 +129,8 @@ class ReplicatedRegistryTest {
 
     @Test
     void aLeaderThatHasJustBeenCutOffConfirmsNoRead() throws Exception {
-        start(0, Floor.NONE);
-        start(1, Floor.NONE);
+        start(0, VoteWatermark.NONE);
+        start(1, VoteWatermark.NONE);
         await(() -> leader().map(leader -> leader.raft()
                         .catchUp()
                         .handle((_, failure) -> failure == null)
@@ -144,27 +144,27 @@ class ReplicatedRegistryTest {
 
     @Test
     void aFollowerThatIsCutOffRaisesNoTermThatWouldDeposeTheLeader() throws Exception {
-        start(0, Floor.NONE);
-        start(1, Floor.NONE);
+        start(0, VoteWatermark.NONE);
+        start(1, VoteWatermark.NONE);
         await(() -> leader().isPresent());
-        RaftDivision follower = start(2, Floor.NONE).raft();
+        RaftDivision follower = start(2, VoteWatermark.NONE).raft();
         await(() -> follower.knowsLeader() && follower.appliedIndex() > 0);
         Peer peer = PEERS.get(2);
 
         cutOff.add(peer.address());
-        long term = follower.standing(peer, 1, Standing.Phase.RUNNING).term();
+        long term = follower.standing(peer, 1, MemberState.Phase.RUNNING).term();
         await(() -> lostVoteRequests.get() >= 8);
-        assertThat(follower.standing(peer, 1, Standing.Phase.RUNNING).term()).isEqualTo(term);
+        assertThat(follower.standing(peer, 1, MemberState.Phase.RUNNING).term()).isEqualTo(term);
     }
 
     @Test
     void aMemberBelowItsFloorNeitherVotesNorStandsUntilTheFloorIsLowered() throws Exception {
-        start(0, Floor.NONE);
-        ReplicatedRegistry forgetful = start(1, new Floor(0, new LogEnd(1, 5)));
+        start(0, VoteWatermark.NONE);
+        ReplicatedRegistry forgetful = start(1, new VoteWatermark(0, new LogEnd(1, 5)));
         await(() -> refusedVotes.get() >= 3 || leader().isPresent());
         assertThat(leader()).isEmpty();
 
-        forgetful.raft().setFloor(Floor.NONE);
+        forgetful.raft().setFloor(VoteWatermark.NONE);
         await(() -> leader().isPresent());
     }
 
@@ -195,9 +195,9 @@ class ReplicatedRegistryTest {
         });
         try {
             mayNotStand.addAll(List.of("b:1", "c:1"));
-            start(0, Floor.NONE);
-            RaftDivision b = start(1, Floor.NONE).raft();
-            RaftDivision c = start(2, Floor.NONE).raft();
+            start(0, VoteWatermark.NONE);
+            RaftDivision b = start(1, VoteWatermark.NONE).raft();
+            RaftDivision c = start(2, VoteWatermark.NONE).raft();
             await(() -> b.nextIndex() > 0 && c.nextIndex() > 0);
             mayNotStand.clear();
             await(() -> b.isLeader() || c.isLeader());

@@ -8,7 +8,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.LogEnd;
-import io.streamlift.registry.wire.Standing;
+import io.streamlift.registry.wire.MemberState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -41,7 +41,7 @@ class CatchingUpTest {
     }
 
     private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-    private final Neighbours caller = new Neighbours(loops, null, List.of());
+    private final MemberRpc caller = new MemberRpc(loops, null, List.of());
 
     @TempDir
     Path root;
@@ -64,7 +64,7 @@ class CatchingUpTest {
             members.stop("a");
             members.start("a");
             members.create("t", 100);
-            Standing candidate = (Standing) call(members.address("a"), new Call.Probe());
+            MemberState candidate = (MemberState) call(members.address("a"), new Call.Probe());
             members.stop("a", "b");
             switch (disk) {
                 case EMPTY -> members.wipe("b");
@@ -93,8 +93,8 @@ class CatchingUpTest {
             members.create("s", 1);
             String leader = members.leader();
             String follower = members.address(members.followers().getFirst());
-            Standing was = members.standing(leader);
-            Standing candidate = new Standing(
+            MemberState was = members.standing(leader);
+            MemberState candidate = new MemberState(
                     was.peer(),
                     was.process(),
                     was.phase(),
@@ -126,11 +126,11 @@ class CatchingUpTest {
     }
 
     /** Plays a candidate that says how far its log goes, and sends none of it. */
-    private void assertNoVoteWhileTheLogIsWithheld(Members members, Standing was) throws IOException {
-        Standing candidate = new Standing(
+    private void assertNoVoteWhileTheLogIsWithheld(Members members, MemberState was) throws IOException {
+        MemberState candidate = new MemberState(
                 was.peer(),
                 was.process(),
-                Standing.Phase.RUNNING,
+                MemberState.Phase.RUNNING,
                 was.group(),
                 was.term(),
                 was.log(),
@@ -156,11 +156,11 @@ class CatchingUpTest {
         }
     }
 
-    private boolean getsVote(Standing candidate, String address) {
+    private boolean getsVote(MemberState candidate, String address) {
         return getsVote(candidate, address, false);
     }
 
-    private boolean getsVote(Standing candidate, String address, boolean trial) {
+    private boolean getsVote(MemberState candidate, String address, boolean trial) {
         String voter = candidate.voters().stream()
                 .filter(peer -> peer.address().equals(address))
                 .findAny()

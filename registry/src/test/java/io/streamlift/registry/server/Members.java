@@ -9,6 +9,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -17,14 +18,13 @@ import io.streamlift.protocol.registry.RegistryReply.Cluster;
 import io.streamlift.protocol.registry.RegistryReply.Records;
 import io.streamlift.protocol.registry.RegistryReply.Unavailable;
 import io.streamlift.protocol.registry.RegistryRequest;
-import io.streamlift.protocol.registry.Witness;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.link.MarkFile;
 import io.streamlift.registry.link.RegistryLink;
-import io.streamlift.registry.raft.FloorFile;
+import io.streamlift.registry.raft.VoteWatermarkFile;
 import io.streamlift.registry.wire.Call;
+import io.streamlift.registry.wire.MemberState;
 import io.streamlift.registry.wire.Peer;
-import io.streamlift.registry.wire.Standing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -64,7 +64,7 @@ final class Members implements AutoCloseable {
     private final Map<String, String> addresses = new TreeMap<>();
     private final List<String> founders;
     private final Map<String, RegistryServer> running = new TreeMap<>();
-    private final Witness node;
+    private final DiskWatermark node;
 
     /** With frequent snapshots, so that every test meets them. */
     Members(Path root, String... names) throws IOException {
@@ -81,11 +81,11 @@ final class Members implements AutoCloseable {
         link = new RegistryLink(founders);
         Booted booted = (Booted) ask(new NodeRequest.Boot(
                 UUID.randomUUID(), UUID.randomUUID(), null, "n", "z", "n:1", "", 0, 0, false, 0, false));
-        node = new Witness(booted.node(), booted.boot(), 0);
+        node = new DiskWatermark(booted.node(), booted.boot(), 0);
         awaitAllVoting();
     }
 
-    Witness node() {
+    DiskWatermark node() {
         return node;
     }
 
@@ -114,7 +114,8 @@ final class Members implements AutoCloseable {
 
     /** On the machine that has that memory. */
     void startOn(Path memory, RegistrySettings settings) throws IOException {
-        FloorFile kept = Files.exists(memory) ? FloorFile.under(memory, BOOT) : FloorFile.none();
+        VoteWatermarkFile kept =
+                Files.exists(memory) ? VoteWatermarkFile.under(memory, BOOT) : VoteWatermarkFile.none();
         running.put(settings.name(), RegistryServer.start(settings, kept, failures::add));
     }
 
@@ -159,9 +160,9 @@ final class Members implements AutoCloseable {
         EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
         try {
             Peer peer = Peer.fresh(name, address(name));
-            Neighbours neighbours = new Neighbours(loops, null, founders);
-            Standing leader = neighbours.probe(Standing.withoutData(peer, Standing.Phase.BLANK)).stream()
-                    .filter(other -> other.phase() == Standing.Phase.LEADING)
+            MemberRpc neighbours = new MemberRpc(loops, null, founders);
+            MemberState leader = neighbours.probe(MemberState.withoutData(peer, MemberState.Phase.BLANK)).stream()
+                    .filter(other -> other.phase() == MemberState.Phase.LEADING)
                     .findAny()
                     .orElseThrow();
             String address = leader.peer().address();
@@ -174,15 +175,15 @@ final class Members implements AutoCloseable {
         }
     }
 
-    Standing standing(String name) {
+    MemberState standing(String name) {
         EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
         try {
-            Neighbours caller = new Neighbours(loops, null, List.of());
+            MemberRpc caller = new MemberRpc(loops, null, List.of());
             while (true) {
                 if (caller.call(address(name), new Call.Probe(), PATIENCE.toMillis())
                                 .join()
                                 .orElseThrow()
-                        instanceof Standing standing) {
+                        instanceof MemberState standing) {
                     return standing;
                 }
                 pause();

@@ -2,11 +2,11 @@ package io.streamlift.registry.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
-import io.streamlift.protocol.registry.Witness;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.link.MembersFile;
 import io.streamlift.registry.link.RegistryLink;
@@ -51,7 +51,7 @@ class OldCopiesTest {
                 link,
                 new NodeRequest.Boot(
                         UUID.randomUUID(), UUID.randomUUID(), null, "m", "z", "m:1", "", 0, 0, false, 0, false));
-        Witness disk = new Witness(booted.node(), booted.boot(), 0);
+        DiskWatermark disk = new DiskWatermark(booted.node(), booted.boot(), 0);
         assertThat(insist(members, link, new NodeRequest.Change(disk, List.of(new RecordChange.Create(LATE)))))
                 .isInstanceOf(RegistryReply.Records.class);
     }

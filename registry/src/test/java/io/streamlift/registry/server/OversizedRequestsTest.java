@@ -8,6 +8,7 @@ import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Activity;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RecordChange;
@@ -17,7 +18,6 @@ import io.streamlift.protocol.registry.RequestLimits;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.Traffic;
 import io.streamlift.protocol.registry.WaveSpec;
-import io.streamlift.protocol.registry.Witness;
 import io.streamlift.protocol.stream.StreamName;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -50,7 +50,7 @@ class OversizedRequestsTest {
         }
     }
 
-    private static List<RegistryRequest> oversized(Witness node) {
+    private static List<RegistryRequest> oversized(DiskWatermark node) {
         String text = "x".repeat(MANY);
         NodeList nodes = NodeList.of(new int[MANY]);
         List<Grant> grant = List.of(Grant.EVERYTHING);

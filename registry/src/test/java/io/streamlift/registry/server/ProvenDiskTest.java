@@ -2,8 +2,8 @@ package io.streamlift.registry.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.streamlift.registry.raft.FloorFile;
-import io.streamlift.registry.wire.Standing;
+import io.streamlift.registry.raft.VoteWatermarkFile;
+import io.streamlift.registry.wire.MemberState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -119,10 +119,10 @@ class ProvenDiskTest {
 
     @Test
     void aFloorOfAnotherBootOrInADirectoryThatOthersMayWriteToProvesNothing() throws IOException {
-        Standing b = members.standing("b");
-        assertThat(FloorFile.under(memory, Members.BOOT).recall(b.group(), b.peer()))
+        MemberState b = members.standing("b");
+        assertThat(VoteWatermarkFile.under(memory, Members.BOOT).recall(b.group(), b.peer()))
                 .isPresent();
-        assertThat(FloorFile.under(memory, "a later boot").recall(b.group(), b.peer()))
+        assertThat(VoteWatermarkFile.under(memory, "a later boot").recall(b.group(), b.peer()))
                 .isEmpty();
 
         try (Stream<Path> directories = Files.list(memory)) {
@@ -130,7 +130,7 @@ class ProvenDiskTest {
                     directories.findAny().orElseThrow(), PosixFilePermissions.fromString("rwxrwxrwx"));
         }
 
-        assertThat(FloorFile.under(memory, Members.BOOT).recall(b.group(), b.peer()))
+        assertThat(VoteWatermarkFile.under(memory, Members.BOOT).recall(b.group(), b.peer()))
                 .isEmpty();
     }
 

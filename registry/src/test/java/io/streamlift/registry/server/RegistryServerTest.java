@@ -352,7 +352,7 @@ class RegistryServerTest {
     void aNodeThatReachesOnlyAFollowerIsServedThroughIt() throws IOException {
         EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
         try (Members members = three()) {
-            Neighbours caller = new Neighbours(loops, null, List.of());
+            MemberRpc caller = new MemberRpc(loops, null, List.of());
             String follower = members.address(members.followers().getFirst());
             Answer noLeader = new Answer.Directions(false, List.of());
             // A way to that follower alone, which tells of no other member.

@@ -3,6 +3,7 @@ package io.streamlift.registry.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -10,7 +11,6 @@ import io.streamlift.protocol.registry.RegistryReply.Booted;
 import io.streamlift.protocol.registry.RegistryReply.Records;
 import io.streamlift.protocol.registry.RegistryReply.Unavailable;
 import io.streamlift.protocol.registry.RegistryRequest;
-import io.streamlift.protocol.registry.Witness;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.link.MarkFile;
 import io.streamlift.registry.link.MembersFile;
@@ -52,7 +52,7 @@ class SlowMarkTest {
         var booted = (Booted) insist(new NodeRequest.Boot(
                 UUID.randomUUID(), UUID.randomUUID(), null, "m", "z", "m:1", "", 0, 0, false, 0, false));
         create = new NodeRequest.Change(
-                new Witness(booted.node(), booted.boot(), 0), List.of(new RecordChange.Create(STREAM)));
+                new DiskWatermark(booted.node(), booted.boot(), 0), List.of(new RecordChange.Create(STREAM)));
         Files.delete(mark);
     }
 

@@ -12,6 +12,7 @@ import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.registry.command.Command;
 import io.streamlift.registry.kv.Batch;
 import io.streamlift.registry.kv.Cursor;
 import io.streamlift.registry.kv.Family;

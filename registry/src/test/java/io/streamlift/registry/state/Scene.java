@@ -15,13 +15,13 @@ import io.streamlift.protocol.registry.AdminRequest.Retire;
 import io.streamlift.protocol.registry.AdminRequest.StartWave;
 import io.streamlift.protocol.registry.AdminRequest.Status;
 import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.Job;
 import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.registry.NodeRequest.Boot;
 import io.streamlift.protocol.registry.NodeRequest.Change;
 import io.streamlift.protocol.registry.NodeRequest.FindWork;
 import io.streamlift.protocol.registry.NodeRequest.Heartbeat;
-import io.streamlift.protocol.registry.Panel;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RecordChange.Abort;
 import io.streamlift.protocol.registry.RecordChange.Create;
@@ -41,9 +41,10 @@ import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.registry.Traffic;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus;
-import io.streamlift.protocol.registry.Witness;
+import io.streamlift.protocol.registry.WitnessSet;
 import io.streamlift.protocol.registry.WorkItem;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.command.Command;
 import io.streamlift.registry.kv.MemoryStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,9 +75,9 @@ final class Scene {
         boolean running;
         boolean answersPeers;
         boolean replacesLostDisk = true;
-        Panel panel = Panel.NONE;
-        List<Panel.Closing> inquiries = List.of();
-        List<Witness> witnessed = List.of();
+        WitnessSet panel = WitnessSet.NONE;
+        List<WitnessSet.Closing> inquiries = List.of();
+        List<DiskWatermark> witnessed = List.of();
         boolean whole;
 
         Node(UUID token, String name, String zone) {
@@ -85,8 +86,8 @@ final class Scene {
             this.zone = zone;
         }
 
-        Witness disk() {
-            return new Witness(id, boot, position);
+        DiskWatermark disk() {
+            return new DiskWatermark(id, boot, position);
         }
     }
 

@@ -9,10 +9,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** The gate, as the gRPC API asks it. */
-public record GrpcDoorkeeper(Gate gate) implements Doorkeeper {
+public record GrpcDoorkeeper(Authenticator gate) implements Doorkeeper {
     @Override
     public CompletableFuture<Optional<Pass>> identify(String authorization) {
-        return gate.identify(Gate.tokenIn(authorization))
+        return gate.identify(Authenticator.tokenIn(authorization))
                 .thenApply(caller -> Optional.<Pass>of(new CallersPass(caller)))
                 .exceptionallyCompose(failure -> isUnidentified(failure)
                         ? CompletableFuture.completedFuture(Optional.empty())

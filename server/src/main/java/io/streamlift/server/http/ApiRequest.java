@@ -3,7 +3,7 @@ package io.streamlift.server.http;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.streamlift.protocol.budget.Budget;
-import io.streamlift.server.access.Gate;
+import io.streamlift.server.access.Authenticator;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
@@ -26,7 +26,7 @@ record ApiRequest(
     /** The bearer token, or empty. Nothing that a browser would add by itself is taken for one. */
     String token() {
         String authorization = header("authorization");
-        return authorization.regionMatches(true, 0, "bearer ", 0, 7) ? Gate.tokenIn(authorization) : "";
+        return authorization.regionMatches(true, 0, "bearer ", 0, 7) ? Authenticator.tokenIn(authorization) : "";
     }
 
     /** The path's segments, each decoded after the split, so that {@code %2F} is a slash inside a name. */

@@ -13,7 +13,7 @@ import io.netty.util.concurrent.EventExecutorGroup;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.kurrent.grpc.Standstills;
 import io.streamlift.protocol.budget.Budget;
-import io.streamlift.server.access.Gate;
+import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.metrics.NodeMetrics;
 import java.net.InetSocketAddress;
 import java.util.Map;
@@ -53,7 +53,7 @@ public final class HttpApi implements AutoCloseable {
      */
     public HttpApi(
             InetSocketAddress address,
-            Gate gate,
+            Authenticator gate,
             Supplier<StreamliftClient> client,
             BooleanSupplier serving,
             Supplier<NodeMetrics> stats,

@@ -10,8 +10,8 @@ import io.streamlift.client.Admin;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.WaveStatus;
+import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.access.Caller;
-import io.streamlift.server.access.Gate;
 import io.streamlift.server.metrics.Exposition;
 import io.streamlift.server.metrics.NodeMetrics;
 import java.util.ArrayList;
@@ -26,7 +26,7 @@ import java.util.function.Supplier;
 
 /** Which request goes where. Only those marked {@code open} need no token; the rest check what their caller may do. */
 final class Routes {
-    private final Gate gate;
+    private final Authenticator gate;
     private final Supplier<StreamliftClient> client;
     private final BooleanSupplier serving;
     private final Supplier<NodeMetrics> metrics;
@@ -69,7 +69,11 @@ final class Routes {
         R of(StreamliftClient client, ApiRequest request, Caller caller);
     }
 
-    Routes(Gate gate, Supplier<StreamliftClient> client, BooleanSupplier serving, Supplier<NodeMetrics> metrics) {
+    Routes(
+            Authenticator gate,
+            Supplier<StreamliftClient> client,
+            BooleanSupplier serving,
+            Supplier<NodeMetrics> metrics) {
         this.gate = gate;
         this.client = client;
         this.serving = serving;

@@ -16,8 +16,8 @@ import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.access.Caller;
-import io.streamlift.server.access.Gate;
 import io.streamlift.server.loop.Loop;
 import io.streamlift.server.loop.Sockets;
 import java.util.ArrayDeque;
@@ -81,7 +81,7 @@ final class ClientConnection extends Connection implements ClientLink {
     private final Budget memory;
     private final Budget.Share held;
     private final Endpoint node;
-    private final Gate gate;
+    private final Authenticator gate;
     private final Caller caller;
     private final Object identity;
     private final Consumer<List<Response>> answers = this::send;
@@ -108,7 +108,7 @@ final class ClientConnection extends Connection implements ClientLink {
     ClientConnection(
             Channel channel,
             Endpoint node,
-            Gate gate,
+            Authenticator gate,
             Caller caller,
             Loop loop,
             Intake intake,
@@ -225,10 +225,10 @@ final class ClientConnection extends Connection implements ClientLink {
         if (closed) {
             return;
         }
-        Complaints.closing(channel, reason);
+        ThrottledLog.closing(channel, reason);
         write();
         end();
-        Farewell.say(channel, ClientCodec.encodeResponses(List.of(new Response.Failure(0, code, reason))));
+        GracefulClose.say(channel, ClientCodec.encodeResponses(List.of(new Response.Failure(0, code, reason))));
     }
 
     @Override

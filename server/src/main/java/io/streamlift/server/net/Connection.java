@@ -35,7 +35,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     }
 
     final void close(String reason) {
-        Complaints.closing(channel, reason);
+        ThrottledLog.closing(channel, reason);
         var _ = channel.close();
     }
 

@@ -9,7 +9,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.registry.wire.Descriptors;
-import io.streamlift.server.access.Gate;
+import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.loop.Arrivals;
 import io.streamlift.server.loop.Loop;
 import io.streamlift.server.loop.Sockets;
@@ -32,7 +32,7 @@ public final class NativePort {
 
     private final List<Lane> lanes;
     private final Budget memory;
-    private final Gate gate;
+    private final Authenticator gate;
     private final Optional<SslContext> tls;
     private final Budget connections = Budget.ofHeap(HEAP_BYTES_A_CONNECTION, 1, Descriptors.forNativePort());
     private final Channel listener;
@@ -43,7 +43,8 @@ public final class NativePort {
     record Lane(Loop loop, Intake fromClients, Intake fromPeers) {}
 
     /** Binds at once. {@code clientBytes} bounds what all client connections together may hold. */
-    public NativePort(InetSocketAddress address, Gate gate, Loop acceptor, List<Loop> loops, long clientBytes) {
+    public NativePort(
+            InetSocketAddress address, Authenticator gate, Loop acceptor, List<Loop> loops, long clientBytes) {
         this.gate = gate;
         tls = gate.nativeTls();
         lanes = loops.stream()
@@ -103,7 +104,7 @@ public final class NativePort {
         return node;
     }
 
-    Gate gate() {
+    Authenticator gate() {
         return gate;
     }
 
@@ -125,6 +126,6 @@ public final class NativePort {
                 .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4 << 10, 4 << 10, READ_BYTES)
                         .maxMessagesPerRead(READS_PER_TURN));
         tls.ifPresent(context -> channel.pipeline().addLast(new TlsOpening(context)));
-        channel.pipeline().addLast(new Greeting(this, channel, connections));
+        channel.pipeline().addLast(new Handshake(this, channel, connections));
     }
 }

@@ -6,7 +6,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslContext;
 import io.streamlift.protocol.tls.Tls;
 
-/** Starts TLS if the caller does. One that does not gets as far as {@link Greeting}, which tells it what is wrong. */
+/** Starts TLS if the caller does. One that does not gets as far as {@link Handshake}, which tells it what is wrong. */
 final class TlsOpening extends ChannelInboundHandlerAdapter {
     private final SslContext tls;
 

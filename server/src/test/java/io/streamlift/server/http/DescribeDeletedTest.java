@@ -17,7 +17,7 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.Frames;
 import io.streamlift.protocol.wire.Hello;
-import io.streamlift.server.access.Gate;
+import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.metrics.NodeMetrics;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -75,7 +75,7 @@ class DescribeDeletedTest {
             client.describe("s").join();
             HttpApi api = new HttpApi(
                     new InetSocketAddress(loopback, 0),
-                    Gate.open(),
+                    Authenticator.open(),
                     () -> client,
                     () -> true,
                     NodeMetrics::none,

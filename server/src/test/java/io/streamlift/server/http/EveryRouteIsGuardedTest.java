@@ -19,8 +19,8 @@ import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
+import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.access.Denial;
-import io.streamlift.server.access.Gate;
 import io.streamlift.server.metrics.NodeMetrics;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -53,7 +53,7 @@ class EveryRouteIsGuardedTest {
                 stranger.secret().digest(),
                 0,
                 false);
-        Gate gate = new Gate(tls, _ -> completedFuture(new RegistryReply.Tokens(1, List.of(known))));
+        Authenticator gate = new Authenticator(tls, _ -> completedFuture(new RegistryReply.Tokens(1, List.of(known))));
         gate.identify(stranger.text()).join();
         routes = new Routes(gate, () -> client, () -> true, NodeMetrics::none);
     }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.Limits;
-import io.streamlift.server.access.Gate;
+import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.metrics.NodeMetrics;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -41,7 +41,7 @@ class HttpApiTest {
     private final CompletableFuture<Boolean> grpcMayGoOn = new CompletableFuture<>();
     private final HttpApi api = new HttpApi(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            Gate.open(),
+            Authenticator.open(),
             () -> {
                 this.clientIsWanted.complete(true);
                 return this.clientIsReady.join();
@@ -255,7 +255,7 @@ class HttpApiTest {
                 "/v1/streams/1/truncate", "\"before\": 1",
                 "/v1/streams/1/retention", "\"max_count\": 1",
                 "/v1/waves", "\"prefix\": \"\", \"factor\": 1");
-        for (Route route : new Routes(Gate.open(), () -> client, () -> true, NodeMetrics::none).table) {
+        for (Route route : new Routes(Authenticator.open(), () -> client, () -> true, NodeMetrics::none).table) {
             String method = route.method();
             String path = route.template().replaceAll("\\{\\w+}", "1");
             String fields = route.readsBody() ? requireNonNull(bodies.get(path)) : "";

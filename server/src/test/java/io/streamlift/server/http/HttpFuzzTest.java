@@ -14,7 +14,7 @@ import io.streamlift.protocol.access.Token;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
-import io.streamlift.server.access.Gate;
+import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.metrics.NodeMetrics;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -111,7 +111,7 @@ class HttpFuzzTest {
     @MethodSource("authorizations")
     @FuzzTest
     void anyAuthorization(byte[] header) {
-        Token.parse(Gate.tokenIn(new String(header, ISO_8859_1)))
+        Token.parse(Authenticator.tokenIn(new String(header, ISO_8859_1)))
                 .ifPresent(token ->
                         assertThat(Token.parse(token.text()).map(Token::text)).contains(token.text()));
     }
@@ -127,7 +127,7 @@ class HttpFuzzTest {
 
     private static String answerTo(byte[] bytes, Supplier<StreamliftClient> client) {
         EmbeddedChannel channel = new EmbeddedChannel(HttpPort.newCodec(), new HttpServerExpectContinueHandler());
-        Routes routes = new Routes(Gate.open(), client, () -> true, NodeMetrics::none);
+        Routes routes = new Routes(Authenticator.open(), client, () -> true, NodeMetrics::none);
         channel.pipeline()
                 .addLast(new HttpConnection(
                         channel,

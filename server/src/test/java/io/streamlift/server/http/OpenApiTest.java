@@ -3,7 +3,7 @@ package io.streamlift.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.StreamliftClient;
-import io.streamlift.server.access.Gate;
+import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.metrics.NodeMetrics;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +25,7 @@ class OpenApiTest {
                         .forEach(method -> described.add(
                                 method.toUpperCase(Locale.ROOT) + " " + path + inputsOf(item.get(method)))));
 
-        Routes routes = new Routes(Gate.open(), StreamliftClient::connect, () -> false, NodeMetrics::none);
+        Routes routes = new Routes(Authenticator.open(), StreamliftClient::connect, () -> false, NodeMetrics::none);
 
         assertThat(routes.table)
                 .as("the routes, which src/main/resources/openapi.yaml must describe")

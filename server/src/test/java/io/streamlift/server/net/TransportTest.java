@@ -18,7 +18,7 @@ import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
 import io.streamlift.protocol.wire.Frames;
 import io.streamlift.protocol.wire.Hello;
-import io.streamlift.server.access.Gate;
+import io.streamlift.server.access.Authenticator;
 import io.streamlift.server.loop.Loop;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -67,7 +67,7 @@ class TransportTest {
         tls = secured
                 ? Tls.load(Authority.create(certs).issue(new Holder(Role.NODE, "node", List.of()), Duration.ofDays(2)))
                 : null;
-        Gate gate = new Gate(tls, _ -> new CompletableFuture<>());
+        Authenticator gate = new Authenticator(tls, _ -> new CompletableFuture<>());
         port = new NativePort(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), gate, acceptor, loops, 64 << 20);
         links = new PeerLinks(senderLoop, 1, CompletableFuture.completedFuture(sender), gate.peerTls(), 64 << 20);

@@ -7,7 +7,7 @@ import io.streamlift.storage.Identity;
 import io.streamlift.storage.engine.IdentityFile;
 import io.streamlift.storage.file.Folder;
 import io.streamlift.storage.journal.Geometry;
-import io.streamlift.storage.journal.Remains;
+import io.streamlift.storage.journal.JournalSalvage;
 import io.streamlift.storage.sealed.History;
 import io.streamlift.storage.sealed.Progress;
 import io.streamlift.storage.sealed.SealedStore;
@@ -85,7 +85,7 @@ public final class SetAsideDirectory implements AutoCloseable {
      */
     public void replay(Consumer<byte[]> batches, Consumer<String> damage) {
         Progress progress = store.progress();
-        new Remains(folder, geometry, progress.salt(), batches, damage)
+        new JournalSalvage(folder, geometry, progress.salt(), batches, damage)
                 .replay(progress.replayFrom(), progress.journalEnd());
     }
 

@@ -1,9 +1,9 @@
 package io.streamlift.storage.engine;
 
 import io.streamlift.storage.journal.Journal;
+import io.streamlift.storage.sealed.MemtableFlush;
 import io.streamlift.storage.sealed.Progress;
 import io.streamlift.storage.sealed.SealedStore;
-import io.streamlift.storage.sealed.Spill;
 import io.streamlift.storage.task.Lane;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -82,7 +82,7 @@ final class Flusher {
             overdue = false;
             awaitingThis.addAll(awaitingNext);
             awaitingNext.clear();
-            Spill spill = store.beginSpill(clock.millis());
+            MemtableFlush spill = store.beginSpill(clock.millis());
             lane.execute(() -> step(spill));
             listener.bufferEmptied();
         } else if (!timerSet && !overdue) {
@@ -126,7 +126,7 @@ final class Flusher {
         consider();
     }
 
-    private void step(Spill spill) {
+    private void step(MemtableFlush spill) {
         if (spill.step(store.fullness() > Math.max(HURRY_FULLNESS, spill.done()))) {
             journal.release(spill.covers().replayFrom());
             finished(spill.covers());
@@ -135,7 +135,7 @@ final class Flusher {
         }
     }
 
-    private synchronized long restMillis(Spill spill) {
+    private synchronized long restMillis(MemtableFlush spill) {
         if (spill.done() * FINISH_BY_FULLNESS < store.fullness()) {
             return 0;
         }

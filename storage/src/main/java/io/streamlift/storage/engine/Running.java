@@ -11,7 +11,7 @@ final class Running implements Flusher.Listener {
     final Sealer sealer;
     final Flusher flusher;
     final Upkeep upkeep;
-    private final Room room;
+    private final DiskSpaceGuard room;
 
     Running(
             Journal journal,
@@ -21,7 +21,7 @@ final class Running implements Flusher.Listener {
             Workers workers,
             InstantSource clock) {
         this.journal = journal;
-        room = new Room(volume, store, journal::durablePosition, settings);
+        room = new DiskSpaceGuard(volume, store, journal::durablePosition, settings);
         flusher = new Flusher(store, journal, settings, workers, clock, this);
         sealer = new Sealer(journal, store, workers.sealer(), flusher::consider);
         upkeep = new Upkeep(

@@ -2,7 +2,7 @@ package io.streamlift.storage.engine;
 
 import static io.streamlift.protocol.Invariants.check;
 
-import io.streamlift.protocol.registry.Witness;
+import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.DamagedRange;
@@ -100,7 +100,7 @@ final class Shard implements ShardStorage {
     }
 
     @Override
-    public void witness(Witness disk, Runnable durable) {
+    public void witness(DiskWatermark disk, Runnable durable) {
         witnessFile.add(disk, () -> loop.execute(durable));
     }
 

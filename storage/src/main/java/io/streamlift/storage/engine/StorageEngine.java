@@ -3,7 +3,7 @@ package io.streamlift.storage.engine;
 import static io.streamlift.protocol.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
-import io.streamlift.protocol.registry.Witness;
+import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Identity;
@@ -44,7 +44,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
     private final Workers workers;
     private final InstantSource clock;
     private final RandomGenerator salts;
-    private final Fuse fuse;
+    private final FailStop fuse;
 
     private @Nullable SealedStore store;
     private @Nullable Recovery replayed;
@@ -68,7 +68,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
         reserve = new Reserve(volume, settings.reserveBytes());
         this.clock = clock;
         this.salts = salts;
-        fuse = new Fuse(volume, fatal);
+        fuse = new FailStop(volume, fatal);
         this.workers = workers.guardedBy(fuse);
     }
 
@@ -152,7 +152,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
     }
 
     @Override
-    public synchronized List<Witness> witnessed() {
+    public synchronized List<DiskWatermark> witnessed() {
         return witnessFile().all();
     }
 
@@ -218,7 +218,7 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
 
     /** That takes room, and so will the first spill. On a full disk it is made by deleting what nothing needs. */
     private void makeDurable(Recovery recovery, Progress progress) {
-        boolean full = !new Room(volume, store(), recovery::end, settings).isEnoughForAppends(0);
+        boolean full = !new DiskSpaceGuard(volume, store(), recovery::end, settings).isEnoughForAppends(0);
         if (full) {
             recovery.deleteSpareSegments();
             store().deleteDrafts();

@@ -1,6 +1,6 @@
 package io.streamlift.storage.engine;
 
-import io.streamlift.protocol.registry.Witness;
+import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
@@ -37,8 +37,8 @@ final class WitnessFile {
     private final Executor worker;
 
     // Guarded by this, which is never held during a write.
-    private final Map<Integer, Witness> latest = new TreeMap<>();
-    private Map<Integer, Witness> durable = Map.of();
+    private final Map<Integer, DiskWatermark> latest = new TreeMap<>();
+    private Map<Integer, DiskWatermark> durable = Map.of();
     private List<Runnable> waiting = new ArrayList<>();
     private boolean saving;
 
@@ -62,12 +62,12 @@ final class WitnessFile {
         }
     }
 
-    synchronized List<Witness> all() {
+    synchronized List<DiskWatermark> all() {
         return List.copyOf(latest.values());
     }
 
     /** Runs the task, which must not block, once the statement or a higher one is durable. On a full disk that may be never. */
-    synchronized void add(Witness disk, Runnable done) {
+    synchronized void add(DiskWatermark disk, Runnable done) {
         if (covers(durable.get(disk.node()), disk)) {
             done.run();
         } else if (waiting.size() < MAX_WAITING) {
@@ -93,7 +93,7 @@ final class WitnessFile {
     }
 
     private void save() {
-        Map<Integer, Witness> table;
+        Map<Integer, DiskWatermark> table;
         List<Runnable> served;
         synchronized (this) {
             table = new TreeMap<>(latest);
@@ -132,11 +132,11 @@ final class WitnessFile {
         }
     }
 
-    private static byte[] encode(Map<Integer, Witness> table) {
+    private static byte[] encode(Map<Integer, DiskWatermark> table) {
         WireWriter out = new WireWriter();
         out.fixed32(0);
         out.fixed32(0);
-        out.list(List.copyOf(table.values()), Witness::write);
+        out.list(List.copyOf(table.values()), DiskWatermark::write);
         byte[] half = out.toByteArray();
         Bytes.putInt(half, Integer.BYTES, half.length - HEADER_BYTES);
         Bytes.putInt(half, 0, Checksums.of(half, Integer.BYTES, half.length - Integer.BYTES));
@@ -149,17 +149,17 @@ final class WitnessFile {
                 && length <= sizeBytes - HEADER_BYTES
                 && Bytes.getInt(bytes, start) == Checksums.of(bytes, start + Integer.BYTES, Integer.BYTES + length)) {
             byte[] table = Arrays.copyOfRange(bytes, start + HEADER_BYTES, start + HEADER_BYTES + length);
-            new WireReader(table).list(Witness::read).forEach(this::raise);
+            new WireReader(table).list(DiskWatermark::read).forEach(this::raise);
         }
     }
 
-    private void raise(Witness disk) {
+    private void raise(DiskWatermark disk) {
         if (!covers(latest.get(disk.node()), disk)) {
             latest.put(disk.node(), disk);
         }
     }
 
-    private static boolean covers(@Nullable Witness held, Witness disk) {
+    private static boolean covers(@Nullable DiskWatermark held, DiskWatermark disk) {
         return held != null
                 && (held.boot() > disk.boot() || (held.boot() == disk.boot() && held.position() >= disk.position()));
     }

@@ -34,7 +34,7 @@ public record Workers(
         return new Workers(all, all, all, all, all, all, all, all, all, scheduler);
     }
 
-    Workers guardedBy(Fuse fuse) {
+    Workers guardedBy(FailStop fuse) {
         return new Workers(
                 fuse.guard(gatherer),
                 fuse.guard(journal),

@@ -1,10 +1,10 @@
 package io.streamlift.storage.sealed;
 
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.storage.table.Cut;
 import io.streamlift.storage.table.Entry;
 import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.NameFilter;
+import io.streamlift.storage.table.RangeTombstone;
 import io.streamlift.storage.table.RunCursor;
 import io.streamlift.storage.table.SortedRun;
 import java.util.ArrayList;
@@ -30,7 +30,7 @@ final class ChunkFinder {
     private final long searchBytes;
     private final List<Found> found = new ArrayList<>();
     private int nextLayer;
-    private Cut cut = Cut.NONE;
+    private RangeTombstone cut = RangeTombstone.NONE;
 
     /** It looks {@code searchBytes} beyond the obvious, since a chunk that mends a hole sorts after those it spans. */
     ChunkFinder(
@@ -94,8 +94,8 @@ final class ChunkFinder {
         return false;
     }
 
-    private List<Place> placesIn(SealBuffer buffer) {
-        SealBuffer.Added added = buffer.added(stream);
+    private List<Place> placesIn(Memtable buffer) {
+        Memtable.Added added = buffer.added(stream);
         if (added == null) {
             return List.of();
         }

@@ -9,8 +9,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The store at one moment. Each list has the newest first, and buffers are newer than any run. */
-record Layers(List<SealBuffer> buffers, List<SortedRun> states, List<SortedRun> history) {
-    Layers(List<SealBuffer> buffers, Manifest manifest) {
+record Layers(List<Memtable> buffers, List<SortedRun> states, List<SortedRun> history) {
+    Layers(List<Memtable> buffers, Manifest manifest) {
         this(buffers, manifest.states().newestFirst(), manifest.history().newestFirst());
     }
 
@@ -19,9 +19,9 @@ record Layers(List<SealBuffer> buffers, List<SortedRun> states, List<SortedRun> 
         return new Layers(List.of(), states, history);
     }
 
-    SealBuffer.@Nullable Latest bufferedState(StreamName stream) {
-        for (SealBuffer buffer : buffers) {
-            SealBuffer.Latest latest = buffer.latest(stream);
+    Memtable.@Nullable Latest bufferedState(StreamName stream) {
+        for (Memtable buffer : buffers) {
+            Memtable.Latest latest = buffer.latest(stream);
             if (latest != null) {
                 return latest;
             }

@@ -5,7 +5,7 @@ import static io.streamlift.protocol.Invariants.check;
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.Seal;
-import io.streamlift.storage.table.Cut;
+import io.streamlift.storage.table.RangeTombstone;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,8 +55,8 @@ final class SealLog {
         }
         makeRoom(bytes);
         int start = open.position();
-        Cut cut = new Cut(seal.truncateBelow(), seal.discardAbove());
-        boolean cuts = !cut.equals(Cut.NONE);
+        RangeTombstone cut = new RangeTombstone(seal.truncateBelow(), seal.discardAbove());
+        boolean cuts = !cut.equals(RangeTombstone.NONE);
         open.putInt(before).put((byte) ((seal.unsettled() ? UNSETTLED : 0) | (cuts ? HAS_CUT : 0)));
         open.putInt(seal.state().length).put(seal.state());
         if (cuts) {
@@ -88,14 +88,14 @@ final class SealLog {
     }
 
     /** Adds the chunks that remain of a stream's seals up to this one, and returns what they delete from older layers. */
-    Cut collectChunks(int newest, List<? super Place.Buffered> chunks) {
-        Cut newer = Cut.NONE;
+    RangeTombstone collectChunks(int newest, List<? super Place.Buffered> chunks) {
+        RangeTombstone newer = RangeTombstone.NONE;
         for (int seal = newest; seal != NONE; seal = Bytes.getInt(slabOf(seal), offsetOf(seal))) {
             byte[] slab = slabOf(seal);
             int at = offsetOf(seal) + STATE + Bytes.getInt(slab, offsetOf(seal) + STATE_LENGTH);
-            Cut own = Cut.NONE;
+            RangeTombstone own = RangeTombstone.NONE;
             if ((slab[offsetOf(seal) + FLAGS] & HAS_CUT) != 0) {
-                own = new Cut(Bytes.getLong(slab, at), Bytes.getLong(slab, at + Long.BYTES));
+                own = new RangeTombstone(Bytes.getLong(slab, at), Bytes.getLong(slab, at + Long.BYTES));
                 at += CUT_BYTES;
             }
             int left = Bytes.getInt(slab, at);

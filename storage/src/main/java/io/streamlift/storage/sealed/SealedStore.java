@@ -41,7 +41,7 @@ public final class SealedStore implements AutoCloseable {
     // Changed under this, which is never held during I/O.
     private volatile Layers layers;
     private volatile Progress progress;
-    private @Nullable Spill spill;
+    private @Nullable MemtableFlush spill;
 
     /** Opens a store and changes no file. Throws {@link DamagedException} if there is none. */
     public SealedStore(Folder folder, StoreSizes sizes) {
@@ -53,7 +53,7 @@ public final class SealedStore implements AutoCloseable {
         manifest = Manifest.decode(manifestFiles.load(), stateFiles, historyFiles);
         progress = manifest.progress();
         largestTableBytes = manifest.history().largestTableBytes();
-        layers = new Layers(List.of(new SealBuffer(0)), manifest);
+        layers = new Layers(List.of(new Memtable(0)), manifest);
     }
 
     /** Lays out an empty store. */
@@ -120,7 +120,7 @@ public final class SealedStore implements AutoCloseable {
     /** The size of the seals that are not on disk yet. */
     public long bufferedBytes() {
         long bytes = 0;
-        for (SealBuffer buffer : layers.buffers()) {
+        for (Memtable buffer : layers.buffers()) {
             bytes += buffer.sizeBytes();
         }
         return bytes;
@@ -137,17 +137,17 @@ public final class SealedStore implements AutoCloseable {
     }
 
     /** Closes the buffer and opens another. The last spill must have finished. */
-    public synchronized Spill beginSpill(long nowMillis) {
+    public synchronized MemtableFlush beginSpill(long nowMillis) {
         check(spill == null, "one buffer is spilled at a time");
-        SealBuffer closed = layers.buffers().getFirst();
-        layers = new Layers(List.of(new SealBuffer(closed.streamCount()), closed), layers.states(), layers.history());
-        spill = new Spill(this, closed, progress, nowMillis);
+        Memtable closed = layers.buffers().getFirst();
+        layers = new Layers(List.of(new Memtable(closed.streamCount()), closed), layers.states(), layers.history());
+        spill = new MemtableFlush(this, closed, progress, nowMillis);
         return spill;
     }
 
     /** Makes everything durable, at full speed. Nobody else may be spilling. */
     public void spillNow(long nowMillis) {
-        Spill begun;
+        MemtableFlush begun;
         synchronized (this) {
             begun = spill;
         }

@@ -97,7 +97,7 @@ public final class States {
             StreamName last = null;
             for (long bytes = 0; states.size() < streams.size() && bytes < SealedState.PAGE_BYTES; ) {
                 StreamName stream = streams.get(states.size());
-                SealBuffer.Latest buffered = layers.bufferedState(stream);
+                Memtable.Latest buffered = layers.bufferedState(stream);
                 if (buffered != null) {
                     states.add(buffered.state());
                     bytes += buffered.state().length;
@@ -123,7 +123,7 @@ public final class States {
             Listing page = new Listing(limit);
             Names names = new Names(layers, after, limit, false);
             for (StreamName stream; page.hasRoom() && (stream = names.next()) != null; ) {
-                SealBuffer.Latest buffered = layers.bufferedState(stream);
+                Memtable.Latest buffered = layers.bufferedState(stream);
                 page.add(stream, buffered != null ? buffered.state() : names.storedState());
             }
             return page.states;
@@ -141,7 +141,7 @@ public final class States {
             Names names = new Names(layers, after, limit, true);
             long settled = 0;
             for (StreamName stream; page.hasRoom() && (stream = names.next()) != null; ) {
-                SealBuffer.Latest buffered = layers.bufferedState(stream);
+                Memtable.Latest buffered = layers.bufferedState(stream);
                 Entry entry = buffered == null ? layers.storedState(stream.utf8()) : null;
                 if (buffered != null && buffered.unsettled()) {
                     page.add(stream, buffered.state());
@@ -157,7 +157,7 @@ public final class States {
     }
 
     private static byte @Nullable [] load(Layers layers, StreamName stream, int maxBytes) {
-        SealBuffer.Latest buffered = layers.bufferedState(stream);
+        Memtable.Latest buffered = layers.bufferedState(stream);
         if (buffered != null) {
             return buffered.state().length > maxBytes ? TOO_LARGE : buffered.state();
         }

@@ -4,7 +4,7 @@ package io.streamlift.storage.table;
 public enum Kind {
     /** A replica's state. It has no positions, and is flagged if the replica is unsettled. */
     STATE,
-    /** The two halves of a {@link Cut}, each with its position as its end. Always flagged, and with no value. */
+    /** The two halves of a {@link RangeTombstone}, each with its position as its end. Always flagged, and with no value. */
     CUT_UP_TO,
     CUT_ABOVE,
     CHUNK,

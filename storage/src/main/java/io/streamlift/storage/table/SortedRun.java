@@ -102,8 +102,8 @@ public final class SortedRun {
     }
 
     /** What this run deletes of the stream's older history. */
-    public Cut cutOf(byte[] name) {
-        Cut cut = Cut.NONE;
+    public RangeTombstone cutOf(byte[] name) {
+        RangeTombstone cut = RangeTombstone.NONE;
         if (anyFlagged) {
             RunCursor cursor = RunCursor.lookingUp(this, name, Kind.CUT_UP_TO, 0);
             for (Entry entry = cursor.entry(); entry != null && entry.isCutOf(name); entry = cursor.next()) {

@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
-/** How much of its inputs a {@link Merge} may have begun to copy, and be unable to free, at any one time. */
+/** How much of its inputs a {@link Compaction} may have begun to copy, and be unable to free, at any one time. */
 final class Overlap {
     private static final Comparator<Change> ORDER = Comparator.comparing(Change::name, Arrays::compareUnsigned)
             .thenComparing(Change::kind)

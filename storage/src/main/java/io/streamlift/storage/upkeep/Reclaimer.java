@@ -23,7 +23,7 @@ final class Reclaimer {
     private static final long REST_MILLIS = 16;
 
     private final SealedStore store;
-    private final Merger merger;
+    private final Compactor merger;
     private final Lane lane;
     private final long delayMillis;
     private final Queue<Table> unsurveyed = new ArrayDeque<>();
@@ -32,7 +32,7 @@ final class Reclaimer {
     private boolean active;
     private long garbageBytes;
 
-    Reclaimer(SealedStore store, Merger merger, Lane lane, long delayMillis) {
+    Reclaimer(SealedStore store, Compactor merger, Lane lane, long delayMillis) {
         this.store = store;
         this.merger = merger;
         this.lane = lane;
@@ -54,7 +54,7 @@ final class Reclaimer {
         due = false;
         List<SortedRun> runs = store.runs(Tree.HISTORY);
         for (SortedRun run : runs) {
-            NewerCuts cuts = new NewerCuts(runs, run::isVersionOf);
+            NewerTombstones cuts = new NewerTombstones(runs, run::isVersionOf);
             run.tables().stream().filter(cuts::mayConcern).forEach(unsurveyed::add);
         }
         nextTable();

@@ -28,7 +28,7 @@ final class Scrubber {
 
     private final SealedStore store;
     private final Tree tree;
-    private final Merger merger;
+    private final Compactor merger;
     private final Findings findings;
     private final Lane lane;
     private final UpkeepTimes times;
@@ -37,7 +37,7 @@ final class Scrubber {
 
     private boolean needsRewrite;
 
-    Scrubber(SealedStore store, Tree tree, Merger merger, Findings findings, Lane lane, UpkeepTimes times) {
+    Scrubber(SealedStore store, Tree tree, Compactor merger, Findings findings, Lane lane, UpkeepTimes times) {
         this.store = store;
         this.tree = tree;
         this.merger = merger;

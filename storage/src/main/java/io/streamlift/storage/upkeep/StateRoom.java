@@ -46,7 +46,7 @@ public final class StateRoom {
 
     /** With one table of output, since a stream has one state and so cannot make a table twice as long. */
     private long mergeBytes(List<SortedRun> runs) {
-        long total = MergePolicy.bytesOf(runs);
+        long total = CompactionPolicy.bytesOf(runs);
         return Math.min(total, Overlap.mostBytes(runs) + RunWriter.tableBytes(store.sizes(), total));
     }
 
@@ -54,13 +54,13 @@ public final class StateRoom {
         if (runs.isEmpty()) {
             return 0;
         }
-        long total = MergePolicy.bytesOf(runs);
+        long total = CompactionPolicy.bytesOf(runs);
         long spill = Math.min(total, store.sizes().bufferBytes());
         return bytesUntilDue(runs) + spill + mergeBytes(runs);
     }
 
     private static long bytesUntilDue(List<SortedRun> runs) {
         long oldest = runs.getLast().storedBytes();
-        return Math.max(0, oldest / StateTidier.REPLACED_SHARE - (MergePolicy.bytesOf(runs) - oldest));
+        return Math.max(0, oldest / StateTidier.REPLACED_SHARE - (CompactionPolicy.bytesOf(runs) - oldest));
     }
 }

@@ -18,13 +18,13 @@ final class StateTidier {
     private static final int PATIENCE = 10;
 
     private final SealedStore store;
-    private final Merger merger;
+    private final Compactor merger;
     private final Lane lane;
     private final long delayMillis;
     private boolean waiting;
     private long wastedLookups;
 
-    StateTidier(SealedStore store, Merger merger, Lane lane, long reclaimMillis) {
+    StateTidier(SealedStore store, Compactor merger, Lane lane, long reclaimMillis) {
         this.store = store;
         this.merger = merger;
         this.lane = lane;

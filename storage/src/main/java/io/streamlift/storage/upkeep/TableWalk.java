@@ -2,10 +2,10 @@ package io.streamlift.storage.upkeep;
 
 import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.Tree;
-import io.streamlift.storage.table.Cut;
 import io.streamlift.storage.table.Entry;
 import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.MergedCursor;
+import io.streamlift.storage.table.RangeTombstone;
 import io.streamlift.storage.table.SortedRun;
 import io.streamlift.storage.table.Table;
 import java.util.List;
@@ -22,7 +22,7 @@ final class TableWalk {
     private final Table table;
     private final MergedCursor cursor;
     private byte[] name = {};
-    private Cut cut = Cut.NONE;
+    private RangeTombstone cut = RangeTombstone.NONE;
 
     /** The table must not be retired. */
     TableWalk(SealedStore store, Tree tree, Table table) {
@@ -40,7 +40,8 @@ final class TableWalk {
         if (table.isRetired()) {
             return true;
         }
-        NewerCuts cuts = new NewerCuts(tree == Tree.HISTORY ? store.runs(tree) : List.of(), this::holdsTable);
+        NewerTombstones cuts =
+                new NewerTombstones(tree == Tree.HISTORY ? store.runs(tree) : List.of(), this::holdsTable);
         long work = 0;
         for (Entry entry = cursor.entry(); entry != null; entry = cursor.next()) {
             if (work >= store.sizes().pieceBytes()) {

@@ -15,8 +15,8 @@ public final class Upkeep {
     private final Lane stateLane;
     private final Lane historyLane;
     private final Findings findings;
-    private final Merger stateMerger;
-    private final Merger historyMerger;
+    private final Compactor stateMerger;
+    private final Compactor historyMerger;
     private final StateRoom stateRoom;
     private final StateTidier tidier;
     private final Reclaimer reclaimer;
@@ -57,9 +57,9 @@ public final class Upkeep {
         historyLane = new Lane(executor, scheduler);
         findings = new Findings(store, historyLane, times.firstScrubMillis());
         stateRoom = new StateRoom(store);
-        stateMerger =
-                new Merger(store, Tree.STATES, stateLane, clock, findings, spareBytes, () -> 0, _ -> afterMerge.run());
-        historyMerger = new Merger(
+        stateMerger = new Compactor(
+                store, Tree.STATES, stateLane, clock, findings, spareBytes, () -> 0, _ -> afterMerge.run());
+        historyMerger = new Compactor(
                 store, Tree.HISTORY, historyLane, clock, findings, spareBytes, stateRoom::bytes, this::historyMerged);
         tidier = new StateTidier(store, stateMerger, stateLane, times.reclaimMillis());
         reclaimer = new Reclaimer(store, historyMerger, historyLane, times.reclaimMillis());

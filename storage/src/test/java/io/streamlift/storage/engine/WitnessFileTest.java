@@ -2,7 +2,7 @@ package io.streamlift.storage.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.streamlift.protocol.registry.Witness;
+import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.storage.memory.MemoryFolder;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -68,11 +68,11 @@ class WitnessFileTest {
 
         folder.misread("witnessed", 9, 1);
 
-        assertThat(new WitnessFile(folder, work::add).all()).containsExactly(new Witness(1, 1, 5));
+        assertThat(new WitnessFile(folder, work::add).all()).containsExactly(new DiskWatermark(1, 1, 5));
     }
 
     private void add(WitnessFile file, int node, long position) {
-        file.add(new Witness(node, 1, position), () -> answered.put(node, position));
+        file.add(new DiskWatermark(node, 1, position), () -> answered.put(node, position));
     }
 
     private void runWork() {

@@ -70,7 +70,8 @@ class JournalTest {
             rotten.flipBit(Segments.name(GEOMETRY.segmentOf(bit / 8)), bit % (8L * GEOMETRY.segmentBytes()));
             List<Integer> found = new ArrayList<>();
 
-            new Remains(rotten, GEOMETRY, SALT, batch -> found.add(batch.length), _ -> found.add(-1)).replay(0, 0);
+            new JournalSalvage(rotten, GEOMETRY, SALT, batch -> found.add(batch.length), _ -> found.add(-1))
+                    .replay(0, 0);
 
             List<Integer> expected = new ArrayList<>(sizes);
             if (found.contains(-1)) {
@@ -110,7 +111,7 @@ class JournalTest {
         folder.refuseReads(Segments.name(0), GEOMETRY.blockBytes());
         List<Integer> found = new ArrayList<>();
 
-        new Remains(folder, GEOMETRY, SALT, batch -> found.add(batch.length), _ -> found.add(-1)).replay(0, 0);
+        new JournalSalvage(folder, GEOMETRY, SALT, batch -> found.add(batch.length), _ -> found.add(-1)).replay(0, 0);
 
         assertThat(found).containsExactly(10, -1, 12);
     }
@@ -199,7 +200,8 @@ class JournalTest {
     /** The sizes of the batches, and -1 for each word of damage. */
     private static List<Integer> salvage(Folder folder, long start) {
         List<Integer> found = new ArrayList<>();
-        new Remains(folder, GEOMETRY, SALT, batch -> found.add(batch.length), _ -> found.add(-1)).replay(start, 0);
+        new JournalSalvage(folder, GEOMETRY, SALT, batch -> found.add(batch.length), _ -> found.add(-1))
+                .replay(start, 0);
         return found;
     }
 

@@ -340,7 +340,7 @@ class UpkeepTest {
         seal(Samples.adding(STREAM, chunks(400, 600)));
         List<SortedRun> inputs = store.runs(Tree.HISTORY).subList(0, 4);
         var findings = new Findings(store, new Lane(tasks, tasks), A_SCRUB_MILLIS);
-        var merge = new Merge(store, Tree.HISTORY, inputs, null, nowMillis, findings, new LeftOut(Stream::empty));
+        var merge = new Compaction(store, Tree.HISTORY, inputs, null, nowMillis, findings, new LeftOut(Stream::empty));
 
         for (boolean finished = false; !finished; ) {
             finished = merge.step(false);
@@ -365,12 +365,12 @@ class UpkeepTest {
         seal(Samples.adding(STREAM, chunks(2, 20)));
         List<SortedRun> runs = store.runs(Tree.HISTORY);
         var ofNewer = new LeftOut(Stream::empty);
-        Merge newer = misreadingItsFirstChunk(runs.subList(0, 2), ofNewer);
+        Compaction newer = misreadingItsFirstChunk(runs.subList(0, 2), ofNewer);
         assertThat(newer.step(false)).isFalse();
         assertThat(newer.obstacle()).isNull();
 
-        Merge older = misreadingItsFirstChunk(runs.subList(2, 4), new LeftOut(() -> Stream.of(ofNewer)));
-        for (Merge merge : List.of(older, newer)) {
+        Compaction older = misreadingItsFirstChunk(runs.subList(2, 4), new LeftOut(() -> Stream.of(ofNewer)));
+        for (Compaction merge : List.of(older, newer)) {
             for (boolean over = false; !over; ) {
                 over = merge.step(false) || merge.obstacle() != null;
             }
@@ -379,11 +379,11 @@ class UpkeepTest {
         assertThat(readFrom(0)).hasSize(20);
     }
 
-    private Merge misreadingItsFirstChunk(List<SortedRun> inputs, LeftOut leftOut) {
+    private Compaction misreadingItsFirstChunk(List<SortedRun> inputs, LeftOut leftOut) {
         Entry first = Stored.entries(inputs).getFirst();
         folder.misread(first.table().toString(), first.offset(), 3);
         var findings = new Findings(store, new Lane(tasks, tasks), A_SCRUB_MILLIS);
-        return new Merge(store, Tree.HISTORY, inputs, null, nowMillis, findings, leftOut);
+        return new Compaction(store, Tree.HISTORY, inputs, null, nowMillis, findings, leftOut);
     }
 
     /** No table holds that stream alone, so none can be freed before the merge has been through all of it. */

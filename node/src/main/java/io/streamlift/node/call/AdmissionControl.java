@@ -1,0 +1,142 @@
+package io.streamlift.node.call;
+
+import io.streamlift.node.host.ClientLink;
+import io.streamlift.node.loop.Turn;
+import io.streamlift.node.outbox.Replies;
+import io.streamlift.node.pacing.LoadMonitor;
+import io.streamlift.node.pacing.NodeLoad;
+import io.streamlift.node.stats.Stat;
+import io.streamlift.node.stats.Stats;
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.StreamRecord;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Bounds a shard's unanswered requests: by their memory, and by how long they would take. A request that waits until
+ * it times out has cost its full share of work for nothing, and under overload all of them would.
+ */
+public final class AdmissionControl {
+    private static final int CALL_OVERHEAD_BYTES = 256;
+
+    /** What a read is charged for the page it has yet to fetch. */
+    private static final int READ_BYTES = 8 << 10;
+
+    /** What a subscription is charged, for itself and for the replica that it may be keeping in memory. */
+    private static final int SUBSCRIPTION_BYTES = 1 << 10;
+
+    private static final int MIN_SUBSCRIPTIONS = 1024;
+
+    /** As many calls may be open as were lately admitted in this long, which by Little's law is the longest wait. */
+    private static final double WAIT_MILLIS = 300;
+
+    private static final double MEMORY_MILLIS = 500;
+
+    /** However quiet it has been, a burst of this many is admitted. A hot stream brings one when it fails over. */
+    private static final int MIN_OPEN_CALLS = Response.Window.MOST;
+
+    final Stats stats;
+    final Turn turn;
+    final NodeLoad load;
+    final Subscribers subscribers = new Subscribers();
+
+    /** See {@link Call#keepDeadline}. */
+    final List<Call> unattended = new ArrayList<>();
+
+    private final Replies replies;
+    private final long limitBytes;
+    private final SlowCalls slowCalls;
+    private long heldBytes;
+    private int subscriptions;
+    private int openCalls;
+    private double latelyAdmitted;
+    private int mostActiveCalls;
+    private boolean refused;
+
+    public AdmissionControl(Replies replies, NodeLoad load, Turn turn, Stats stats, long limitBytes) {
+        this.load = load;
+        this.replies = replies;
+        this.turn = turn;
+        this.stats = stats;
+        this.limitBytes = limitBytes;
+
+        this.slowCalls = new SlowCalls(turn.nowNanos());
+    }
+
+    public Caller caller(ClientLink link) {
+        return new Caller(replies.to(link), link.identity(), this);
+    }
+
+    public Call accept(Caller caller, Request.Routed request) {
+        int bytes = CALL_OVERHEAD_BYTES
+                + switch (request) {
+                    case Request.Append append -> append.events().sizeBytes();
+                    case Request.Read _ -> READ_BYTES;
+                    case Request.Subscribe _, Request.Retain _ -> 0;
+                };
+        heldBytes += bytes;
+        openCalls++;
+        slowCalls.arrived();
+        return request instanceof Request.Subscribe subscribe
+                ? new Subscription(caller, subscribe, turn.nowNanos(), bytes)
+                : new Call(caller, request, turn.nowNanos(), bytes);
+    }
+
+    /**
+     * Says whether there is room for the call that was just accepted. The largest append always fits alone.
+     *
+     * @param idleCalls how many of the open calls are in nobody's way, and so count only by their memory
+     */
+    public boolean admit(int idleCalls) {
+        boolean room = heldBytes <= limitBytes + Limits.MAX_APPEND_BYTES + CALL_OVERHEAD_BYTES
+                && openCalls - idleCalls <= Math.max(MIN_OPEN_CALLS, latelyAdmitted * WAIT_MILLIS / MEMORY_MILLIS);
+        latelyAdmitted += room ? 1 : 0;
+        mostActiveCalls = Math.max(mostActiveCalls, openCalls - idleCalls);
+        return room;
+    }
+
+    /** Notes that a request was turned away for want of room, which a smaller window would have prevented. */
+    public void refused() {
+        refused = true;
+    }
+
+    /** Returns what the calls since the last tick say of the load, together with the given delays. */
+    public LoadMonitor.Sample tick(long elapsedMillis, long loopMillis, long diskMillis) {
+        latelyAdmitted *= StrictMath.exp(-elapsedMillis / MEMORY_MILLIS);
+        boolean slow = slowCalls.tick(turn.nowNanos(), openCalls);
+        var sample = new LoadMonitor.Sample(elapsedMillis, loopMillis, diskMillis, mostActiveCalls, refused, slow);
+        mostActiveCalls = 0;
+        refused = false;
+        return sample;
+    }
+
+    public void timeOutUnattended(long nowMillis) {
+        unattended.removeIf(call -> call.isAnswered()
+                || (call.ageMillis(nowMillis) >= call.patienceMillis
+                        && call.timeOutIfOverdue(nowMillis, StreamRecord.NONE)));
+    }
+
+    public long heldBytes() {
+        return heldBytes;
+    }
+
+    /** Says whether there is room for the subscription that was just accepted, if need be at another caller's cost. */
+    public boolean admitSubscription(Subscription newcomer) {
+        long most = Math.max(MIN_SUBSCRIPTIONS, 2 * limitBytes / SUBSCRIPTION_BYTES);
+        // One that is ended to make room still counts until it has left every queue.
+        return subscriptions <= most || (subscriptions <= most + most / 8 && subscribers.makeRoomFor(newcomer));
+    }
+
+    void countSubscriptions(int change) {
+        subscriptions += change;
+        stats.set(Stat.SUBSCRIPTIONS, subscriptions);
+    }
+
+    void release(int bytes, long arrivedNanos) {
+        slowCalls.ended(arrivedNanos);
+        heldBytes -= bytes;
+        openCalls--;
+    }
+}

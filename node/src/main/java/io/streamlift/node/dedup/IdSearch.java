@@ -1,0 +1,145 @@
+package io.streamlift.node.dedup;
+
+import io.streamlift.node.call.Call;
+import io.streamlift.node.log.StreamLog;
+import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.storage.SealedIds;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks for one append's ids in the parts of the log that {@link BulkIds} suspects, each backward and a page at a time.
+ * The stream takes no other append meanwhile, so the answer still holds when it comes.
+ */
+public final class IdSearch {
+    /** What a large append may have read for want of filters. Refusing it keeps the search short for small ones, which add nothing to it. */
+    private static final long MAX_UNFILTERED_EVENTS = 1 << 20;
+
+    private static final int MEMORY_PAGE_BYTES = 1 << 20;
+
+    private final ShardContext shard;
+    private final Replica replica;
+    private final Call call;
+    private final EventBlock append;
+    private final long logEnd;
+    private final ArrayDeque<BulkIds.Suspect> suspects;
+    private final Runnable ended;
+    private @Nullable RecentIds wanted;
+
+    /** The first suspect has been searched from here on. */
+    private long reached = Long.MAX_VALUE;
+
+    private boolean found;
+    private @Nullable String refusal;
+    private boolean reading;
+    private boolean cancelled;
+
+    /** {@code ended} is called only if the search has had to wait for the disk. */
+    public IdSearch(
+            ShardContext shard,
+            Replica replica,
+            Call call,
+            EventBlock append,
+            List<BulkIds.Suspect> suspects,
+            Runnable ended) {
+        this.shard = shard;
+        this.replica = replica;
+        this.call = call;
+        this.append = append;
+        this.suspects = new ArrayDeque<>(suspects);
+        this.ended = ended;
+        logEnd = replica.log().last().position();
+    }
+
+    public void start() {
+        long unfiltered = suspects.stream()
+                .filter(suspect -> !suspect.filtered())
+                .mapToLong(suspect -> suspect.toExclusive() - suspect.from())
+                .sum();
+        if (unfiltered > MAX_UNFILTERED_EVENTS && append.count() > RecentIds.SMALL_APPEND_EVENTS) {
+            refusal = "the node has no room for more of this stream's ids; retry when some have expired";
+        } else {
+            proceed();
+        }
+    }
+
+    /** Whether it is this call's search, and the log has not grown since it began. */
+    public boolean holdsFor(Call other) {
+        return call.equals(other) && logEnd == replica.log().last().position();
+    }
+
+    public boolean isReading() {
+        return reading;
+    }
+
+    /** Why there is no answer, if there is none. */
+    @Nullable
+    public String refusal() {
+        return refusal;
+    }
+
+    /** As {@link RecentIds#find}, which would have known a retry. */
+    public long result() {
+        return found ? RecentIds.OVERLAPPING : RecentIds.ABSENT;
+    }
+
+    public boolean isAbandoned() {
+        return cancelled || call.isAnswered();
+    }
+
+    public void cancel() {
+        cancelled = true;
+    }
+
+    private void proceed() {
+        StreamLog log = replica.log();
+        while (!suspects.isEmpty() && !found) {
+            // What lies below the floor is too old to be retried, or it would not have been freed.
+            long from = Math.max(suspects.element().from(), log.floor());
+            reached = Math.min(reached, suspects.element().toExclusive());
+            if (reached <= from) {
+                suspects.remove();
+                reached = Long.MAX_VALUE;
+            } else if (reached > log.memoryStart()) {
+                EventBlock events = log.events(Math.max(from, log.memoryStart()), reached, true, MEMORY_PAGE_BYTES);
+                search(SealedIds.of(reached - events.count(), events));
+            } else {
+                reading = true;
+                shard.history.ids(replica, reached, Long.MIN_VALUE, () -> !isAbandoned(), this::take);
+                return;
+            }
+        }
+    }
+
+    private void take(List<SealedIds> newestFirst) {
+        if (isAbandoned()) {
+            return;
+        }
+        reading = false;
+        newestFirst.forEach(this::search);
+        if (newestFirst.isEmpty() && reached > replica.log().floor()) {
+            shard.history.mendAt(replica, reached - 1);
+            refusal = IdLoader.DAMAGED;
+        } else {
+            proceed();
+        }
+        if (!reading) {
+            ended.run();
+        }
+    }
+
+    private void search(SealedIds stored) {
+        if (wanted == null) {
+            wanted = RecentIds.indexOf(append, shard.idBudget, shard.turn.nowNanos());
+        }
+        long from = Math.max(stored.firstPosition(), suspects.element().from());
+        for (long position = from; position < reached; position++) {
+            int at = 2 * (int) (position - stored.firstPosition());
+            found |= wanted.find(stored.halves()[at], stored.halves()[at + 1]) != RecentIds.ABSENT;
+        }
+        reached = Math.min(reached, from);
+    }
+}

@@ -1,0 +1,49 @@
+package io.streamlift.node.leader;
+
+import io.streamlift.node.pacing.RateLimits;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.cluster.NodeList;
+
+/** Returns a stream to its preferred leader, where clients look first, once that is fit. */
+final class PreferredLeaderTransfer {
+    private final ShardContext shard;
+    private final Leader leader;
+    private boolean awaitingPacer;
+
+    PreferredLeaderTransfer(ShardContext shard, Leader leader) {
+        this.shard = shard;
+        this.leader = leader;
+    }
+
+    /** Says whether it is too soon, and so must be called again. */
+    boolean tick() {
+        if (!leader.mayHandBack()) {
+            return false;
+        }
+        if (!leader.isPreferredReady()) {
+            return true;
+        }
+        if (!awaitingPacer) {
+            // A node that returns is owed a third of its peers' streams, and is at its slowest.
+            awaitingPacer = true;
+            shard.pacer.admitStart(NodeList.of(preferred()), false, RateLimits.EXEMPT, 0, this::handOver);
+        }
+        return false;
+    }
+
+    private void handOver() {
+        awaitingPacer = false;
+        if (leader.isOver() || !leader.mayHandBack()) {
+            return;
+        }
+        if (leader.isPreferredReady()) {
+            leader.handOver(preferred());
+        } else {
+            leader.attend();
+        }
+    }
+
+    private int preferred() {
+        return leader.record().quorum().get(0);
+    }
+}

@@ -1,0 +1,148 @@
+package io.streamlift.node.outbox;
+
+import io.streamlift.node.host.Host;
+import io.streamlift.node.host.LocalWatermark;
+import io.streamlift.node.log.Change;
+import io.streamlift.node.log.ReplicaState;
+import io.streamlift.node.loop.Turn;
+import io.streamlift.node.stats.Stat;
+import io.streamlift.node.stats.Stats;
+import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.storage.ShardStorage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/** Gathers a turn's changes into one batch for the disk, and runs what waits for them once they are durable. */
+public final class JournalWriter {
+    /** A flush that takes this long means a stalled disk, and the node stops claiming to be alive. */
+    private static final long STALL_NANOS = 1_000_000_000;
+
+    private static final int MAX_BATCH_BYTES = 4 << 20;
+
+    private static final class Batch {
+        final List<Runnable> waiters = new ArrayList<>();
+        long submittedNanos;
+        int sizeBytes;
+    }
+
+    private final Host host;
+    private final ShardStorage storage;
+    private final LocalWatermark localWatermark;
+    private final Turn turn;
+    private final Stats stats;
+    private final LongConsumer flushTimes;
+    private final WireWriter buffer = new WireWriter(1 << 12);
+    private final List<Batch> flushing = new ArrayList<>();
+    private Batch open = new Batch();
+    private long durableBatches;
+    private long durablePosition;
+    private long flushingBytes;
+    private long worstWaitNanos;
+    private long lastWaitNanos;
+
+    /** {@code flushTimes} is told how many nanoseconds each batch waited for the disk. */
+    public JournalWriter(
+            Host host,
+            ShardStorage storage,
+            LocalWatermark localWatermark,
+            Turn turn,
+            Stats stats,
+            long position,
+            LongConsumer flushTimes) {
+        this.localWatermark = localWatermark;
+        this.host = host;
+        this.storage = storage;
+        this.turn = turn;
+        this.stats = stats;
+        this.durablePosition = position;
+        this.flushTimes = flushTimes;
+    }
+
+    /** Applies the change to the state and adds it to the open batch. Returns the bytes that it takes there. */
+    public int record(ReplicaState state, Change change) {
+        if (buffer.size() > MAX_BATCH_BYTES) {
+            submit();
+        }
+        int before = buffer.size();
+        state.applyAndRecord(change, buffer);
+        turn.open();
+        return buffer.size() - before;
+    }
+
+    /** The number of the batch that is being gathered. */
+    public long openBatch() {
+        return durableBatches + flushing.size();
+    }
+
+    /** Runs the task once that batch is durable: now, if it already is. */
+    public void afterDurable(long batch, Runnable task) {
+        if (batch < durableBatches) {
+            task.run();
+        } else {
+            (batch == openBatch() ? open : flushing.get((int) (batch - durableBatches))).waiters.add(task);
+        }
+    }
+
+    /** Runs the task once everything recorded so far is durable. */
+    public void afterAllDurable(Runnable task) {
+        afterDurable(buffer.size() > 0 ? openBatch() : openBatch() - 1, task);
+    }
+
+    public void submit() {
+        if (buffer.size() == 0) {
+            return;
+        }
+        open.submittedNanos = host.nanoTime();
+        open.sizeBytes = buffer.size();
+        flushingBytes += buffer.size();
+        flushing.add(open);
+        open = new Batch();
+        stats.count(Stat.JOURNAL_BATCHES);
+        stats.add(Stat.JOURNAL_BYTES, buffer.size());
+        storage.journal(buffer.toByteArray(), this::flushed);
+        buffer.clear();
+    }
+
+    private void flushed(long position) {
+        localWatermark.advance(position);
+        Batch batch = flushing.removeFirst();
+        durableBatches++;
+        durablePosition = position;
+        flushingBytes -= batch.sizeBytes;
+        long waitNanos = host.nanoTime() - batch.submittedNanos;
+        worstWaitNanos = Math.max(worstWaitNanos, waitNanos);
+        lastWaitNanos = waitNanos;
+        flushTimes.accept(waitNanos);
+        batch.waiters.forEach(Runnable::run);
+    }
+
+    /** A position of the node's journal that covers all that this shard knows to be durable. */
+    public long durablePosition() {
+        return durablePosition;
+    }
+
+    public long backlogBytes() {
+        return flushingBytes + buffer.size();
+    }
+
+    public boolean isStalled() {
+        return waitNanos() > STALL_NANOS;
+    }
+
+    /** The longest that a batch has waited for the disk since this was last asked, or is waiting now. */
+    public long takeWorstWaitNanos() {
+        long worst = Math.max(worstWaitNanos, waitNanos());
+        worstWaitNanos = 0;
+        return worst;
+    }
+
+    /** How long the last batch that was flushed had waited for the disk. */
+    public long lastWaitMillis() {
+        return lastWaitNanos / 1_000_000;
+    }
+
+    private long waitNanos() {
+        return flushing.isEmpty() ? 0 : host.nanoTime() - flushing.getFirst().submittedNanos;
+    }
+}

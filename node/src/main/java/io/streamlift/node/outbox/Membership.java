@@ -1,0 +1,100 @@
+package io.streamlift.node.outbox;
+
+import io.streamlift.node.log.Ballot;
+import io.streamlift.node.log.ReplicaState;
+import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.WitnessSet;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** Who this node is, and what one shard currently knows of the cluster and of its own disk's standing. */
+public final class Membership {
+    private final int self;
+    private final int boot;
+    private final NodeList excused;
+    private final WitnessSet firstPanel;
+    private final int vouchedSinceBoot;
+    private volatile ClusterView view;
+    private NodeList toCompare;
+
+    public Membership(RegistryReply.Booted booted) {
+        this.self = booted.node();
+        this.boot = booted.boot();
+        this.excused = booted.shunned();
+        this.firstPanel = booted.panel();
+        this.vouchedSinceBoot = booted.vouchedSinceBoot();
+        this.view = booted.view();
+        this.toCompare = booted.toCompare();
+    }
+
+    public int self() {
+        return self;
+    }
+
+    public int boot() {
+        return boot;
+    }
+
+    WitnessSet firstPanel() {
+        return firstPanel;
+    }
+
+    public ClusterView view() {
+        return view;
+    }
+
+    /** The nodes' names, for an operator. */
+    public String names(NodeList nodes) {
+        return nodes.stream()
+                .mapToObj(id ->
+                        Optional.ofNullable(view.node(id)).map(NodeInfo::name).orElse("#" + id))
+                .collect(Collectors.joining(", "));
+    }
+
+    /** Takes the view if it is newer. */
+    public void offer(ClusterView other) {
+        if (other.version() > view.version()) {
+            view = other;
+        }
+    }
+
+    /** The peers that the node has yet to compare its replicas with. */
+    public NodeList uncompared() {
+        return toCompare;
+    }
+
+    /** Notes that every replica which differs from this peer's has been marked as doubted. */
+    public void compared(int peer) {
+        toCompare = toCompare.filter(node -> node != peer);
+    }
+
+    /**
+     * P5: the members that must take part in a round for this replica's answer to count, since they may know something
+     * that its disk forgot. Empty if the replica is proven.
+     */
+    public NodeList requiredPeers(ReplicaState state) {
+        if (view.needsRetiredDisk(state.record())) {
+            return state.record().quorum().filter(view::isRetired);
+        }
+        if ((toCompare.isEmpty() && state.waitsFor().isEmpty()) || state.provenBoot() == boot) {
+            return NodeList.EMPTY;
+        }
+        NodeList others = state.record().nodes().filter(node -> node != self && !view.isRetired(node));
+        boolean uncompared = others.count(toCompare::contains) > 0;
+        return others.filter(node -> state.waitsFor().contains(node) || (uncompared && !excused.contains(node)));
+    }
+
+    /** Whether its witnesses have shown that this disk has all that the node acknowledged alone, since it took that ballot. */
+    public boolean hasKeptAllSince(Ballot ballot) {
+        return ballot.node() == self && ballot.boot() >= vouchedSinceBoot;
+    }
+
+    /** The nodes that a replica waits for, once comparing has shown that it may have forgotten something. */
+    public NodeList witnessesOf(StreamRecord record) {
+        return record.nodes().filter(node -> node != self && !excused.contains(node));
+    }
+}

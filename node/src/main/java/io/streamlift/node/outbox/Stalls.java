@@ -1,0 +1,59 @@
+package io.streamlift.node.outbox;
+
+/**
+ * The recent stalls of the link to one peer. A stall is a gap in the pongs, so a link that is only long or full has none.
+ * Times are those of {@link Peers}, which stand still while the loop does.
+ */
+final class Stalls {
+    /** TCP waits at least this long before it sends a lost packet again. */
+    static final long LEAST_MILLIS = 200;
+
+    private static final long REPEAT_MILLIS = 5_000;
+    static final long MEMORY_MILLIS = 10_000;
+
+    /** About a second's worth. */
+    private static final int PONGS_TO_BE_CLEAN = 6;
+
+    private long lastMillis = -MEMORY_MILLIS;
+    private long previousMillis = -MEMORY_MILLIS;
+    private long excusedMillis = -MEMORY_MILLIS;
+    private boolean stalled;
+    private int pongs;
+
+    /** The link is stalled now, and may have been for a while. */
+    void stalled(long nowMillis) {
+        if (!stalled) {
+            stalled = true;
+            previousMillis = lastMillis;
+        }
+        lastMillis = nowMillis;
+    }
+
+    void answered() {
+        stalled = false;
+        pongs = Math.min(pongs + 1, PONGS_TO_BE_CLEAN);
+    }
+
+    /** Nothing is known of a link that is not pinged. */
+    void unwatched() {
+        pongs = 0;
+    }
+
+    /** This node has been late itself, which may explain the stalls so far. */
+    void excuse(long nowMillis) {
+        excusedMillis = nowMillis;
+    }
+
+    /** Whether it has stalled twice within the last few seconds. One pause, crash or partition is one stall. */
+    boolean areRepeated(long nowMillis) {
+        return nowMillis - previousMillis < REPEAT_MILLIS && previousMillis > excusedMillis;
+    }
+
+    boolean areRecent(long nowMillis) {
+        return nowMillis - lastMillis < MEMORY_MILLIS;
+    }
+
+    boolean isClean(long nowMillis) {
+        return pongs == PONGS_TO_BE_CLEAN && !areRecent(nowMillis);
+    }
+}

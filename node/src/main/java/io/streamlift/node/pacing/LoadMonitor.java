@@ -1,0 +1,136 @@
+package io.streamlift.node.pacing;
+
+import io.streamlift.node.peer.Connectivity;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.registry.Fitness;
+
+/**
+ * Judges one shard's load from the delay that the node itself adds: how late the loop runs a task, and how long the disk
+ * keeps it waiting. Two verdicts follow, the window that clients are granted and the shard's {@link Fitness}.
+ *
+ * <p>The window keeps the loop's delay short whatever clients offer, so overload makes a node only busy. It is slow when
+ * the delay lasts all the same. Only the shard's loop ticks it, and any loop may read it. See journal/overload.md.
+ */
+public final class LoadMonitor {
+    /** An append passes through a loop four to six times. */
+    private static final double WANTED_LOOP_MILLIS = 15;
+
+    /** With fewer requests open than this, clients are not what makes the loop late, and a smaller window would not help. */
+    private static final int CROWD = 512;
+
+    private static final double DEEPEST_CUT = 0.5;
+    private static final double CUT_FOR_REFUSALS = 0.8;
+    private static final double GROWTH = 1.15;
+
+    private static final long LATE_MILLIS = 100;
+
+    /** One stall counts for no more than this, however long it was. It makes the shard busy, and it takes three to be slow. */
+    private static final long STALL_MILLIS = 500;
+
+    private static final long SLOW_MILLIS = 1_500;
+    private static final long MOST_LATE_MILLIS = 2_000;
+
+    /** A window that has been held down for this long means that clients are queueing. */
+    private static final long LIMITED_MILLIS = 1_000;
+
+    /** How long it must be calm to be fit. A node may be calm only because it has shed its streams, so a relapse doubles it. */
+    private static final long LEAST_CALM_MILLIS = 2_000;
+
+    private static final long MOST_CALM_MILLIS = 32_000;
+    private static final long RELAPSE_MILLIS = 60_000;
+
+    /**
+     * What a shard saw since its last tick.
+     *
+     * @param mostOpenCalls leaves out those that only wait their turn, or for the registry
+     * @param refused whether it turned requests away for want of room
+     * @param slowCalls whether more than a few requests have been kept waiting, for whatever reason
+     */
+    public record Sample(
+            long elapsedMillis,
+            long loopMillis,
+            long diskMillis,
+            int mostOpenCalls,
+            boolean refused,
+            boolean slowCalls) {}
+
+    private volatile double window = Response.Window.LEAST;
+    private volatile Fitness fitness = Fitness.BUSY;
+
+    /** Rises with the time for which the shard is late, and falls half as fast. */
+    private volatile long lateMillis;
+
+    /** The verdict of the shard's {@code Peers}, kept here for the other loops to read. */
+    volatile Connectivity connectivity = Connectivity.UNKNOWN;
+
+    private long limitedMillis;
+    private long calmMillis;
+    private long promptMillis;
+    private long wantedCalmMillis = LEAST_CALM_MILLIS;
+    private long sinceSlowMillis = RELAPSE_MILLIS;
+
+    public void tick(Sample sample) {
+        long millis = Math.min(sample.elapsedMillis(), STALL_MILLIS);
+        boolean heldDown = steerWindow(sample);
+        boolean late = Math.max(sample.loopMillis(), sample.diskMillis()) > LATE_MILLIS;
+        long lateBefore = lateMillis;
+        lateMillis = Math.clamp(lateBefore + (late ? millis : -millis / 2), 0, MOST_LATE_MILLIS);
+        limitedMillis = window < Response.Window.MOST && (heldDown || limitedMillis > 0) ? limitedMillis + millis : 0;
+        boolean stalled = late && lateMillis >= STALL_MILLIS;
+        boolean troubled = stalled || sample.slowCalls() || (heldDown && limitedMillis >= LIMITED_MILLIS);
+        promptMillis = stalled ? 0 : promptMillis + millis;
+        calmMillis = troubled ? 0 : calmMillis + millis;
+        sinceSlowMillis += millis;
+        if (isStruggling()) {
+            becomeSlow();
+        } else if (fitness == Fitness.SLOW && promptMillis >= wantedCalmMillis && calmMillis < wantedCalmMillis) {
+            sinceSlowMillis = 0;
+            fitness = Fitness.BUSY;
+        } else if (troubled) {
+            fitness = Fitness.BUSY.worse(fitness);
+        } else if (calmMillis >= (fitness == Fitness.SLOW ? wantedCalmMillis : LEAST_CALM_MILLIS)) {
+            sinceSlowMillis = fitness == Fitness.SLOW ? 0 : sinceSlowMillis;
+            fitness = Fitness.FIT;
+        }
+    }
+
+    int window() {
+        return (int) window;
+    }
+
+    Fitness fitness() {
+        return fitness;
+    }
+
+    /** Whether it is slow at this moment, and not only waiting to be trusted again. */
+    boolean isStruggling() {
+        return lateMillis >= SLOW_MILLIS;
+    }
+
+    boolean isLate() {
+        return lateMillis > 0;
+    }
+
+    private void becomeSlow() {
+        if (fitness != Fitness.SLOW) {
+            wantedCalmMillis = sinceSlowMillis < RELAPSE_MILLIS
+                    ? Math.min(2 * wantedCalmMillis, MOST_CALM_MILLIS)
+                    : LEAST_CALM_MILLIS;
+        }
+        calmMillis = 0;
+        promptMillis = 0;
+        fitness = Fitness.SLOW;
+    }
+
+    /** Returns whether the window was cut, or kept from growing. */
+    private boolean steerWindow(Sample sample) {
+        double factor = sample.mostOpenCalls() < CROWD
+                ? GROWTH
+                : Math.clamp(Math.sqrt(WANTED_LOOP_MILLIS / Math.max(1, sample.loopMillis())), DEEPEST_CUT, GROWTH);
+        if (sample.refused()) {
+            factor = Math.min(factor, CUT_FOR_REFUSALS);
+        }
+        window = Math.clamp(window * factor, Response.Window.LEAST, Response.Window.MOST);
+        return factor <= 1;
+    }
+}

@@ -1,0 +1,74 @@
+package io.streamlift.node.pacing;
+
+import io.streamlift.node.peer.Connectivity;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.registry.Fitness;
+import java.util.List;
+
+/** The verdicts of all of a node's {@link LoadMonitor}s, as one shard last read them. The worst shard speaks for the node. */
+public final class NodeLoad {
+    /** What a shard opens in a fraction of a second. The connections that have subscriptions share it equally. */
+    private static final int OPENING_PER_SHARD = 1_024;
+
+    private final List<LoadMonitor> shards;
+    private Response.Window window = Response.Window.FIRST;
+    private int subscribers;
+    private Fitness fitness = Fitness.BUSY;
+    private Connectivity connectivity = Connectivity.UNKNOWN;
+
+    public NodeLoad(List<LoadMonitor> shards) {
+        this.shards = shards;
+    }
+
+    public void tick(int shard, LoadMonitor.Sample sample) {
+        shards.get(shard).tick(sample);
+        fitness = shards.stream().map(LoadMonitor::fitness).reduce(Fitness.FIT, Fitness::worse);
+        window = new Response.Window(
+                shards.stream().mapToInt(LoadMonitor::window).min().orElseThrow(),
+                subscriptionWindow(),
+                shards.stream().anyMatch(LoadMonitor::isStruggling));
+    }
+
+    public void judgeLinks(int shard, Connectivity verdict) {
+        shards.get(shard).connectivity = verdict;
+        connectivity = verdict;
+        for (LoadMonitor other : shards) {
+            Connectivity theirs = other.connectivity;
+            connectivity = theirs.compareTo(connectivity) > 0 ? theirs : connectivity;
+        }
+    }
+
+    public Connectivity connectivity() {
+        return connectivity;
+    }
+
+    /** Whether some loop or disk of the node has just been late. */
+    public boolean isLate() {
+        return shards.stream().anyMatch(LoadMonitor::isLate);
+    }
+
+    /** Counts the connections that have subscriptions on this shard. A crowd arrives between two ticks, so it acts at once. */
+    public void countSubscribers(int change) {
+        subscribers += change;
+        window = new Response.Window(window.requests(), subscriptionWindow(), window.slow());
+    }
+
+    /** A power of two, so that it seldom changes. */
+    private int subscriptionWindow() {
+        int share = OPENING_PER_SHARD * shards.size() / Math.max(1, subscribers);
+        return Math.max(Response.Window.LEAST_SUBSCRIPTIONS, Integer.highestOneBit(share));
+    }
+
+    public Response.Window window() {
+        return window;
+    }
+
+    public Fitness fitness() {
+        return fitness;
+    }
+
+    /** Whether the node should give away the streams that it leads. */
+    public boolean isStruggling() {
+        return window.slow() || connectivity == Connectivity.LOSSY;
+    }
+}

@@ -1,0 +1,4 @@
+/**
+ * Rate limits for background work, steered by the delay that appends see.
+ */
+package io.streamlift.node.pacing;

@@ -1,0 +1,127 @@
+package io.streamlift.node.peer;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * Notices that this machine has been put back together with its memory, which nothing on the machine itself can show (P5).
+ * Whoever answers the node says how far it has heard it come. If that is further than the node has come, it has lost part of its past.
+ * Any thread may use it.
+ */
+public final class RollbackDetector {
+    /** Ten seconds of heartbeats. Nobody waits for a frame that others have overtaken by so much. */
+    private static final long STALE_BEATS = 20;
+
+    /**
+     * The most that one node has heard of another.
+     *
+     * @param beat the number of its latest heartbeat in that boot
+     * @param formerPosition how far its journal came in the boot just before, or 0
+     */
+    public record Heard(int boot, long beat, long position, long formerPosition) {
+        public static final Heard NOTHING = new Heard(0, 0, 0, 0);
+
+        private Heard and(Heard news) {
+            if (news.boot != boot) {
+                return news.boot < boot
+                        ? this
+                        : new Heard(news.boot, news.beat, news.position, positionIn(news.boot - 1));
+            }
+            return new Heard(boot, Math.max(beat, news.beat), Math.max(position, news.position), formerPosition);
+        }
+
+        private long positionIn(int thatBoot) {
+            return thatBoot == boot ? position : thatBoot == boot - 1 ? formerPosition : 0;
+        }
+    }
+
+    private final int boot;
+    private final int vouchedBoot;
+    private final long startPosition;
+    private final Consumer<String> exposed;
+    private final Map<Integer, Heard> peers = new ConcurrentHashMap<>();
+    private final AtomicBoolean broken = new AtomicBoolean();
+    private volatile long beat;
+    private final AtomicLong position;
+
+    /**
+     * @param vouchedBoot the boot of which the machine's memory says that the disk has everything, or 0 if there is none
+     * @param exposed is told once, on any thread, what shows that the machine has been put back
+     */
+    public RollbackDetector(int boot, int vouchedBoot, long startPosition, Consumer<String> exposed) {
+        this.boot = boot;
+        this.vouchedBoot = vouchedBoot;
+        this.startPosition = startPosition;
+        position = new AtomicLong(startPosition);
+        this.exposed = exposed;
+    }
+
+    /** Numbers a heartbeat. Only one thread may. */
+    public long nextBeat() {
+        long next = beat + 1;
+        beat = next;
+        return next;
+    }
+
+    public long beat() {
+        return beat;
+    }
+
+    /** Notes a position of this node's journal that is about to be told to others, and returns it. */
+    public long telling(long journalPosition) {
+        if (journalPosition > position.get()) {
+            position.accumulateAndGet(journalPosition, Math::max);
+        }
+        return journalPosition;
+    }
+
+    public Heard heardOf(int peer) {
+        return peers.getOrDefault(peer, Heard.NOTHING);
+    }
+
+    /** Notes a frame's sender, and says whether this node may go on. */
+    public boolean holdsBefore(Sender sender) {
+        peers.merge(sender.node(), new Heard(sender.boot(), sender.beat(), sender.journalPosition(), 0), Heard::and);
+        Heard ofUs = sender.heardOfReceiver();
+        long formerPosition = vouchedBoot == 0 ? 0 : ofUs.positionIn(vouchedBoot);
+        if (formerPosition > startPosition) {
+            expose("node " + sender.node() + " has seen its journal reach position " + formerPosition
+                    + ", and it started at " + startPosition);
+        }
+        return ofUs.boot() == boot ? holdsBefore("node " + sender.node(), ofUs.beat(), ofUs.position()) : holds();
+    }
+
+    /** Says whether this node may go on, now that somebody has heard that heartbeat and position of its present boot.
+     * Both count, since heartbeats go on while a node is cut off, and the journal may grow quickly.
+     */
+    public boolean holdsBefore(String who, long heardBeat, long heardPosition) {
+        long told = position.get();
+        if (heardPosition > told) {
+            expose(who + " has seen its journal reach position " + heardPosition + ", and it is only at " + told);
+        }
+        long sent = beat;
+        if (heardBeat > sent) {
+            expose(who + " has heard its heartbeat " + heardBeat + ", and it has sent only " + sent);
+        }
+        return holds();
+    }
+
+    public boolean holds() {
+        return !broken.get();
+    }
+
+    /** Whether the frame is from long before others that have arrived. Its sender may have been put back, and not know yet. */
+    public boolean isStale(Sender sender) {
+        Heard heard = heardOf(sender.node());
+        return sender.boot() == heard.boot() && sender.beat() < heard.beat() - STALE_BEATS;
+    }
+
+    private void expose(String evidence) {
+        if (!broken.getAndSet(true)) {
+            exposed.accept(evidence);
+        }
+    }
+}

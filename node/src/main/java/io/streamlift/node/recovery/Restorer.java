@@ -1,0 +1,157 @@
+package io.streamlift.node.recovery;
+
+import io.streamlift.node.call.Caller;
+import io.streamlift.node.log.Ballot;
+import io.streamlift.node.log.Point;
+import io.streamlift.node.log.Run;
+import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.MalformedException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the copy of a lost stream that an operator has salvaged. The record does not list this node, so the copy serves
+ * nobody until the registry's recovery makes this node the quorum: clients go from "lost" to the whole of it in one
+ * step. Any other later record drops it.
+ *
+ * <p>Recoveries may run at once, and their parts may come late. Parts of the same copy agree, whoever sent them. Another
+ * copy may replace one that is unfinished, whose next part is then refused. A finished copy stays for this boot, since
+ * the registry may be told of it at any moment; the registry in turn takes a recovery only in the boot that finished it.
+ */
+public final class Restorer {
+    private static final int MAX_HELD_BYTES = 2 * Limits.MAX_APPEND_BYTES;
+    private static final int OVERHEAD_BYTES = 256;
+
+    private static final int MAX_COPIES = 4096;
+
+    /** Names the events of a copy: a point names a whole log. */
+    private record Copy(int epoch, long start, Point end) {}
+
+    private final ShardContext shard;
+    private final Map<StreamName, Copy> unfinished = new LinkedHashMap<>();
+    private final Map<StreamName, Copy> finished = new LinkedHashMap<>();
+    private long heldBytes;
+
+    public Restorer(ShardContext shard) {
+        this.shard = shard;
+    }
+
+    public void take(Caller caller, Request.Restore request, Consumer<Replica> stored) {
+        Consumer<String> refuse = reason -> caller.send(new Response.Failure(request.id(), ErrorCode.REFUSED, reason));
+        int bytes = OVERHEAD_BYTES + request.events().sizeBytes();
+        Copy copy;
+        try {
+            copy = new Copy(request.epoch(), request.copyStart(), Point.ofRank(request.rank()));
+        } catch (MalformedException e) {
+            caller.send(new Response.Failure(request.id(), ErrorCode.INVALID, "that is not the rank of a copy"));
+            return;
+        }
+        Run part = new Run(copy.end.ballot(), request.firstPosition(), request.events());
+        if (heldBytes > MAX_HELD_BYTES
+                || finished.size() >= MAX_COPIES
+                || shard.isBehind()
+                || shard.registryClient.isOverloaded()) {
+            refuse.accept("the node is overloaded");
+            return;
+        }
+        if (request.events().count() > 0 && !shard.hasRoomForReplication()) {
+            refuse.accept("the node's disk is full");
+            return;
+        }
+        heldBytes += bytes;
+        shard.registryClient.lookUpFresh(
+                request.stream(),
+                record -> shard.cache.with(request.stream(), replica -> {
+                    heldBytes -= bytes;
+                    if (record == null) {
+                        refuse.accept("the registry is not answering");
+                        return;
+                    }
+                    shard.replicas.learn(replica, record);
+                    String fault = faultOf(copy, part, replica);
+                    if (fault != null) {
+                        caller.send(new Response.Failure(request.id(), ErrorCode.INVALID, fault));
+                    } else if (!shard.membership.view().needsRecovery(replica.record())) {
+                        // This node's view may only be behind.
+                        refuse.accept(request.stream() + " is not lost");
+                    } else if (shard.sealer.isBehindOn(replica)) {
+                        refuse.accept("the node is overloaded");
+                    } else {
+                        store(copy, part, replica);
+                        shard.replicas.afterDurable(
+                                replica, shard.witnessClient.onceWitnessed(() -> stored.accept(replica)));
+                    }
+                }));
+    }
+
+    public void recordChanged(Replica replica) {
+        if (!finished.isEmpty() || !unfinished.isEmpty()) {
+            finished.remove(replica.stream());
+            unfinished.remove(replica.stream());
+        }
+    }
+
+    private void store(Copy copy, Run part, Replica replica) {
+        StreamName stream = replica.stream();
+        if (finished.containsKey(stream)) {
+            return;
+        }
+        if (!copy.equals(unfinished.put(stream, copy))) {
+            shard.replicas.beginRestore(replica);
+        }
+        shard.replicas.restore(replica, part);
+        if (part.events().count() == 0) {
+            unfinished.remove(stream);
+            finished.put(stream, copy);
+        } else if (unfinished.size() > MAX_COPIES) {
+            unfinished.remove(unfinished.keySet().iterator().next());
+        }
+    }
+
+    private @Nullable String faultOf(Copy copy, Run part, Replica replica) {
+        StreamName stream = replica.stream();
+        StreamRecord record = replica.record();
+        if (!record.exists() || record.epoch() != copy.epoch) {
+            return stream + " is at epoch " + record.epoch() + ", not " + copy.epoch;
+        }
+        if (record.lists(shard.self())) {
+            return "this node has a copy of its own of " + stream;
+        }
+        if (part.events().sizeBytes() > Limits.MAX_APPEND_BYTES) {
+            return "a part may have no more bytes than an append";
+        }
+        int count = part.events().count();
+        if (count > 0 && (!part.ballot().isAbove(Ballot.NONE) || part.ballot().epoch() > record.epoch())) {
+            return "no copy of " + stream + " can end in ballot " + part.ballot();
+        }
+        // A copy with no events goes only to a node that the operator has named.
+        if (copy.start < copy.end.position()
+                && replica.state().hasLeft()
+                && !replica.state().isAbandoned()) {
+            return "this node still has a copy of " + stream + " from before it was left out; run the command again";
+        }
+        long left = copy.end.position() - part.firstPosition();
+        if (part.firstPosition() < copy.start || count > left || (count == 0 && left > 0)) {
+            return "the part does not fit its copy";
+        }
+        if (finished.containsKey(stream)) {
+            return copy.equals(finished.get(stream))
+                    ? null
+                    : "another recovery has given this node another copy of " + stream
+                            + "; if that one has stopped, repeat it as it was, or restart this node";
+        }
+        long held = copy.equals(unfinished.get(stream)) ? replica.log().last().position() : copy.start;
+        return part.firstPosition() > held
+                ? "the part begins beyond where the copy ends: another recovery has begun, or this node has restarted"
+                : null;
+    }
+}

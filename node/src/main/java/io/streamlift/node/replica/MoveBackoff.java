@@ -1,0 +1,107 @@
+package io.streamlift.node.replica;
+
+import io.streamlift.node.loop.Turn;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * What has lately gone wrong with one shard's moves, so that the same attempt is not made again at once: which streams
+ * should rest, and which nodes the registry should be asked to pass over. Only advice, and never stored.
+ */
+public final class MoveBackoff {
+    private static final long MEMORY_MILLIS = 60_000;
+    private static final long FIRST_REST_MILLIS = 500;
+    private static final long MAX_REST_MILLIS = 8_000;
+
+    /** With more streams in trouble than this, a pass over them is itself a rest. */
+    private static final int MAX_STREAMS = 8192;
+
+    /** Long enough for the move of a short stream, and short enough for a client to retry unnoticed. */
+    private static final long MIN_SHELTER_MILLIS = 1_000;
+
+    private record Setback(int count, int epoch, long atMillis, String reason, long shelterMillis) {}
+
+    private final Turn turn;
+    private final LinkedHashMap<StreamName, Setback> streams = new LinkedHashMap<>();
+    private final Map<Integer, Long> avoidedSinceMillis = new LinkedHashMap<>();
+
+    MoveBackoff(Turn turn) {
+        this.turn = turn;
+    }
+
+    /** Notes that the move of this epoch was given up. The first reason given for it stands. */
+    public void note(StreamName stream, int planEpoch, String reason) {
+        note(stream, planEpoch, reason, shelterMillis(stream));
+    }
+
+    /** Notes that a change of retention ends the move of this epoch. The next is sheltered for twice as long as this one ran. */
+    public void noteRetentionChange(StreamName stream, int planEpoch, long ranMillis) {
+        note(stream, planEpoch, "its retention was changed", Math.max(MIN_SHELTER_MILLIS, 2 * ranMillis));
+    }
+
+    /** For how long the stream's next move is to go before changes of retention. */
+    public long shelterMillis(StreamName stream) {
+        Setback last = streams.get(stream);
+        return last == null ? 0 : last.shelterMillis();
+    }
+
+    private void note(StreamName stream, int planEpoch, String reason, long shelterMillis) {
+        Setback last = streams.get(stream);
+        if (last == null || last.epoch() < planEpoch) {
+            streams.putLast(stream, new Setback(count(stream) + 1, planEpoch, turn.nowMillis(), reason, shelterMillis));
+            if (streams.size() > MAX_STREAMS) {
+                streams.pollFirstEntry();
+            }
+        }
+    }
+
+    public void forget(StreamName stream) {
+        streams.remove(stream);
+    }
+
+    /** How many of the stream's moves in a row were given up. */
+    public int count(StreamName stream) {
+        Setback last = streams.get(stream);
+        return last == null ? 0 : last.count();
+    }
+
+    /** One setback may be chance, and costs no rest. After that, each doubles it. */
+    public boolean isResting(StreamName stream) {
+        Setback last = streams.get(stream);
+        return last != null
+                && last.count() > 1
+                && turn.nowMillis() - last.atMillis()
+                        < Math.min(MAX_REST_MILLIS, FIRST_REST_MILLIS << Math.min(last.count() - 2, 16));
+    }
+
+    /** For an operator. Empty if there is nothing to tell. */
+    public String describe(StreamName stream) {
+        Setback last = streams.get(stream);
+        if (last == null) {
+            return "";
+        }
+        return (last.count() == 1
+                        ? "its last move was given up: "
+                        : "its last " + last.count() + " moves were given up: ")
+                + last.reason();
+    }
+
+    public void avoid(NodeList nodes) {
+        nodes.stream().forEach(node -> avoidedSinceMillis.put(node, turn.nowMillis()));
+    }
+
+    public NodeList avoided() {
+        return NodeList.of(
+                avoidedSinceMillis.keySet().stream().mapToInt(Integer::intValue).toArray());
+    }
+
+    public void tick() {
+        long oldestMillis = turn.nowMillis() - MEMORY_MILLIS;
+        avoidedSinceMillis.values().removeIf(sinceMillis -> sinceMillis < oldestMillis);
+        while (!streams.isEmpty() && streams.firstEntry().getValue().atMillis() < oldestMillis) {
+            streams.pollFirstEntry();
+        }
+    }
+}

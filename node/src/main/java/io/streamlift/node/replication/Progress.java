@@ -1,0 +1,45 @@
+package io.streamlift.node.replication;
+
+/** What the leader knows of one member under one ballot, the leader itself included. */
+final class Progress {
+    /** As a position: the member does not hold even the ballot's mark. */
+    static final long BEFORE_MARK = -1;
+
+    final int node;
+
+    /** The end of what it durably holds of this ballot's log. */
+    long held = BEFORE_MARK;
+
+    /** The latest round that it accepted. */
+    long round;
+
+    int boot;
+
+    /** Where its journal was when it last answered, in that boot. A disk that was put back may end earlier in the next. */
+    long journalPosition;
+
+    /** Whether, in this boot, it has held the mark and all that was committed at that moment. */
+    boolean caughtUp;
+
+    /** For an unproven member, the round that can prove it, or 0; and the end of the log when that round began. */
+    long proofRound;
+
+    long proofEnd;
+
+    /** Whether that round has proven it, and it has not yet said that it knows. */
+    boolean vouched;
+
+    Progress(int node) {
+        this.node = node;
+    }
+
+    /** Forgets all that the member said before it restarted. */
+    void rebooted(int newBoot) {
+        boot = newBoot;
+        journalPosition = 0;
+        held = BEFORE_MARK;
+        caughtUp = false;
+        proofRound = 0;
+        vouched = false;
+    }
+}

@@ -1,0 +1,122 @@
+package io.streamlift.node.replication;
+
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.DiskWatermark;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Those whom a leader ships its log to under one ballot, and the leader itself: how far each has come. */
+public final class ProgressTracker {
+    private final ShardContext shard;
+    private final boolean joint;
+    final Progress own;
+    final List<Progress> all = new ArrayList<>(3);
+    final List<LogSender> logSenders = new ArrayList<>(2);
+    Voters voters;
+
+    ProgressTracker(ShardContext shard, StreamRecord record, boolean joint) {
+        this.shard = shard;
+        this.joint = joint;
+        voters = new Voters(record, joint);
+        own = new Progress(shard.self());
+        own.boot = shard.membership.boot();
+        own.round = Long.MAX_VALUE;
+        all.add(own);
+    }
+
+    /** Whether another member could take over at once: it is alive, synced and proven. */
+    public boolean canSucceed(int node) {
+        LogSender logSender = shipperTo(node);
+        return logSender != null
+                && logSender.isSynced()
+                && logSender.member.proofRound == 0
+                && shard.peers.isAlive(node);
+    }
+
+    /** Whether the members that are alive carry the ballot, which they do not if an unproven one needs a peer that is not. */
+    public boolean canCommit() {
+        return voters.carries(voters.maskOf(shard.peers::isAlive));
+    }
+
+    /** Whether the member is this node, or is keeping up with entries as they come. */
+    public boolean isSynced(int node) {
+        LogSender logSender = shipperTo(node);
+        return node == shard.self() || (logSender != null && logSender.isSynced());
+    }
+
+    /** Whether some member needs a part of the leader's history that could not be read. */
+    public boolean isHeldUpByDamage() {
+        return logSenders.stream().anyMatch(LogSender::isUnreadable);
+    }
+
+    public long stalledMillis(int node) {
+        LogSender logSender = shipperTo(node);
+        return logSender == null ? 0 : logSender.stalledMillis();
+    }
+
+    /** Whether the member has, in its present boot, held the mark and all that was committed at that moment. */
+    public boolean isCaughtUp(int node) {
+        return all.stream().anyMatch(member -> member.node == node && member.caughtUp);
+    }
+
+    /** Whether the member's latest answer was that of a proven replica. */
+    public boolean isProven(int node) {
+        return voters.vouchesFor(0, node);
+    }
+
+    /** The disks of the members that hold the mark. */
+    public List<DiskWatermark> witnesses() {
+        own.journalPosition = shard.journal.durablePosition();
+        return all.stream()
+                .filter(member -> member.held != Progress.BEFORE_MARK)
+                .map(member -> new DiskWatermark(member.node, member.boot, member.journalPosition))
+                .toList();
+    }
+
+    boolean votes(int node) {
+        return voters.votes(node);
+    }
+
+    /** Whether appends cannot commit without this member, so that its backlog must not wait for the pacer. */
+    boolean isIndispensable(int node) {
+        return voters.votes(node)
+                && (joint
+                        || !voters.carries(voters.maskOf(
+                                other -> other != node && shard.peers.isAlive(other) && isSynced(other))));
+    }
+
+    void add(LogSender logSender) {
+        all.add(logSender.member);
+        logSenders.add(logSender);
+    }
+
+    @Nullable
+    LogSender shipperTo(int node) {
+        for (LogSender logSender : logSenders) {
+            if (logSender.member.node == node) {
+                return logSender;
+            }
+        }
+        return null;
+    }
+
+    /** The set of those that durably hold the log up to the position. */
+    int holding(long position) {
+        int set = 0;
+        for (Progress member : all) {
+            set |= member.held >= position ? voters.bit(member.node) : 0;
+        }
+        return set;
+    }
+
+    /** The set of those that have accepted the round, or a later one. */
+    int accepting(long round) {
+        int set = 0;
+        for (Progress member : all) {
+            set |= member.round >= round ? voters.bit(member.node) : 0;
+        }
+        return set;
+    }
+}

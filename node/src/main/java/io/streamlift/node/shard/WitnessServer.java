@@ -1,0 +1,35 @@
+package io.streamlift.node.shard;
+
+import io.streamlift.node.peer.PeerMessage;
+import io.streamlift.node.peer.Sender;
+import io.streamlift.node.replica.ShardContext;
+import io.streamlift.protocol.registry.DiskWatermark;
+import io.streamlift.protocol.registry.WitnessSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One shard's part in other nodes' panels: it stores how far their journals have come, until it is told to stop. */
+public final class WitnessServer {
+    private final ShardContext shard;
+    private final Map<Integer, Long> closed = new HashMap<>();
+
+    WitnessServer(ShardContext shard) {
+        this.shard = shard;
+    }
+
+    /** Whatever it has answered, or is yet to, is by now among what storage has witnessed. */
+    public void close(List<WitnessSet.Closing> closings) {
+        closings.forEach(closing -> closed.merge(closing.node(), closing.version(), Math::max));
+    }
+
+    void answer(Sender sender, PeerMessage.Attest question) {
+        if (question.panel() > closed.getOrDefault(sender.node(), 0L)) {
+            shard.storage.witness(
+                    new DiskWatermark(sender.node(), sender.boot(), question.position()),
+                    () -> shard.peers.send(
+                            sender.node(),
+                            new PeerMessage.Attested(question.shard(), question.panel(), question.question())));
+        }
+    }
+}

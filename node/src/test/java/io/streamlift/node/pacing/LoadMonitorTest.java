@@ -1,0 +1,87 @@
+package io.streamlift.node.pacing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.registry.Fitness;
+import org.junit.jupiter.api.Test;
+
+class LoadMonitorTest {
+    private static final int MANY_CALLS = 2_000;
+
+    private final LoadMonitor monitor = new LoadMonitor();
+
+    LoadMonitorTest() {
+        assertThat(monitor.fitness()).isEqualTo(Fitness.BUSY);
+        run(3_000, 0, 0, 0);
+    }
+
+    @Test
+    void noiseChangesNothing() {
+        for (int second = 0; second < 60; second++) {
+            run(1, 200, 200, 100);
+            assertThat(monitor.fitness()).isEqualTo(Fitness.FIT);
+            assertThat(monitor.window()).isEqualTo(Response.Window.MOST);
+            run(750, 2, 2, 100);
+        }
+    }
+
+    @Test
+    void oneLongPauseMakesItBusyButNotSlow() {
+        run(1, 8_000, 8_000, 0);
+        assertThat(monitor.fitness()).isEqualTo(Fitness.BUSY);
+
+        run(2_000, 0, 0, 0);
+        assertThat(monitor.fitness()).isEqualTo(Fitness.FIT);
+    }
+
+    @Test
+    void theWindowSettlesWhereTheLoopIsPromptAndOverloadIsNotSlowness() {
+        // Ten connections fill their windows, and a hundred requests in flight make the loop a millisecond late.
+        for (int tick = 0; tick < 200; tick++) {
+            run(1, monitor.window() / 10, 0, 10 * monitor.window());
+        }
+
+        assertThat(monitor.window()).isBetween(130, 170);
+        assertThat(monitor.fitness()).isEqualTo(Fitness.BUSY);
+    }
+
+    @Test
+    void aSlowDiskMakesItSlowAndLeavesTheWindowOpen() {
+        run(2_000, 0, 300, MANY_CALLS);
+
+        assertThat(monitor.isStruggling()).isTrue();
+        assertThat(monitor.fitness()).isEqualTo(Fitness.SLOW);
+        assertThat(monitor.window()).isEqualTo(Response.Window.MOST);
+    }
+
+    @Test
+    void eachRelapseDoublesTheWaitToBeFit() {
+        for (long waitMillis = 2_000; waitMillis <= 16_000; waitMillis *= 2) {
+            run(3_000, 0, 300, 0);
+            run(waitMillis, 0, 0, 0);
+            assertThat(monitor.fitness()).isEqualTo(Fitness.SLOW);
+            assertThat(monitor.isStruggling()).isFalse();
+            run(1_100, 0, 0, 0);
+            assertThat(monitor.fitness()).isEqualTo(Fitness.FIT);
+        }
+    }
+
+    @Test
+    void aNodeWhoseDiskHasRecoveredIsNotSlowForAsLongAsSomeCallsWaitForOthers() {
+        run(3_000, 0, 300, 0);
+        for (int second = 0; second < 600; second++) {
+            run(950, 0, 0, 0);
+            monitor.tick(new LoadMonitor.Sample(50, 0, 0, 0, false, true));
+        }
+
+        assertThat(monitor.fitness()).isEqualTo(Fitness.BUSY);
+    }
+
+    private void run(long millis, long loopMillis, long diskMillis, int openCalls) {
+        long tickMillis = 50 + loopMillis;
+        for (long passed = 0; passed < millis; passed += tickMillis) {
+            monitor.tick(new LoadMonitor.Sample(tickMillis, loopMillis, diskMillis, openCalls, false, false));
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package io.streamlift.node.pacing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.DoubleUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Feeds a pace with made-up flush times. The shard always uses all that it is allowed. */
+class RateControllerTest {
+    private static final long TICK_MILLIS = 50;
+    private static final int FLUSHES_PER_TICK = 20;
+    private static final double MIB = 1 << 20;
+
+    /** More than the shard could use. */
+    private static final double MOST = 200 * MIB;
+
+    private final RateController pace = new RateController();
+    private final SplittableRandom random = new SplittableRandom(7);
+
+    @Test
+    void noiseThatTheWorkDoesNotCauseLeavesItOffTheFloor() {
+        DoubleUnaryOperator noise = _ -> 2 * Math.exp(0.8 * random.nextGaussian());
+        run(60, false, noise);
+
+        assertThat(run(120, true, noise)).filteredOn(rate -> rate < 8 * MIB).hasSizeLessThan(120);
+    }
+
+    @Test
+    void aMachineThatHasBecomeSlowerForAnotherReasonIsLearnt() {
+        run(60, false, _ -> 4 + random.nextDouble());
+        DoubleUnaryOperator slower = _ -> 7 + 2 * random.nextDouble();
+        run(40, true, slower);
+
+        assertThat(run(30, true, slower)).allMatch(rate -> rate > 8 * MIB);
+    }
+
+    @Test
+    void itSettlesWhereTheWorkBeginsToDelayAppendsAndDoesNotCreepUp() {
+        DoubleUnaryOperator loaded = rate -> 2 + random.nextDouble() + rate / (10 * MIB);
+        run(60, false, loaded);
+        run(20, true, loaded);
+
+        assertThat(run(600, true, loaded)).allMatch(rate -> rate > 10 * MIB && rate < 35 * MIB);
+    }
+
+    @Test
+    void manySendersShareTheFloor() {
+        for (int tick = 0; tick < 30; tick++) {
+            IntStream.range(0, 16).forEach(node -> pace.received(node, 10_000));
+            pace.observeAppend();
+            pace.observeFlush(500_000_000);
+            pace.tick(TICK_MILLIS, 0);
+        }
+
+        assertThat(16 * pace.rate()).isCloseTo(RateController.SHARED_FLOOR, withinPercentage(10));
+    }
+
+    /** Returns the rate after each tick. {@code flushMillis} is given the rate of work. */
+    private List<Double> run(int seconds, boolean working, DoubleUnaryOperator flushMillis) {
+        List<Double> rates = new ArrayList<>();
+        for (long millis = 0; millis < seconds * 1_000L; millis += TICK_MILLIS) {
+            double rate = working ? Math.min(MOST, pace.rate()) : 0;
+            pace.observeAppend();
+            for (int flush = 0; flush < FLUSHES_PER_TICK; flush++) {
+                pace.observeFlush((long) (1e6 * flushMillis.applyAsDouble(rate)));
+            }
+            pace.tick(TICK_MILLIS, 2 * rate * TICK_MILLIS / 1e3);
+            rates.add(pace.rate());
+        }
+        return rates;
+    }
+}

@@ -1,0 +1,45 @@
+package io.streamlift.registry.command;
+
+import io.streamlift.protocol.registry.RegistryCodec;
+import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * One entry of the registry's log. One with no requests is a tick, which does the periodic work.
+ *
+ * @param cluster made up by the leader; the one in the very first command names the cluster, and each tells its {@link #author}
+ * @param wallMillis the leader's time of day
+ * @param timerMillis its time of day when it started, carried forward by its monotonic clock
+ */
+public record Command(UUID cluster, long wallMillis, long timerMillis, List<RegistryRequest> requests) {
+    /** For a leader whose time of day has kept step with its timer. Commands in older logs are taken for such. */
+    public Command(UUID cluster, long wallMillis, List<RegistryRequest> requests) {
+        this(cluster, wallMillis, wallMillis, requests);
+    }
+
+    public static Command tick(UUID cluster, long wallMillis) {
+        return new Command(cluster, wallMillis, List.of());
+    }
+
+    /** Differs between members, and between the starts of one. */
+    public long author() {
+        return cluster.getLeastSignificantBits();
+    }
+
+    public static Command read(WireReader in) {
+        UUID cluster = in.uuid();
+        long wallMillis = in.fixed64();
+        List<RegistryRequest> requests = in.list(RegistryCodec::readRequest);
+        return new Command(cluster, wallMillis, in.hasMore() ? in.fixed64() : wallMillis, requests);
+    }
+
+    public void write(WireWriter out) {
+        out.uuid(cluster);
+        out.fixed64(wallMillis);
+        out.list(requests, RegistryCodec::writeRequest);
+        out.fixed64(timerMillis);
+    }
+}

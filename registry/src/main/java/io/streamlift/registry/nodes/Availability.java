@@ -1,0 +1,136 @@
+package io.streamlift.registry.nodes;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Quorums;
+import io.streamlift.protocol.registry.Fitness;
+import io.streamlift.protocol.registry.NodeHealth;
+import io.streamlift.protocol.registry.Readiness;
+import io.streamlift.registry.table.NodeEntry;
+import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.RecordCounts;
+import io.streamlift.registry.table.Shape;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+
+/** Derives the readiness of nodes and the availability of streams from the nodes' last heartbeats. Made for one query. */
+public final class Availability {
+    private final NodeTable nodes;
+    private final BitSet unreachable = new BitSet();
+    private final BitSet lagging = new BitSet();
+
+    public Availability(NodeTable nodes) {
+        this.nodes = nodes;
+        for (NodeEntry node : nodes.all()) {
+            if (node.isUp()) {
+                node.health.unreachable().filter(nodes::exists).stream().forEach(unreachable::set);
+                node.health.lagging().filter(nodes::exists).stream().forEach(lagging::set);
+            }
+        }
+    }
+
+    public Readiness of(int node) {
+        NodeHealth health = nodes.get(node).health;
+        if (!health.isProven()) {
+            return Readiness.UNPROVEN;
+        }
+        if (unreachable.get(node) || nodes.get(node).isUnanswered()) {
+            return Readiness.UNREACHABLE;
+        }
+        if (health.full()) {
+            return Readiness.FULL;
+        }
+        if (lagging.get(node)) {
+            return Readiness.CATCHING_UP;
+        }
+        return health.fitness() == Fitness.FIT ? Readiness.READY : Readiness.BACKLOGGED;
+    }
+
+    /** Whether any stream of this shape may be unable to serve, though it is not lost. */
+    public boolean mayWait(Shape shape) {
+        return !nodes.isLost(shape.quorum()) && !canServe(shape, this::isInTouch, true);
+    }
+
+    /** Whether streams of this shape serve, but for those that an unproven replica holds up. */
+    public boolean seemsToServe(Shape shape) {
+        return canServe(shape, this::isInTouch, false);
+    }
+
+    /**
+     * An upper bound on the streams that wait. Nodes say how many of their replicas are unproven, but not which, so a
+     * shape that such replicas could block is counted only as far as there are any.
+     */
+    public long countWaiting(RecordCounts census) {
+        long certainly = census.sum(shape -> !nodes.isLost(shape.quorum()) && !canServe(shape, this::isInTouch, false));
+        long unproven = nodes.all().stream()
+                .filter(NodeEntry::isUp)
+                .mapToLong(node -> node.health.unprovenReplicas())
+                .sum();
+        return unproven == 0 ? certainly : Math.min(certainly + unproven, census.sum(this::mayWait));
+    }
+
+    /** Those of {@link #countWaiting} that lack only nodes which are cut off from the registry alone. */
+    public long countUnknown(RecordCounts census) {
+        BitSet cutOff = new BitSet();
+        nodes.all().stream()
+                .filter(node -> node.isUnanswered() || isReachedByItsPeers(node))
+                .forEach(node -> cutOff.set(node.id()));
+        return cutOff.isEmpty()
+                ? 0
+                : census.sum(shape -> !nodes.isLost(shape.quorum())
+                        && !canServe(shape, this::isInTouch, false)
+                        && canServe(shape, id -> nodes.isUp(id) || cutOff.get(id), false));
+    }
+
+    private boolean isInTouch(int node) {
+        return nodes.isUp(node) && !nodes.get(node).isUnanswered();
+    }
+
+    /** Every node pings each that is down, so a report from a while after that began names it unless it answers. */
+    private boolean isReachedByItsPeers(NodeEntry node) {
+        return !node.isUp()
+                && !node.isRetired()
+                && !node.farewell
+                && !unreachable.get(node.id())
+                && nodes.all().stream()
+                        .anyMatch(peer -> isInTouch(peer.id())
+                                && peer.health.audited()
+                                && !peer.health.uncompared().contains(node.id())
+                                && peer.heardMillis - node.downMillis >= NodeEntry.SILENCE_MILLIS);
+    }
+
+    private boolean canServe(Shape shape, IntPredicate runs, boolean withUnprovenReplicas) {
+        if (nodes.needsRecovery(shape.quorum())
+                || !shape.quorum()
+                        .majority(id -> runs.test(id) && nodes.get(id).health.takesAppends())) {
+            return false;
+        }
+        int first = shape.quorum().get(0);
+        if (shape.quorum().size() == 1 && nodes.get(first).lacksWitnesses()) {
+            return false;
+        }
+        // A lone owner that has crashed in mid-move asks its sync nodes before it serves.
+        if (shape.quorum().size() == 1
+                && !needs(first, shape, withUnprovenReplicas)
+                        .all(peer -> runs.test(peer)
+                                && !nodes.get(first).health.unreachable().contains(peer))) {
+            return false;
+        }
+        return Quorums.canServe(
+                shape.quorum(),
+                runs,
+                member -> nodes.get(member).health.unreachable(),
+                member -> needs(member, shape, withUnprovenReplicas));
+    }
+
+    private NodeList needs(int member, Shape shape, boolean withUnprovenReplicas) {
+        NodeHealth health = nodes.get(member).health;
+        if (health.isProven()) {
+            return NodeList.EMPTY;
+        }
+        NodeList peers = shape.nodes().filter(peer -> !nodes.get(peer).isRetired());
+        if (!health.audited() || peers.count(health.uncompared()::contains) > 0) {
+            return peers;
+        }
+        return withUnprovenReplicas ? peers.filter(health.witnesses()::contains) : NodeList.EMPTY;
+    }
+}

@@ -1,0 +1,141 @@
+package io.streamlift.registry.nodes;
+
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.registry.placement.DiskWeights;
+import io.streamlift.registry.placement.HotSlotHistory;
+import io.streamlift.registry.placement.HotSlots;
+import io.streamlift.registry.placement.Placement;
+import io.streamlift.registry.placement.SlotTables;
+import io.streamlift.registry.table.NodeEntry;
+import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.Tables;
+import io.streamlift.registry.work.Waves;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Nodes coming and going, and what that does to the slot table. */
+public final class NodeLifecycle {
+    /** Ten missed heartbeats: long enough for a node to find a new registry leader. */
+    private static final long DOWN_AFTER_MILLIS = 5_000;
+
+    /** A deal takes 10 ms, so beyond this many nodes those that join together share one. */
+    private static final int DEALT_AT_ONCE = 32;
+
+    private final Tables tables;
+    private final NodeTable nodes;
+    private final Waves waves;
+
+    public NodeLifecycle(Tables tables, Waves waves) {
+        this.tables = tables;
+        this.waves = waves;
+        nodes = tables.nodes;
+    }
+
+    public void tick() {
+        dealOwedSlots();
+        long now = tables.globals.nowMillis;
+        for (NodeEntry node : nodes.all()) {
+            if (node.isUp() && now - node.heardMillis >= DOWN_AFTER_MILLIS) {
+                markDown(node.id());
+            }
+        }
+    }
+
+    void markDown(int id) {
+        if (nodes.isUp(id)) {
+            nodes.edit(id).downMillis = tables.globals.nowMillis;
+            nodes.setState(id, NodeInfo.State.DOWN);
+        }
+    }
+
+    void heardFrom(int id) {
+        nodes.edit(id).heardMillis = tables.globals.nowMillis;
+        if (!nodes.isUp(id)) {
+            // If all were down, the fault was hardly theirs, and the first back must not start repairing the rest.
+            if (nodes.all().stream().noneMatch(NodeEntry::isUp)) {
+                nodes.all().forEach(node -> nodes.edit(node.id()).downMillis = tables.globals.nowMillis);
+            }
+            nodes.setState(id, NodeInfo.State.UP);
+        }
+    }
+
+    /** Seats a new id. Once streams exist no home changes, since clients would then miss every stream of that slot. */
+    void joined(int id, @Nullable NodeEntry predecessor) {
+        if (waves.isDraining(nodes.get(id).name())) {
+            // An operator drains a machine, whatever becomes of its disk meanwhile.
+            nodes.setDraining(id, true);
+        }
+        List<NodeList> slots = nodes.slots();
+        if (predecessor != null && !predecessor.isRetired()) {
+            markRetired(predecessor.id());
+            slots = SlotTables.succeed(slots, predecessor.id(), id);
+        }
+        setSlots(SlotTables.fill(slots, lasting()));
+        tables.globals.slotsOwed = tables.census.total() == 0;
+        if (nodes.all().size() <= DEALT_AT_ONCE) {
+            dealOwedSlots();
+        }
+    }
+
+    /** Must come before the first stream is created. */
+    public void dealOwedSlots() {
+        if (tables.globals.slotsOwed) {
+            tables.globals.slotsOwed = false;
+            setSlots(SlotTables.spread(nodes.slots(), lasting()));
+        }
+    }
+
+    public void retire(int id) {
+        markRetired(id);
+        setSlots(SlotTables.without(nodes.slots(), id, lasting()));
+    }
+
+    public void setDraining(int id, boolean draining) {
+        nodes.setDraining(id, draining);
+        setSlots(
+                draining
+                        ? SlotTables.without(nodes.slots(), id, lasting())
+                        : SlotTables.fill(nodes.slots(), lasting()));
+    }
+
+    public void spreadSlots() {
+        HotSlots heat = HotSlots.of(nodes.all().stream()
+                .filter(NodeEntry::isUp)
+                .map(node -> node.traffic)
+                .toList());
+        setSlots(SlotTables.spread(nodes.slots(), nodes.placement(), heat, bulk()));
+    }
+
+    private DiskWeights bulk() {
+        long[] replicas = new long[nodes.all().size() + 1];
+        tables.census.forEach((shape, count) -> shape.quorum().stream().forEach(id -> replicas[id] += count));
+        return DiskWeights.of(
+                nodes.placement().accepting().stream()
+                        .mapToObj(id -> new DiskWeights.Disk(
+                                id, replicas[id], nodes.get(id).usedBytes, nodes.get(id).freeBytes))
+                        .toList(),
+                Arrays.stream(replicas).sum(),
+                HotSlotHistory.sum(nodes.all().stream().map(node -> node.growth).toList()));
+    }
+
+    private void markRetired(int id) {
+        nodes.edit(id).downMillis = tables.globals.nowMillis;
+        nodes.setState(id, NodeInfo.State.RETIRED);
+        nodes.edit(id).lossViewVersion = tables.globals.viewVersion;
+        tables.drops.removeAll(id);
+        waves.retired(id);
+    }
+
+    /** The slot table outlasts an outage, so being down costs a node no place in it. */
+    private Placement lasting() {
+        return nodes.placement(node -> !node.draining);
+    }
+
+    private void setSlots(List<NodeList> slots) {
+        if (nodes.setSlots(slots)) {
+            waves.slotsChanged();
+        }
+    }
+}

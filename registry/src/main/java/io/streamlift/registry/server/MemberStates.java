@@ -1,0 +1,37 @@
+package io.streamlift.registry.server;
+
+import io.streamlift.registry.wire.MemberState;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Sifts the answers to a probe. Addresses get reused, so some may come from another registry. */
+final class MemberStates {
+    private MemberStates() {}
+
+    /** A blank member has only its settings to tell it which registry is meant. */
+    static List<MemberState> ofOneRegistry(Collection<MemberState> answers) {
+        return ofSameRegistry(new RejoinSurvey(answers).best(), answers);
+    }
+
+    static List<MemberState> ofSameRegistry(MemberState own, Collection<MemberState> answers) {
+        return answers.stream()
+                .filter(other -> !other.hasData() || other.group().equals(own.group()))
+                .toList();
+    }
+
+    static Optional<MemberState> leaderAmong(Collection<MemberState> answers) {
+        return answers.stream()
+                .filter(other -> other.phase() == MemberState.Phase.LEADING)
+                .max(Comparator.comparingLong(MemberState::term));
+    }
+
+    /** Whether this member's own address leads to another process of its name, as when a host name has moved to a new machine. */
+    static boolean isDisplaced(MemberState own, Collection<MemberState> answers) {
+        return answers.stream()
+                .anyMatch(other -> !other.isSameProcessAs(own)
+                        && other.peer().name().equals(own.peer().name())
+                        && other.peer().address().equals(own.peer().address()));
+    }
+}

@@ -1,0 +1,111 @@
+package io.streamlift.registry.table;
+
+import static io.streamlift.protocol.Invariants.check;
+import static java.util.Objects.requireNonNull;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
+
+/** Stored counts of records by shape. Its order differs between members, so no state may depend on it. */
+public final class RecordCounts {
+    private static final class Count {
+        long value;
+        boolean dirty;
+    }
+
+    private final Meta meta;
+    private final byte[] prefix;
+    private final Map<Shape, Count> counts = new HashMap<>();
+    private final List<Shape> dirty = new ArrayList<>();
+    private long total;
+
+    public RecordCounts(Meta meta, byte[] prefix) {
+        this.meta = meta;
+        this.prefix = prefix;
+        meta.load(prefix, (key, value) -> {
+            Count count = new Count();
+            count.value = value.varlong();
+            total += count.value;
+            counts.put(new Shape(NodeList.read(key), NodeList.read(key), key.varlong(), key.varlong()), count);
+        });
+    }
+
+    public void add(Shape shape, long delta) {
+        Count count = counts.computeIfAbsent(shape, _ -> new Count());
+        count.value += delta;
+        total += delta;
+        check(count.value >= 0, "only what was counted is taken away", shape, delta);
+        if (!count.dirty) {
+            count.dirty = true;
+            dirty.add(shape);
+        }
+    }
+
+    public long total() {
+        return total;
+    }
+
+    public int shapes() {
+        return counts.size();
+    }
+
+    public long of(Shape shape) {
+        Count count = counts.get(shape);
+        return count == null ? 0 : count.value;
+    }
+
+    public long sum(Predicate<Shape> test) {
+        long sum = 0;
+        for (Map.Entry<Shape, Count> entry : counts.entrySet()) {
+            sum += test.test(entry.getKey()) ? entry.getValue().value : 0;
+        }
+        return sum;
+    }
+
+    public void forEach(ObjLongConsumer<Shape> action) {
+        counts.forEach((shape, count) -> {
+            if (count.value > 0) {
+                action.accept(shape, count.value);
+            }
+        });
+    }
+
+    public void clear() {
+        if (!counts.isEmpty()) {
+            meta.deleteUnder(prefix);
+        }
+        counts.clear();
+        dirty.clear();
+        total = 0;
+    }
+
+    public void save() {
+        for (Shape shape : dirty) {
+            Count count = requireNonNull(counts.get(shape));
+            count.dirty = false;
+            if (count.value == 0) {
+                counts.remove(shape);
+                meta.delete(key(shape));
+            } else {
+                meta.put(key(shape), out -> out.varint(count.value));
+            }
+        }
+        dirty.clear();
+    }
+
+    private byte[] key(Shape shape) {
+        WireWriter key = new WireWriter(32);
+        key.raw(prefix, 0, prefix.length);
+        shape.quorum().write(key);
+        shape.next().write(key);
+        key.varint(shape.chosen());
+        key.varint(shape.mover());
+        return key.toByteArray();
+    }
+}

@@ -1,0 +1,143 @@
+package io.streamlift.registry.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.AdminRequest.Retire;
+import io.streamlift.protocol.registry.DiskWatermark;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryReply.Booted;
+import io.streamlift.protocol.registry.RegistryReply.Done;
+import io.streamlift.protocol.registry.RegistryReply.Retired;
+import io.streamlift.protocol.registry.RegistryReply.Unavailable;
+import io.streamlift.protocol.registry.WitnessSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A boot of n1, which has a stream at factor 1, must hear its witnesses, and they must have stopped witnessing. */
+class WitnessAssignmentTest {
+    private Scene scene;
+    private Scene.Node owner;
+
+    WitnessAssignmentTest() {
+        scene = withAStream(3);
+        owner = scene.node(1);
+    }
+
+    @Test
+    void aBootWaitsUntilTheMembersHaveObeyedTheClosing() {
+        var closing = new WitnessSet.Closing(1, owner.panel.version());
+        scene.kill(1);
+
+        assertThat(boot()).isInstanceOf(Unavailable.class);
+        assertThat(scene.beat(scene.node(2)).inquiries()).containsExactly(closing);
+        assertThat(scene.beat(scene.node(3)).inquiries()).containsExactly(closing);
+        scene.beat(scene.node(2));
+        assertThat(boot()).isInstanceOf(Unavailable.class);
+        scene.beat(scene.node(3));
+
+        assertThat(((Booted) boot()).panel().version()).isGreaterThan(closing.version());
+    }
+
+    @Test
+    void aMemberThatRestartsIsToldOfTheClosingAgain() {
+        var closing = new WitnessSet.Closing(1, owner.panel.version());
+        scene.kill(1);
+        scene.start(owner);
+
+        assertThat(scene.start(scene.node(2)).closings()).contains(closing);
+    }
+
+    @Test
+    void aTestimonyFromBeforeTheOwnerWokeDoesNotCount() {
+        scene.kill(1);
+        boot();
+        scene.beat(scene.node(2));
+        scene.beat(scene.node(3));
+        scene.beat(scene.node(2));
+        var late = scene.heartbeatOf(scene.node(3), NodeList.EMPTY, false, true);
+        scene.node(3).running = false;
+
+        long closed = owner.panel.version();
+        assertThat(scene.beat(owner).panel().version()).isGreaterThan(closed);
+        scene.pass(2_500);
+        boot();
+        scene.ask(late);
+        scene.pass(1_000);
+
+        assertThat(boot()).isInstanceOf(Unavailable.class);
+    }
+
+    @Test
+    void oneMemberExposesAnOldDisk() {
+        scene.node(3).witnessed = List.of(new DiskWatermark(1, owner.boot, owner.position + 1));
+        scene.kill(1);
+
+        assertThat(scene.askUntilSilent(owner, scene.bootOf(owner))).isInstanceOf(Retired.class);
+    }
+
+    @Test
+    void aMemberThatStoppedWithTheOwnerIsRetiredOnlyByForce() {
+        owner.running = false;
+        scene.node(3).running = false;
+        scene.pass(2_500);
+        assertThat(scene.ask(new Retire("n3", false))).isInstanceOf(Unavailable.class);
+
+        scene.pass(3_000);
+
+        assertThat(scene.rejection(new Retire("n3", false))).contains("1 streams", "their witness 'n3'");
+    }
+
+    @Test
+    void theRefusalSaysThatForceLetsSuchStreamsGoOnAndForceSaysSoToo() {
+        owner.running = false;
+        scene.kill(3);
+
+        assertThat(scene.rejection(new Retire("n3", false)))
+                .contains("With --force alone, 1 at factor 1 go on without its word, and may lack acknowledged events")
+                .doesNotContain("recovered");
+        assertThat(((Done) scene.ask(new Retire("n3", true))).message())
+                .endsWith("1 streams go on without its word, and may lack acknowledged events");
+    }
+
+    @Test
+    void oneThatTheOwnerHasOutlivedNeedsNone() {
+        scene.kill(3);
+
+        assertThat(scene.askUntilAnswered(new Retire("n3", false))).isInstanceOf(Done.class);
+    }
+
+    @Test
+    void norDoesTheFirstOfThree() {
+        scene = withAStream(4);
+        scene.nodes.forEach(node -> node.running = node.id == 2);
+        scene.pass(5_500);
+
+        assertThat(scene.ask(new Retire("n3", false))).isInstanceOf(Done.class);
+        assertThat(scene.rejection(new Retire("n4", false))).contains("their witness 'n4'");
+    }
+
+    @Test
+    void aDiskThatIsDeclaredLostIsReplacedThoughItWasAWitness() {
+        owner.running = false;
+        scene.kill(3);
+        Scene.Node replacement = new Scene.Node(scene.token(), "n3", "");
+        replacement.replacesLostDisk = false;
+        assertThat(scene.rejection(scene.bootOf(replacement))).contains("their witness 'n3'");
+
+        replacement.replacesLostDisk = true;
+
+        assertThat(scene.ask(scene.bootOf(replacement))).isInstanceOf(Booted.class);
+    }
+
+    private RegistryReply boot() {
+        return scene.ask(scene.bootOf(owner));
+    }
+
+    private static Scene withAStream(int nodes) {
+        Scene created = new Scene(nodes);
+        created.create(1, "s");
+        created.pass(2_000);
+        return created;
+    }
+}

@@ -1,0 +1,211 @@
+package io.streamlift.server.access;
+
+import io.netty.channel.ChannelHandler;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.access.Token;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.tls.Role;
+import io.streamlift.protocol.tls.Tls;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all of a node's ports share: their TLS, and who each token is. HTTP and gRPC reach the cluster through a client
+ * that has every right, so they must ask the {@link Caller} before each thing they do for it.
+ */
+public final class Authenticator {
+    private final @Nullable Tls tls;
+    private final KnownTokens tokens;
+    private final AdminProxy errands;
+
+    /**
+     * Asks the registry nothing yet.
+     *
+     * @param tls the node's certificate, or null to speak in the clear and let anyone do anything
+     */
+    public Authenticator(@Nullable Tls tls, Function<RegistryRequest, CompletableFuture<RegistryReply>> registry) {
+        this.tls = tls;
+        tokens = new KnownTokens(registry);
+        errands = new AdminProxy(registry);
+    }
+
+    /** The gate of a node that is not secured. */
+    public static Authenticator open() {
+        return new Authenticator(
+                null, _ -> CompletableFuture.completedFuture(new RegistryReply.Unavailable("never asked")));
+    }
+
+    /** The token in an Authorization header: a bearer's, or the password of a user of any name. Otherwise empty. */
+    public static String tokenIn(String authorization) {
+        String[] parts = authorization.strip().split(" +", 2);
+        try {
+            return switch (parts.length == 2 ? parts[0].toLowerCase(Locale.ROOT) : "") {
+                case "bearer" -> parts[1];
+                case "basic" -> {
+                    String pair = new String(Base64.getDecoder().decode(parts[1]), StandardCharsets.UTF_8);
+                    yield pair.substring(pair.indexOf(':') + 1);
+                }
+                default -> "";
+            };
+        } catch (IllegalArgumentException notBase64) {
+            return "";
+        }
+    }
+
+    public boolean isSecured() {
+        return tls != null;
+    }
+
+    /** Fails with {@link Denial}. It is complete on return, unless the token is newer than what this node knows, or the process has just been paused. */
+    public CompletableFuture<Caller> identify(String token) {
+        if (!isSecured()) {
+            return CompletableFuture.completedFuture(Caller.UNLIMITED);
+        }
+        return Token.parse(token)
+                .map(tokens::identify)
+                .orElseGet(() -> CompletableFuture.failedFuture(new Denial(
+                        Denial.Kind.UNIDENTIFIED,
+                        token.isEmpty() ? "this cluster needs a token" : "that is not a token; they begin with slt_")));
+    }
+
+    /** To be shown the registry's answers to the node, among which those to heartbeats tell of revocations. */
+    public void overhear(RegistryReply reply) {
+        if (isSecured() && reply instanceof RegistryReply.Pulse pulse) {
+            tokens.heardOf(pulse.tokensVersion());
+        }
+    }
+
+    /** To be put before the handlers that write to a caller who may hold a token. */
+    public Optional<ChannelHandler> holdAfterPause() {
+        return isSecured() ? Optional.of(new HeldAfterPause(tokens)) : Optional.empty();
+    }
+
+    /** Answers a peer that has lost the registry, and lacks a change of the tokens that this node has. */
+    public Optional<RegistryReply> answerFromMemory(RegistryRequest request) {
+        return request instanceof AdminRequest.ListTokens list && list.anyNewer()
+                ? tokens.newerThan(list.knownVersion())
+                : Optional.empty();
+    }
+
+    /** To be called every so often while the node serves, with a way to ask the registry through any node of the cluster. */
+    public void askPeersIfCutOff(Function<AdminRequest, CompletableFuture<RegistryReply.Tokens>> anyNode) {
+        if (isSecured()) {
+            tokens.askPeersIfCutOff(anyNode);
+        }
+    }
+
+    /**
+     * Returns the requests of the native protocol that the core may serve. The rest are answered through the
+     * consumer, on any thread. A subscription creates its stream only if the caller could have done so by appending.
+     */
+    public List<Request> screen(Caller caller, List<Request> requests, Consumer<List<Response>> answers) {
+        if (caller.isClusterAdmin()) {
+            return requests;
+        }
+        List<Request> allowed = new ArrayList<>(requests.size());
+        List<Response> denied = new ArrayList<>();
+        for (Request request : requests) {
+            Right needed = rightFor(request);
+            if (request instanceof Request.Administer errand) {
+                var _ = errands.run(caller, errand).thenAccept(answer -> answers.accept(List.of(answer)));
+            } else if (needed == null) {
+                allowed.add(request);
+            } else {
+                // A recovery is for the admin of the whole cluster, which this caller is not.
+                boolean recovers = request instanceof Request.Restore || request instanceof Request.ReadCopy;
+                StreamName stream = request instanceof Request.ForStream about && !recovers ? about.stream() : null;
+                if (stream != null && caller.may(needed, stream)) {
+                    allowed.add(
+                            request instanceof Request.Subscribe tail
+                                    ? tail.restricted(caller.may(Right.APPEND, stream))
+                                    : request);
+                } else {
+                    String reason =
+                            caller.lacks(needed, Objects.toString(stream, "")).reason();
+                    denied.add(new Response.Failure(request.id(), ErrorCode.DENIED, reason));
+                }
+            }
+        }
+        if (!denied.isEmpty()) {
+            answers.accept(denied);
+        }
+        return allowed;
+    }
+
+    /** For a port that other people's clients use. It asks for no certificate, which would make a browser prompt. */
+    public Optional<SslContext> publicTls(String... applicationProtocols) {
+        return Optional.ofNullable(tls).map(own -> publicTlsOf(own, applicationProtocols));
+    }
+
+    public static SslContext publicTlsOf(Tls own, String... applicationProtocols) {
+        SslContextBuilder server = SslContextBuilder.forServer(own.keys()).protocols(Tls.VERSION, "TLSv1.2");
+        if (applicationProtocols.length > 0) {
+            server.applicationProtocolConfig(new ApplicationProtocolConfig(
+                    ApplicationProtocolConfig.Protocol.ALPN,
+                    ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                    ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                    applicationProtocols));
+        }
+        return build(server);
+    }
+
+    /** For the native port, where peers and operators show a certificate, and other clients none. */
+    public Optional<SslContext> nativeTls() {
+        return Optional.ofNullable(tls)
+                .map(own -> build(SslContextBuilder.forServer(own.keys())
+                        .protocols(Tls.VERSION)
+                        .clientAuth(ClientAuth.OPTIONAL)
+                        .trustManager(own.trusting(Role.NODE, Role.OPERATOR))));
+    }
+
+    /** For calling a peer. */
+    public Optional<SslContext> peerTls() {
+        return Optional.ofNullable(tls)
+                .map(own -> build(SslContextBuilder.forClient()
+                        .keyManager(own.keys())
+                        .protocols(Tls.VERSION)
+                        .endpointIdentificationAlgorithm(null)
+                        .trustManager(own.trusting(Role.NODE))));
+    }
+
+    /** Null if any token will do. A kind of request that is not listed needs the most, so a new one is never open. */
+    private static @Nullable Right rightFor(Request request) {
+        return switch (request) {
+            case Request.Append _ -> Right.APPEND;
+            case Request.Read _, Request.Subscribe _, Request.Credit _, Request.Unsubscribe _, Request.Inspect _ ->
+                Right.READ;
+            case Request.Retain retain when retain.ifEpoch() == Request.Retain.ONLY_ASK -> Right.READ;
+            case Request.Ping _, Request.FetchView _, Request.Deadline _ -> null;
+            default -> Right.ADMIN;
+        };
+    }
+
+    private static SslContext build(SslContextBuilder builder) {
+        try {
+            return builder.build();
+        } catch (SSLException e) {
+            throw new UncheckedIOException("cannot use this node's certificate: " + e.getMessage(), e);
+        }
+    }
+}

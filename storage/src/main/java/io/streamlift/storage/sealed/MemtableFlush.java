@@ -1,0 +1,116 @@
+package io.streamlift.storage.sealed;
+
+import io.streamlift.protocol.Limits;
+import io.streamlift.storage.Chunk;
+import io.streamlift.storage.table.Kind;
+import io.streamlift.storage.table.RunWriter;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a closed buffer as a new run of each tree, a piece at a time, so that its caller can set the pace. */
+public final class MemtableFlush {
+    private static final int WARMED_STREAMS = 64;
+
+    private final SealedStore store;
+    private final Memtable buffer;
+    private final Progress covers;
+    private final long idsSinceMillis;
+
+    private @Nullable Writing writing;
+
+    MemtableFlush(SealedStore store, Memtable buffer, Progress covers, long nowMillis) {
+        this.store = store;
+        this.buffer = buffer;
+        this.covers = covers;
+        idsSinceMillis = nowMillis - Limits.ID_MEMORY_MILLIS;
+    }
+
+    public Progress covers() {
+        return covers;
+    }
+
+    /** Writes about one piece. Returns true once all is durable, and the runs have taken the buffer's place. */
+    public boolean step(boolean hurried) {
+        if (writing == null) {
+            writing = new Writing();
+        }
+        writing.states.setHurried(hurried);
+        writing.history.setHurried(hurried);
+        for (long limit = writing.storedBytes() + store.sizes().pieceBytes(); writing.storedBytes() < limit; ) {
+            if (!writing.writeNext()) {
+                store.spilled(writing.states.finish(), writing.history.finish(), covers);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Roughly the share that has been written. */
+    public double done() {
+        return writing == null ? 0 : (double) writing.storedBytes() / Math.max(1, buffer.sizeBytes());
+    }
+
+    void finish() {
+        for (boolean finished = false; !finished; ) {
+            finished = step(true);
+        }
+    }
+
+    /** Is made in the first step, since sorting is too slow for whoever closes the buffer. */
+    private final class Writing {
+        final int[] streams = buffer.sorted();
+        final RunWriter states = new RunWriter(store.files(Tree.STATES), store.sizes(), 0);
+        final RunWriter history = new RunWriter(store.files(Tree.HISTORY), store.sizes(), 0);
+        private final Queue<Chunk> wantingIds = new ArrayDeque<>();
+        private int nextStream;
+        private byte[] name = {};
+        private List<Place.Buffered> chunks = List.of();
+        private int nextChunk;
+
+        long storedBytes() {
+            return states.storedBytes() + history.storedBytes();
+        }
+
+        boolean writeNext() {
+            if (nextChunk < chunks.size()) {
+                writeChunk(chunks.get(nextChunk++));
+            } else if (!wantingIds.isEmpty()) {
+                Chunk chunk = wantingIds.remove();
+                history.add(
+                        name,
+                        Kind.IDS,
+                        false,
+                        chunk.endPosition(),
+                        chunk.events().count(),
+                        ChunkIds.encode(chunk));
+            } else if (nextStream < streams.length) {
+                if (nextStream % WARMED_STREAMS == 0) {
+                    buffer.warm(streams, nextStream, WARMED_STREAMS);
+                }
+                begin(streams[nextStream++]);
+            } else {
+                return false;
+            }
+            return true;
+        }
+
+        private void begin(int stream) {
+            name = buffer.name(stream);
+            Memtable.Latest latest = buffer.latest(stream);
+            states.add(name, Kind.STATE, latest.unsettled(), 0, 0, latest.state());
+            Memtable.Added added = buffer.added(stream);
+            added.cut().writeTo(history, name);
+            chunks = added.chunks();
+            nextChunk = 0;
+        }
+
+        private void writeChunk(Place.Buffered place) {
+            place.writeTo(history, name);
+            if (place instanceof Place.Whole(var large) && large.events().latestTimeMillis() >= idsSinceMillis) {
+                wantingIds.add(large);
+            }
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package io.streamlift.storage.upkeep;
+
+import io.streamlift.storage.sealed.ChunkIds;
+import io.streamlift.storage.sealed.History;
+import io.streamlift.storage.sealed.SealedStore;
+import io.streamlift.storage.sealed.Tree;
+import io.streamlift.storage.table.Entry;
+import io.streamlift.storage.table.Kind;
+import io.streamlift.storage.table.MergedCursor;
+import io.streamlift.storage.table.RangeTombstone;
+import io.streamlift.storage.table.RunWriter;
+import io.streamlift.storage.table.SortedRun;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Leaves out what was cut, second copies, ids that nobody will ask for, and damaged chunks that have been mended.
+ *
+ * <p>A chunk that cannot be read, and has not been mended, is reported and stops the merge. The fault may be the read's
+ * and not the file's, and then the input holds the only true bytes of it.
+ */
+final class HistoryFilter implements CompactionFilter {
+    private final SealedStore store;
+    private final Supplier<NewerTombstones> newerCuts;
+    private final boolean reachesOldest;
+    private final long nowMillis;
+    private final Findings findings;
+    /** For each input, what is deleted of the present stream. */
+    private final RangeTombstone[] cuts;
+
+    private final LeftOut leftOut;
+
+    private @Nullable Entry lastIntact;
+
+    HistoryFilter(
+            SealedStore store,
+            List<SortedRun> inputs,
+            Supplier<NewerTombstones> newerCuts,
+            long nowMillis,
+            Findings findings,
+            LeftOut leftOut) {
+        this.leftOut = leftOut;
+        this.store = store;
+        this.nowMillis = nowMillis;
+        this.findings = findings;
+        this.newerCuts = newerCuts;
+        reachesOldest = store.runs(Tree.HISTORY).getLast().isVersionOf(inputs.getLast());
+        cuts = new RangeTombstone[inputs.size()];
+    }
+
+    @Override
+    public void beginStream(byte[] name) {
+        Arrays.fill(cuts, newerCuts.get().of(name));
+        lastIntact = null;
+    }
+
+    @Override
+    public boolean sift(byte[] name, Entry entry, MergedCursor cursor, RunWriter out) {
+        if (entry.isCutOf(name)) {
+            siftCuts(name, cursor, out);
+            return true;
+        }
+        if (!cuts[cursor.run()].deletes(entry.end()) && !repeatsLast(entry)) {
+            int at = cursor.fetch();
+            byte[] buffer = cursor.buffer();
+            if (cursor.isIntact()
+                    && (entry.kind() != Kind.IDS || ChunkIds.isWorthKeeping(entry, buffer, at, nowMillis))) {
+                out.copy(name, entry, buffer, at);
+                lastIntact = entry;
+            } else if (entry.kind() == Kind.CHUNK && !leavesOutAsMended(entry)) {
+                findings.add(entry);
+                return false;
+            }
+        }
+        cursor.next();
+        return true;
+    }
+
+    private boolean leavesOutAsMended(Entry damaged) {
+        boolean mended = new History(store).isDurablyMended(damaged, leftOut.ofAllMerges());
+        if (mended) {
+            leftOut.add(damaged);
+        }
+        return mended;
+    }
+
+    /** A stream's cuts come first. They are passed on as one, unless nothing older is left to cut. */
+    private void siftCuts(byte[] name, MergedCursor cursor, RunWriter out) {
+        RangeTombstone all = RangeTombstone.NONE;
+        for (Entry cut = cursor.entry(); cut != null && cut.isCutOf(name); cut = cursor.next()) {
+            all = all.and(cut);
+            for (int older = cursor.run() + 1; older < cuts.length; older++) {
+                cuts[older] = cuts[older].and(cut);
+            }
+        }
+        if (!reachesOldest) {
+            all.writeTo(out, name);
+        }
+    }
+
+    private boolean repeatsLast(Entry entry) {
+        return lastIntact != null && lastIntact.end() == entry.end() && lastIntact.compareKeys(entry) == 0;
+    }
+}

@@ -1,0 +1,54 @@
+package io.streamlift.faults.nemesis;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads from a node's log why the registry would not let it start, or replace its disk. */
+final class Refusal {
+    private static final Pattern NEEDED = Pattern.compile("that one is needed: (.*)\\. If its volume");
+    private static final Pattern UNVOUCHED = Pattern.compile(
+            "\\d+ streams may have events that are only on '[^']+', which has yet to vouch for (.*) after a crash");
+
+    /** It names no peer. */
+    private static final Pattern UNASKED =
+            Pattern.compile("\\d+ streams were being copied to '[^']+' when their only node crashed, .*");
+
+    /** These are listed too, but the start accepts them. */
+    private static final Pattern ACCEPTED = Pattern.compile("\\d+ streams would be lost with node '[^']+'"
+            + "|\\d+ streams at factor 1 are on nodes that are down, and only their witness '[^']+' can tell .*"
+            + "|'[^']+' still has copies of \\d+ streams that have left it, .*");
+
+    private static final Pattern WITNESSES =
+            Pattern.compile("only its witnesses can tell .* have been retired: (.*?)(?m:\\. While |$)");
+
+    private Refusal() {}
+
+    /** Whether the start was last told to wait for the testimony of some of these peers, and of no other. */
+    static boolean awaitsOnly(String log, List<String> peers) {
+        List<MatchResult> waits = WITNESSES.matcher(log).results().toList();
+        return !waits.isEmpty()
+                && peers.containsAll(List.of(waits.getLast().group(1).split(", ", -1)));
+    }
+
+    /** Whether the start was refused, and for no other reason than that some of these peers may need the old disk's word. */
+    static boolean isOnlyFor(String log, List<String> peers) {
+        Matcher needed = NEEDED.matcher(log);
+        if (peers.isEmpty() || !needed.find()) {
+            return false;
+        }
+        List<String> reasons = Arrays.stream(needed.group(1).split("; ", -1))
+                .filter(reason -> !ACCEPTED.matcher(reason).matches())
+                .toList();
+        return !reasons.isEmpty() && reasons.stream().allMatch(reason -> isFor(reason, peers));
+    }
+
+    private static boolean isFor(String reason, List<String> peers) {
+        Matcher unvouched = UNVOUCHED.matcher(reason);
+        return unvouched.matches()
+                ? peers.containsAll(List.of(unvouched.group(1).split(", ", -1)))
+                : UNASKED.matcher(reason).matches();
+    }
+}

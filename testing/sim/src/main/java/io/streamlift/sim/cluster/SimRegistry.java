@@ -1,0 +1,399 @@
+package io.streamlift.sim.cluster;
+
+import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RecordChange;
+import io.streamlift.protocol.registry.RegistryCodec;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.registry.WaveStatus;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.registry.command.Command;
+import io.streamlift.registry.kv.MemoryStore;
+import io.streamlift.registry.state.Registry;
+import io.streamlift.registry.table.DropTable;
+import io.streamlift.registry.table.Tables;
+import io.streamlift.sim.check.Witnesses;
+import io.streamlift.sim.world.Clock;
+import io.streamlift.sim.world.Dice;
+import io.streamlift.sim.world.Network;
+import io.streamlift.sim.world.Violation;
+import io.streamlift.sim.world.World;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The real state machine as one logical copy. What its replication would add is played by hand: outages, members that
+ * answer lookups from the past, and commands that commit long after their callers gave up.
+ */
+public final class SimRegistry {
+    private record Version(long sinceNanos, StreamRecord record) {}
+
+    private static final long MIN_COMMIT_NANOS = 500_000;
+    private static final long MAX_COMMIT_NANOS = 5_000_000;
+
+    /** A node waits for three seconds, so the latest answers come after it has given up. */
+    private static final Duration MAX_LATENESS = Duration.ofMillis(3_500);
+
+    private final SimulatedCluster cluster;
+    private final World world;
+    private final Dice dice;
+    private final Clock clock;
+    private final Network.Endpoint endpoint;
+    private final MemoryStore store = new MemoryStore();
+    private final Map<StreamName, List<Version>> versions = new HashMap<>();
+    private final List<BiConsumer<StreamName, StreamRecord>> listeners = new ArrayList<>();
+    private final List<Consumer<RecordChange>> eavesdroppers = new ArrayList<>();
+    private final ArrayDeque<Runnable> uncommitted = new ArrayDeque<>();
+    private final Witnesses witnesses = new Witnesses();
+
+    /** Each start is another leader's, and so has another {@link Command#author}. */
+    private UUID clusterId;
+
+    private long timerOffsetMillis;
+
+    private Registry state = new Registry(store);
+    private Runnable onLookup = () -> {};
+    private boolean running = true;
+    private long lagNanos;
+    private long slownessNanos;
+    private final Map<Integer, Duration> heartbeatDelays = new HashMap<>();
+    private double lateShare;
+    private Duration nextChangeDelay = Duration.ZERO;
+    private boolean takesHeartbeats = true;
+
+    SimRegistry(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.world = cluster.world();
+        this.dice = world.forkDice();
+        this.clock = new Clock(world, dice);
+        this.endpoint = cluster.network().add("registry");
+        this.clusterId = dice.uuid();
+        startTimer();
+        tick();
+    }
+
+    public Network.Endpoint endpoint() {
+        return endpoint;
+    }
+
+    /** The truth, which no node need know yet. */
+    public ClusterView view() {
+        return state.view();
+    }
+
+    /** Commands that it has taken but not committed stay in its log, and may commit when it is back. */
+    public void stop() {
+        world.note(endpoint, "stops");
+        running = false;
+    }
+
+    /** Comes back with nothing but what it had stored. */
+    public void start() {
+        if (!running) {
+            world.note(endpoint, "starts");
+            running = true;
+            state = new Registry(store);
+            clusterId = new UUID(clusterId.getMostSignificantBits(), clusterId.getLeastSignificantBits() + 1);
+            startTimer();
+            while (!uncommitted.isEmpty()) {
+                uncommitted.remove().run();
+            }
+        }
+    }
+
+    /** Makes the leader's time of day jump to this far from the truth. */
+    public void skewClock(Duration skew) {
+        if (skew.toMillis() == clock.skewMillis()) {
+            return;
+        }
+        world.note(endpoint, "has a clock that is off by " + skew);
+        clock.skewBy(skew);
+        cluster.excuses().clocks().stepped("the registry", skew.toMillis());
+    }
+
+    /** Makes the leader's monotonic clock run at this rate, where 1 is right. */
+    public void runTimerAt(double rate) {
+        clock.runTimerAt(rate);
+        cluster.streams().forEach(stream -> stream.history().clocks().timerRunsAt("the registry", rate));
+    }
+
+    /** Lets lookups be this stale, and some commands take this long to commit. */
+    public void lagBy(Duration lag) {
+        lagNanos = lag.toNanos();
+    }
+
+    /** Makes every change of records take this much longer to commit, with nothing else amiss. */
+    public void slowBy(Duration delay) {
+        slownessNanos = delay.toNanos();
+    }
+
+    /** Holds up this share of the lookups and changes of records, on their way in or out, while others pass them. */
+    public void answerLate(double share) {
+        lateShare = share;
+    }
+
+    /** Holds up the answer to the next change of records, while others pass it. The change itself is made in good time. */
+    public void answerNextChangeAfter(Duration delay) {
+        nextChangeDelay = delay;
+    }
+
+    /** Loses every heartbeat from now on, while other requests get through. */
+    public void loseHeartbeats() {
+        takesHeartbeats = false;
+    }
+
+    /** Holds up each heartbeat of that node for this long from now on, even beyond the node's death. */
+    public void delayHeartbeats(SimNode node, Duration delay) {
+        heartbeatDelays.put(node.id(), delay);
+    }
+
+    /** Tells the listener of each new record, at the step that commits it. */
+    public void onChange(BiConsumer<StreamName, StreamRecord> listener) {
+        listeners.add(listener);
+    }
+
+    /** Tells the listener of each change that a node asks for, as it arrives and before it is committed. */
+    public void onAsked(Consumer<RecordChange> listener) {
+        eavesdroppers.add(listener);
+    }
+
+    /** Runs the action whenever a node's lookup arrives, before it is answered. */
+    public void onLookedUp(Runnable action) {
+        onLookup = action;
+    }
+
+    /** The operator's word, which takes effect at once whatever the faults. */
+    public RegistryReply administer(AdminRequest request) {
+        if (request instanceof AdminRequest.Retire retire && retire.force() && !retire.acceptDataLoss()) {
+            view().nodes().stream()
+                    .filter(node -> node.name().equals(retire.node()) && node.state() != NodeInfo.State.RETIRED)
+                    .forEach(node -> cluster.excuses().diskKept(node.id()));
+        }
+        RegistryReply reply = ask(request);
+        world.note("operator", request + ": " + Narrator.describe(reply));
+        return reply;
+    }
+
+    public ClusterStatus status() {
+        return ((RegistryReply.Cluster) ask(new AdminRequest.Status())).status();
+    }
+
+    long workedMillis() {
+        return state.clockMillis();
+    }
+
+    List<WaveStatus> waves() {
+        return ((RegistryReply.Waves) ask(new AdminRequest.ListWaves())).waves();
+    }
+
+    /** The streams of which that node has yet to drop its copy, as the store has them. No request lists them all. */
+    List<StreamName> toDrop(int node) {
+        DropTable drops = new Tables(store).drops;
+        List<StreamName> streams = new ArrayList<>();
+        StreamName after = null;
+        do {
+            after = drops.scan(node, after, (stream, _) -> streams.add(stream));
+        } while (after != null);
+        return streams;
+    }
+
+    RegistryReply ask(RegistryRequest request) {
+        if (Registry.isQuery(request)) {
+            return state.query(request);
+        }
+        long viewVersion = view().version();
+        RegistryReply reply = apply(List.of(request)).getFirst();
+        observe(request, reply);
+        if (view().version() != viewVersion) {
+            requireNoWrongfulRetirement();
+        }
+        return reply;
+    }
+
+    /** A request has come over the network. */
+    void receive(RegistryRequest sent, Consumer<RegistryReply> respond) {
+        if (sent instanceof NodeRequest.Heartbeat && !takesHeartbeats) {
+            return;
+        }
+        if (sent instanceof NodeRequest.Heartbeat beat
+                && heartbeatDelays.containsKey(beat.disk().node())) {
+            world.after(heartbeatDelays.get(beat.disk().node()), () -> take(sent, respond));
+            return;
+        }
+        if (sent instanceof NodeRequest.Change && !nextChangeDelay.isZero()) {
+            Duration delay = nextChangeDelay;
+            nextChangeDelay = Duration.ZERO;
+            take(sent, reply -> world.after(delay, () -> respond.accept(reply)));
+            return;
+        }
+        boolean aboutRecords = sent instanceof NodeRequest.Lookup || sent instanceof NodeRequest.Change;
+        if (!aboutRecords || !dice.chance(lateShare)) {
+            take(sent, respond);
+            return;
+        }
+        cluster.count("late_answers");
+        Duration lateness = dice.spread(MAX_LATENESS.dividedBy(dice.chance(0.5) ? 4 : 200), MAX_LATENESS);
+        if (dice.chance(0.5)) {
+            world.after(lateness, () -> take(sent, respond));
+        } else {
+            take(sent, reply -> world.after(lateness, () -> respond.accept(reply)));
+        }
+    }
+
+    private void take(RegistryRequest sent, Consumer<RegistryReply> respond) {
+        RegistryRequest request = overTheWire(sent, RegistryCodec::writeRequest, RegistryCodec::readRequest);
+        if (!running) {
+            if (dice.chance(0.5)) {
+                respond.accept(new RegistryReply.Unavailable("no leader"));
+            }
+        } else if (Registry.isQuery(request)) {
+            respond.accept(encoded(query(request)));
+        } else {
+            if (request instanceof NodeRequest.Change change) {
+                eavesdroppers.forEach(listener -> change.changes().forEach(listener));
+            }
+            boolean late = lagNanos > 0 && dice.chance(0.3);
+            if (late && dice.chance(0.5)) {
+                respond.accept(new RegistryReply.Unavailable("the leader changed"));
+            }
+            long delay =
+                    dice.spread(MIN_COMMIT_NANOS, MAX_COMMIT_NANOS) + (late ? dice.spread(lagNanos / 10, lagNanos) : 0);
+            world.afterNanos(
+                    delay + (request instanceof NodeRequest.Change ? slownessNanos : 0),
+                    () -> commit(request, respond));
+        }
+    }
+
+    private void commit(RegistryRequest request, Consumer<RegistryReply> respond) {
+        if (running) {
+            respond.accept(encoded(ask(request)));
+        } else if (dice.chance(0.5)) {
+            uncommitted.add(() -> commit(request, respond));
+        }
+    }
+
+    private RegistryReply query(RegistryRequest request) {
+        if (request instanceof NodeRequest.Lookup lookup) {
+            onLookup.run();
+            long asOfNanos =
+                    world.nowNanos() - dice.spread(1, MAX_COMMIT_NANOS + lagNanos) - (dice.chance(0.5) ? lagNanos : 0);
+            RegistryReply stale = new RegistryReply.Records(lookup.streams().stream()
+                    .map(stream -> recordAsOf(stream, asOfNanos))
+                    .toList());
+            if (Registry.mayBeStale(request, stale)) {
+                return stale;
+            }
+        }
+        return state.query(request);
+    }
+
+    private StreamRecord recordAsOf(StreamName stream, long nanos) {
+        return versions.getOrDefault(stream, List.of()).reversed().stream()
+                .filter(version -> version.sinceNanos <= nanos)
+                .map(Version::record)
+                .findFirst()
+                .orElse(StreamRecord.NONE);
+    }
+
+    private void tick() {
+        if (running) {
+            apply(List.of());
+        }
+        world.after(Duration.ofMillis(state.tickDelayMillis()), this::tick);
+    }
+
+    private List<RegistryReply> apply(List<RegistryRequest> requests) {
+        List<RegistryReply> replies =
+                state.apply(state.position() + 1, new Command(clusterId, clock.wallMillis(), timerMillis(), requests));
+        String failure = state.failure();
+        if (failure != null) {
+            throw new Violation("registry", failure);
+        }
+        return replies;
+    }
+
+    private void startTimer() {
+        timerOffsetMillis += clock.wallMillis() - timerMillis();
+    }
+
+    private long timerMillis() {
+        return timerOffsetMillis + Math.floorDiv(clock.nanoTime(), 1_000_000);
+    }
+
+    private void observe(RegistryRequest request, RegistryReply reply) {
+        if (request instanceof NodeRequest.Boot boot && reply instanceof RegistryReply.Booted booted) {
+            cluster.node(boot.address()).wasGivenId(booted.node());
+            if (boot.lastBoot() == 0) {
+                cluster.excuses().joined(boot.token(), booted.node());
+            }
+            cluster.statuses().heardFrom(cluster.node(boot.address()));
+            if (witnesses.admitted(booted.node(), booted.boot(), boot.position())) {
+                cluster.excuses().booted(booted.node());
+            }
+        } else if (request instanceof NodeRequest.Heartbeat beat && reply instanceof RegistryReply.Pulse) {
+            witnesses.committed(beat.disk());
+            cluster.statuses().committed(beat);
+        } else if (request instanceof NodeRequest.Change change
+                && reply instanceof RegistryReply.Records(var records, var _, var _, var _)) {
+            witnesses.committed(change.sender());
+            for (int i = 0; i < records.size(); i++) {
+                observe(cluster.stream(change.changes().get(i).stream()), records.get(i));
+            }
+        } else if (request instanceof AdminRequest.Recover recover
+                && reply instanceof RegistryReply.Records(var records, var _, var _, var _)) {
+            observe(cluster.stream(recover.stream()), records.getFirst());
+        }
+    }
+
+    private void observe(SimStream stream, StreamRecord record) {
+        StreamRecord old = stream.record();
+        if (record.epoch() <= old.epoch()) {
+            return;
+        }
+        world.note(endpoint, stream, "record is now " + Narrator.describe(record));
+        versions.computeIfAbsent(stream.name(), _ -> new ArrayList<>()).add(new Version(world.nowNanos(), record));
+        stream.recordChanged(record);
+        if (old.exists() && !old.quorum().equals(record.quorum())) {
+            cluster.durability().promoted(stream);
+        }
+        listeners.forEach(listener -> listener.accept(stream.name(), record));
+    }
+
+    /** Otherwise a cluster could pass by calling a good disk old, and its streams lost. */
+    private void requireNoWrongfulRetirement() {
+        for (NodeInfo node : view().nodes()) {
+            if (node.state() == NodeInfo.State.RETIRED && !cluster.excuses().isHarmed(node.id())) {
+                throw new Violation(
+                        "P1", "node " + node.id() + " was retired, though nothing had happened to its disk");
+            }
+        }
+    }
+
+    /** A view is immutable, and encoding its slot table would cost more than the rest of a seed. */
+    private static RegistryReply encoded(RegistryReply reply) {
+        boolean bulky = reply instanceof RegistryReply.Booted
+                || (reply instanceof RegistryReply.Pulse pulse && pulse.view() != null);
+        return bulky ? reply : overTheWire(reply, RegistryCodec::writeReply, RegistryCodec::readReply);
+    }
+
+    private static <T> T overTheWire(T message, BiConsumer<T, WireWriter> writer, Function<WireReader, T> reader) {
+        WireWriter out = new WireWriter();
+        writer.accept(message, out);
+        return reader.apply(new WireReader(out.toByteArray()));
+    }
+}

@@ -1,0 +1,112 @@
+package io.streamlift.system;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+    private static final JavaClasses CODE = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .importPackages("io.streamlift");
+
+    /** What the simulator runs, and must be able to replay from a seed. */
+    private static final String[] CORE = {
+        "io.streamlift.node..",
+        "io.streamlift.client.core..",
+        "io.streamlift.registry.activity..",
+        "io.streamlift.registry.state..",
+        "io.streamlift.registry.command..",
+        "io.streamlift.registry.nodes..",
+        "io.streamlift.registry.table..",
+        "io.streamlift.registry.work..",
+        "io.streamlift.registry.placement.."
+    };
+
+    private static final String THREADS_AND_IO = "java\\.lang\\.(Thread.*|Runtime|Process.*)|java\\.util\\.Timer.*"
+            + "|java\\.util\\.concurrent\\.(locks\\..*|.*Pool.*|Executors|.*ExecutorService|.*Future|.*Blocking.*|.*Latch|Semaphore)"
+            + "|java\\.(net|nio\\.file|nio\\.channels)\\..*|java\\.io\\.(File|RandomAccessFile|Print).*"
+            + "|(io\\.netty|org\\.rocksdb|org\\.apache\\.ratis)\\..*";
+
+    private static final String CLOCKS_AND_CHANCE =
+            "java\\.lang\\.System\\.(nanoTime|currentTimeMillis|identityHashCode|getenv)\\(.*"
+                    + "|java\\.time\\.\\w+\\.(now|system\\w*)\\(.*|java\\.lang\\.Math\\.random\\(\\)|java\\.util\\.UUID\\.randomUUID\\(\\)"
+                    + "|java\\.util\\.(Splittable)?Random\\.<init>\\(\\)|java\\.util\\.Collections\\.shuffle\\(java\\.util\\.List\\)"
+                    + "|java\\.util\\.concurrent\\.ThreadLocalRandom\\..*|java\\.security\\.SecureRandom\\..*|.*\\.parallel(Stream)?\\(\\)";
+
+    @Test
+    void modulesDependOnlyTowardTheCore() {
+        mayUse("protocol");
+        mayUse("client", "protocol");
+        mayUse("storage", "protocol");
+        mayUse("registry", "protocol", "storage");
+        mayUse("node", "protocol", "storage");
+        mayUse("kurrent", "protocol", "client");
+        mayUse("server", "kurrent", "protocol", "client", "storage", "registry", "node");
+        mayUse("sim", "protocol", "client", "storage", "registry", "node");
+        mayUse("authority", "protocol");
+        mayUse("local", "protocol", "client", "authority");
+        mayUse("workload", "protocol", "client", "local", "registry\\.link");
+        mayUse("faults", "protocol", "client", "local");
+    }
+
+    @Test
+    void noPackagesDependOnEachOther() {
+        slices().matching("io.streamlift.(**)").should().beFreeOfCycles().check(CODE);
+    }
+
+    @Test
+    void theCoreHasNoThreadsAndDoesNoIo() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(CORE)
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching(THREADS_AND_IO)
+                .check(CODE);
+    }
+
+    @Test
+    void theCoreReadsNoClockAndDrawsNoUnseededNumbers() {
+        DescribedPredicate<JavaAccess<?>> unrepeatable = DescribedPredicate.describe(
+                "it differs between runs",
+                access -> access.getTarget().getFullName().matches(CLOCKS_AND_CHANCE));
+        noClasses()
+                .that()
+                .resideInAnyPackage(CORE)
+                .should()
+                .accessTargetWhere(unrepeatable)
+                .check(CODE);
+        // The same pattern does find the server's clock, so it can fail.
+        assertThat(noClasses()
+                        .that()
+                        .resideInAPackage("io.streamlift.server")
+                        .should()
+                        .accessTargetWhere(unrepeatable)
+                        .evaluate(CODE)
+                        .hasViolation())
+                .isTrue();
+    }
+
+    private static void mayUse(String module, String... others) {
+        String allowed = "io\\.streamlift\\.(" + module + "|" + String.join("|", others) + ")(\\..*)?";
+        DescribedPredicate<JavaClass> forbidden = DescribedPredicate.describe(
+                "are in modules other than " + List.of(others),
+                used -> used.getPackageName().startsWith("io.streamlift.")
+                        && !used.getPackageName().matches(allowed));
+        noClasses()
+                .that()
+                .resideInAPackage("io.streamlift." + module + "..")
+                .should()
+                .dependOnClassesThat(forbidden)
+                .check(CODE);
+    }
+}
