@@ -13,6 +13,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [With TLS, no peer could connect](early-frames-decrypted-twice.md)
 - [gRPC's "stream exists" was checked, and then the write was unconditional](exists-checked-before-the-write.md)
 - [Expired events were shown from above damaged history](expired-above-damage.md)
+- [A read that failed passed for "there is none"](failed-read-passes-for-absence.md)
 - [What had failed to flush was trusted after a restart](failed-flush-trusted.md)
 - [What the first 10,000 seeds found in the core](first-simulator-runs.md)
 - [A full disk stopped a node for good](full-disk-stops-a-node.md)

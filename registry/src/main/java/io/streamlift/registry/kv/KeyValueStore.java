@@ -2,7 +2,6 @@ package io.streamlift.registry.kv;
 
 import io.streamlift.storage.DamagedException;
 import java.io.UncheckedIOException;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,10 +11,8 @@ import org.jspecify.annotations.Nullable;
  * when the disk fails. Arrays passed in or handed out must not be changed afterwards.
  */
 public interface KeyValueStore extends AutoCloseable {
+    /** Null only if the key is known to be absent. A read that fails throws. */
     byte @Nullable [] get(Family family, byte[] key);
-
-    /** As {@link #get} for each key in turn. */
-    List<byte @Nullable []> getAll(Family family, List<byte[]> keys);
 
     /** Visits the keys from {@code from} up to {@code toExclusive}, lowest first. A null bound means the end. */
     Cursor forward(Family family, byte[] from, byte @Nullable [] toExclusive);

@@ -2,10 +2,8 @@ package io.streamlift.registry.kv;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -19,13 +17,6 @@ public final class MemoryStore implements KeyValueStore {
     @Override
     public byte @Nullable [] get(Family family, byte[] key) {
         return entries(family).get(key);
-    }
-
-    @Override
-    public List<byte @Nullable []> getAll(Family family, List<byte[]> keys) {
-        List<byte @Nullable []> values = new ArrayList<>();
-        keys.forEach(key -> values.add(get(family, key)));
-        return values;
     }
 
     @Override

@@ -8,7 +8,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,15 +89,6 @@ public final class RocksStore implements KeyValueStore {
     public byte @Nullable [] get(Family family, byte[] key) {
         try {
             return db.get(handle(family), key);
-        } catch (RocksDBException e) {
-            throw RocksErrors.translate("read", e);
-        }
-    }
-
-    @Override
-    public List<byte @Nullable []> getAll(Family family, List<byte[]> keys) {
-        try {
-            return db.multiGetAsList(Collections.nCopies(keys.size(), handle(family)), keys);
         } catch (RocksDBException e) {
             throw RocksErrors.translate("read", e);
         }

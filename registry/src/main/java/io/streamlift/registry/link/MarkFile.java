@@ -55,7 +55,7 @@ public final class MarkFile {
     /** Reads the file, if there is one. */
     public MarkFile(Path path) {
         this.path = path;
-        latest = Files.exists(path) ? read(path) : RegistryMark.NONE;
+        latest = Files.notExists(path) ? RegistryMark.NONE : read(path);
         saving = latest;
     }
 
@@ -95,7 +95,7 @@ public final class MarkFile {
         Bytes.putInt(bytes, CHECKED_BYTES, Checksums.of(bytes, 0, CHECKED_BYTES));
         writingSinceNanos = System.nanoTime();
         writing = true;
-        boolean isNew = !Files.exists(path);
+        boolean isNew = Files.notExists(path);
         try (FileChannel file = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             file.write(ByteBuffer.wrap(bytes), 0);
             file.force(false);

@@ -33,7 +33,7 @@ public final class MembersFile {
     /** Reads the file, if there is one. */
     public MembersFile(Path path) {
         this.path = path;
-        latest = Files.exists(path) ? read(path) : Contents.NONE;
+        latest = Files.notExists(path) ? Contents.NONE : read(path);
     }
 
     /** Where the node keeps its {@link MarkFile}. */

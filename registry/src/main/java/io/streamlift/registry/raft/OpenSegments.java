@@ -31,7 +31,7 @@ final class OpenSegments {
      */
     static void makeDurable(Path logDirectory, UUID group) throws IOException {
         Path current = logDirectory.resolve(group.toString()).resolve("current");
-        if (!Files.isDirectory(current)) {
+        if (Files.notExists(current)) {
             return;
         }
         try (Stream<Path> files = Files.list(current)) {

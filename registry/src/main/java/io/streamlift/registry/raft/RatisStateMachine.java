@@ -262,6 +262,10 @@ final class RatisStateMachine extends BaseStateMachine {
                             state.open(liveDirectory);
                             SnapshotInfo latest = snapshots.getLatestSnapshot();
                             if (latest != null) {
+                                snapshots.requireReached(
+                                        latest.getTermIndex(),
+                                        state.read(registry -> registry.position())
+                                                .orElseThrow());
                                 setLastAppliedTermIndex(latest.getTermIndex());
                                 reportedIndex = latest.getIndex();
                             }

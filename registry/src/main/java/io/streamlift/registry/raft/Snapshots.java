@@ -104,8 +104,9 @@ final class Snapshots implements StateMachineStorage {
         verify(pathOf(snapshot), snapshot);
     }
 
+    /** False only if it is known to be gone, and not if the disk fails to say. */
     boolean exists(TermIndex snapshot) {
-        return Files.isDirectory(pathOf(snapshot));
+        return !Files.notExists(pathOf(snapshot));
     }
 
     /** Fails, and discards what has come, unless the snapshot that this transfer has just brought is sound. */
@@ -124,15 +125,23 @@ final class Snapshots implements StateMachineStorage {
     private static void verify(Path files, TermIndex snapshot) throws IOException {
         try (RocksStore store = RocksStore.openReadOnly(files, Registry.FAMILIES, VERIFYING_MEMORY_BYTES)) {
             store.verify();
-            // RocksDB takes damage at the end of its manifest for a torn write, and opens an earlier state.
-            long position = new Registry(store).position();
-            if (position <= snapshot.getIndex()) {
-                throw new DamagedException("it ends at position " + position);
-            }
+            requireReached(files, snapshot, new Registry(store).position());
         } catch (DamagedException | MalformedException e) {
             throw new DamagedSnapshotException(files, e);
         } catch (UncheckedIOException e) {
             throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    /** Fails unless a store that was opened from this snapshot, and is at that position, has all of its commands. */
+    void requireReached(TermIndex snapshot, long position) throws IOException {
+        requireReached(pathOf(snapshot), snapshot, position);
+    }
+
+    /** RocksDB takes damage at the end of its manifest for a torn write, and opens an earlier state. */
+    private static void requireReached(Path files, TermIndex snapshot, long position) throws IOException {
+        if (position <= snapshot.getIndex()) {
+            throw new DamagedSnapshotException(files, new DamagedException("it ends at position " + position));
         }
     }
 

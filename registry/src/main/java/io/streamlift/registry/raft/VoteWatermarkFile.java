@@ -106,7 +106,7 @@ public final class VoteWatermarkFile implements AutoCloseable {
 
     /** The floor that an earlier process left for that id at that address. */
     public Optional<Kept> recall(UUID group, Peer peer) throws IOException {
-        if (directory == null || !Files.exists(pathOf(directory, group, peer))) {
+        if (directory == null || Files.notExists(pathOf(directory, group, peer))) {
             return Optional.empty();
         }
         ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(pathOf(directory, group, peer)));
@@ -120,7 +120,7 @@ public final class VoteWatermarkFile implements AutoCloseable {
     /** The last claim of that peer that the member of that name has heard, or 0. */
     public synchronized long claimOf(UUID group, String hearer, Peer peer) throws IOException {
         String name = claimName(group, hearer, peer);
-        if (claims.containsKey(name) || directory == null || !Files.exists(directory.resolve(name))) {
+        if (claims.containsKey(name) || directory == null || Files.notExists(directory.resolve(name))) {
             return claims.getOrDefault(name, 0L);
         }
         ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(directory.resolve(name)));

@@ -54,15 +54,15 @@ final class MemberDirectory implements AutoCloseable {
 
     static MemberDirectory open(Path given, String name) throws IOException {
         Path path = Files.createDirectories(given).toRealPath();
-        if (!Files.exists(path.resolve(NOTE))) {
+        if (Files.notExists(path.resolve(NOTE))) {
             requireBlank(path);
         }
         MemberDirectory directory = new MemberDirectory(
                 path, FileChannel.open(path.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
         try {
             directory.takeLock();
-            directory.membership = Files.exists(path.resolve(NOTE)) ? read(path, name) : null;
-            if (Files.exists(path.resolve(UNFIT))) {
+            directory.membership = Files.notExists(path.resolve(NOTE)) ? null : read(path, name);
+            if (!Files.notExists(path.resolve(UNFIT))) {
                 directory.unfit = new String(Files.readAllBytes(path.resolve(UNFIT)), StandardCharsets.UTF_8).strip();
             }
             return directory;

@@ -104,20 +104,6 @@ public final class RecordTable {
         }
     }
 
-    /** Says that the command is about to ask for these streams, which lie anywhere. Reading them together is cheaper. */
-    public void readAhead(List<StreamName> streams) {
-        if (streams.size() < MIN_READ_AHEAD) {
-            return;
-        }
-        List<byte @Nullable []> values =
-                store.getAll(RECORDS, streams.stream().map(StreamName::utf8).toList());
-        for (int i = 0; i < streams.size(); i++) {
-            if (moving.get(streams.get(i)) == null) {
-                inHand.putIfAbsent(streams.get(i), rowOf(values.get(i)));
-            }
-        }
-    }
-
     public void replace(StreamName stream, Row before, Row after) {
         inHand.put(stream, after);
         if (after.record().isMoving()

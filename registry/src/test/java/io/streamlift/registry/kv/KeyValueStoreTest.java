@@ -1,13 +1,20 @@
 package io.streamlift.registry.kv;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.streamlift.storage.DamagedException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,9 +45,6 @@ class KeyValueStoreTest {
                 byte[] from = key();
                 byte[] to = random.nextInt(5) == 0 ? null : key();
                 assertThat(rocks.get(family, from)).isEqualTo(memory.get(family, from));
-                List<byte[]> keys = List.of(key(), from, key());
-                assertThat(rocks.getAll(family, keys).toArray())
-                        .isEqualTo(memory.getAll(family, keys).toArray());
                 assertThat(list(rocks.forward(family, from, to))).isEqualTo(list(memory.forward(family, from, to)));
             }
         }
@@ -59,6 +63,33 @@ class KeyValueStoreTest {
             try (RocksStore store = RocksStore.open(directory.resolve(name), FAMILIES, MEMORY_BYTES)) {
                 assertThat(contents(store)).isEqualTo(expected);
             }
+        }
+    }
+
+    @Test
+    void aKeyInADamagedBlockIsNeverReportedAbsent() throws IOException {
+        Family family = FAMILIES.getFirst();
+        List<byte[]> keys = IntStream.range(0, 2_000)
+                .mapToObj(i -> ("stream-" + i).getBytes(StandardCharsets.UTF_8))
+                .toList();
+        try (RocksStore store = RocksStore.open(directory, FAMILIES, MEMORY_BYTES)) {
+            Batch batch = new Batch();
+            keys.forEach(key -> batch.put(family, key, key));
+            store.write(batch);
+            store.flush();
+        }
+        try (Stream<Path> files = Files.list(directory)) {
+            Path table = files.filter(file -> file.toString().endsWith(".sst"))
+                    .findFirst()
+                    .orElseThrow();
+            byte[] bytes = Files.readAllBytes(table);
+            bytes[20] ^= 1;
+            Files.write(table, bytes);
+        }
+
+        try (RocksStore store = RocksStore.open(directory, FAMILIES, MEMORY_BYTES)) {
+            assertThatThrownBy(() -> store.get(family, keys.getFirst())).isInstanceOf(DamagedException.class);
+            assertThatThrownBy(() -> contents(store)).isInstanceOf(DamagedException.class);
         }
     }
 

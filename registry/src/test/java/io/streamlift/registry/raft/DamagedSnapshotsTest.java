@@ -164,4 +164,18 @@ class DamagedSnapshotsTest {
             assertThat(failures.getFirst()).isInstanceOf(DamagedSnapshotException.class);
         }
     }
+
+    /** RocksDB opens such a directory as an empty store, in which every stream would be created anew. */
+    @Test
+    void aMemberDoesNotStartOnASnapshotThatOpensAsAnEarlierState() throws Exception {
+        for (Path file : files("a")) {
+            if (file.getName(file.getNameCount() - 2).toString().matches("[0-9]+_[0-9]+")) {
+                Files.delete(file);
+            }
+        }
+
+        assertThatThrownBy(() ->
+                        start("a", "a@standby", NO_MORE_SNAPSHOTS, NOWHERE).close())
+                .hasStackTraceContaining("is damaged");
+    }
 }

@@ -289,11 +289,6 @@ class RetirementTest {
             }
 
             @Override
-            public List<byte @Nullable []> getAll(Family family, List<byte[]> keys) {
-                return scene.store.getAll(family, keys);
-            }
-
-            @Override
             public Cursor forward(Family family, byte[] from, byte @Nullable [] toExclusive) {
                 readings.addAndGet(family.name().equals("drops") ? 1 : 0);
                 return scene.store.forward(family, from, toExclusive);

@@ -40,8 +40,6 @@ class RecordTableTest {
                         .toList();
                 if (random.nextBoolean()) {
                     table.readAhead(anyNode(), streams);
-                } else {
-                    table.readAhead(streams);
                 }
                 for (StreamName stream : streams) {
                     Row before = table.current(stream);

@@ -22,7 +22,6 @@ import java.util.List;
 final class ManifestFiles {
     static final List<String> NAMES = List.of("manifest-a", "manifest-b");
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
-    private static final int MAX_BYTES = 64 << 20;
 
     private final Folder folder;
     private boolean bothKnownGood;
@@ -38,7 +37,7 @@ final class ManifestFiles {
         List<RuntimeException> failures = new ArrayList<>();
         for (String name : NAMES.stream().filter(present::contains).toList()) {
             try {
-                files.add(folder.read(name, MAX_BYTES));
+                files.add(folder.read(name, Integer.MAX_VALUE));
             } catch (UncheckedIOException e) {
                 failures.add(e);
             }

@@ -42,6 +42,9 @@ class ArchitectureTest {
                     + "|java\\.util\\.(Splittable)?Random\\.<init>\\(\\)|java\\.util\\.Collections\\.shuffle\\(java\\.util\\.List\\)"
                     + "|java\\.util\\.concurrent\\.ThreadLocalRandom\\..*|java\\.security\\.SecureRandom\\..*|.*\\.parallel(Stream)?\\(\\)";
 
+    private static final String HIDES_ERRORS = "java\\.nio\\.file\\.Files\\.(exists|isRegularFile)\\(.*"
+            + "|java\\.io\\.File\\.(exists|isFile)\\(.*|org\\.rocksdb\\.RocksDB\\.(multiGetAsList|keyMayExist|keyExists)\\(.*";
+
     @Test
     void modulesDependOnlyTowardTheCore() {
         mayUse("protocol");
@@ -94,6 +97,19 @@ class ArchitectureTest {
                         .evaluate(CODE)
                         .hasViolation())
                 .isTrue();
+    }
+
+    /** Each of these answers "absent" when the disk fails. {@code Files.notExists} and RocksDB's {@code get} do not. */
+    @Test
+    void noStoreUsesACallThatTakesAFailedReadForAbsence() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("io.streamlift.storage..", "io.streamlift.registry..")
+                .should()
+                .accessTargetWhere(DescribedPredicate.describe(
+                        "it hides errors",
+                        access -> access.getTarget().getFullName().matches(HIDES_ERRORS)))
+                .check(CODE);
     }
 
     private static void mayUse(String module, String... others) {
