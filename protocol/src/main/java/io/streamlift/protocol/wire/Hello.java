@@ -13,7 +13,11 @@ import java.util.UUID;
  * @param token a client's, or empty
  */
 public record Hello(int version, Role role, UUID cluster, int from, int to, String token) {
-    public static final int VERSION = 8;
+    /** The version of the client protocol. It never rises: the protocol only gains new kinds of requests. */
+    public static final int CLIENT_VERSION = 8;
+    /** The version of the messages between nodes, and between a node and the registry. */
+    public static final int SERVER_VERSION = 9;
+
     public static final UUID ANY_CLUSTER = new UUID(0, 0);
 
     /** The largest frame to accept before the handshake is done. */
@@ -26,7 +30,12 @@ public record Hello(int version, Role role, UUID cluster, int from, int to, Stri
     public enum Role {
         CLIENT,
         PEER,
-        REGISTRY_USER
+        REGISTRY_USER;
+
+        /** The one version that this build speaks in this role. */
+        public int version() {
+            return this == CLIENT ? CLIENT_VERSION : SERVER_VERSION;
+        }
     }
 
     /**
@@ -37,11 +46,11 @@ public record Hello(int version, Role role, UUID cluster, int from, int to, Stri
      */
     public record Reply(int version, UUID cluster, int node, String refusal, boolean denied) {
         public static Reply refuse(String reason) {
-            return new Reply(VERSION, ANY_CLUSTER, 0, reason, false);
+            return new Reply(CLIENT_VERSION, ANY_CLUSTER, 0, reason, false);
         }
 
         public static Reply deny(String reason) {
-            return new Reply(VERSION, ANY_CLUSTER, 0, reason, true);
+            return new Reply(CLIENT_VERSION, ANY_CLUSTER, 0, reason, true);
         }
 
         public static Reply decode(byte[] payload) {
@@ -65,15 +74,15 @@ public record Hello(int version, Role role, UUID cluster, int from, int to, Stri
     }
 
     public static Hello client(UUID cluster, int to) {
-        return new Hello(VERSION, Role.CLIENT, cluster, 0, to, "");
+        return new Hello(CLIENT_VERSION, Role.CLIENT, cluster, 0, to, "");
     }
 
     public static Hello peer(UUID cluster, int from, int to) {
-        return new Hello(VERSION, Role.PEER, cluster, from, to, "");
+        return new Hello(SERVER_VERSION, Role.PEER, cluster, from, to, "");
     }
 
     public static Hello registryUser(UUID cluster) {
-        return new Hello(VERSION, Role.REGISTRY_USER, cluster, 0, 0, "");
+        return new Hello(SERVER_VERSION, Role.REGISTRY_USER, cluster, 0, 0, "");
     }
 
     /** Later versions may add fields at the end, so that this one can still tell them why it refuses. */
@@ -105,12 +114,12 @@ public record Hello(int version, Role role, UUID cluster, int from, int to, Stri
 
     /** The reply of the process with this identity. Whether it serves the role is for the process to check. */
     public Reply answer(UUID ownCluster, int ownNode) {
-        return new Reply(VERSION, ownCluster, ownNode, objection(ownCluster, ownNode), false);
+        return new Reply(role.version(), ownCluster, ownNode, objection(ownCluster, ownNode), false);
     }
 
     private String objection(UUID ownCluster, int ownNode) {
-        if (version != VERSION) {
-            return "this side speaks version " + VERSION + " of the protocol, not " + version;
+        if (version != role.version()) {
+            return "this side speaks version " + role.version() + " of the protocol, not " + version;
         }
         if (role == Role.PEER && (cluster.equals(ANY_CLUSTER) || from == 0 || to == 0)) {
             return "a peer must name its cluster, itself and the node it wants";

@@ -67,10 +67,20 @@ class FramesTest {
         assertThat(Hello.peer(Hello.ANY_CLUSTER, 1, 3).answer(ours, 3).accepted())
                 .isFalse();
         assertThat(Hello.client(new UUID(2, 2), 3).answer(ours, 3).refusal()).contains("cluster");
-        assertThat(new Hello(Hello.VERSION + 1, Hello.Role.CLIENT, ours, 0, 3, "")
+        assertThat(new Hello(Hello.CLIENT_VERSION + 1, Hello.Role.CLIENT, ours, 0, 3, "")
                         .answer(ours, 3)
                         .refusal())
                 .contains("version");
+    }
+
+    @Test
+    void versionEightIsAcceptedFromClientsAndRefusedFromServers() {
+        UUID ours = new UUID(1, 1);
+
+        for (Hello.Role role : Hello.Role.values()) {
+            assertThat(new Hello(8, role, ours, 1, 3, "").answer(ours, 3).refusal())
+                    .isEqualTo(role == Hello.Role.CLIENT ? "" : "this side speaks version 9 of the protocol, not 8");
+        }
     }
 
     /** Its messages changed while it kept its number, so a program that names it may mean either. */

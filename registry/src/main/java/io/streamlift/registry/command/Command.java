@@ -1,5 +1,6 @@
 package io.streamlift.registry.command;
 
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.registry.RegistryCodec;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.wire.WireReader;
@@ -13,9 +14,15 @@ import java.util.UUID;
  * @param cluster made up by the leader; the one in the very first command names the cluster, and each tells its {@link #author}
  * @param wallMillis the leader's time of day
  * @param timerMillis its time of day when it started, carried forward by its monotonic clock
+ * @param version the {@link ClusterVersion} of the leader's build, whose rules apply to this command and to all after it
  */
-public record Command(UUID cluster, long wallMillis, long timerMillis, List<RegistryRequest> requests) {
-    /** For a leader whose time of day has kept step with its timer. Commands in older logs are taken for such. */
+public record Command(UUID cluster, long wallMillis, long timerMillis, List<RegistryRequest> requests, int version) {
+    /** A command of this build. */
+    public Command(UUID cluster, long wallMillis, long timerMillis, List<RegistryRequest> requests) {
+        this(cluster, wallMillis, timerMillis, requests, ClusterVersion.CURRENT);
+    }
+
+    /** For a leader whose time of day has kept step with its timer. */
     public Command(UUID cluster, long wallMillis, List<RegistryRequest> requests) {
         this(cluster, wallMillis, wallMillis, requests);
     }
@@ -33,7 +40,10 @@ public record Command(UUID cluster, long wallMillis, long timerMillis, List<Regi
         UUID cluster = in.uuid();
         long wallMillis = in.fixed64();
         List<RegistryRequest> requests = in.list(RegistryCodec::readRequest);
-        return new Command(cluster, wallMillis, in.hasMore() ? in.fixed64() : wallMillis, requests);
+        long timerMillis = in.fixed64();
+        // The first release wrote no version.
+        int version = in.hasMore() ? in.varint() : ClusterVersion.FIRST;
+        return new Command(cluster, wallMillis, timerMillis, requests, version);
     }
 
     public void write(WireWriter out) {
@@ -41,5 +51,6 @@ public record Command(UUID cluster, long wallMillis, long timerMillis, List<Regi
         out.fixed64(wallMillis);
         out.list(requests, RegistryCodec::writeRequest);
         out.fixed64(timerMillis);
+        out.varint(version);
     }
 }

@@ -34,11 +34,10 @@ public final class DropTable {
     public record Note(int epoch, long sinceMillis, boolean learnt) {
         private static final Note NONE = new Note(0, 0, false);
 
-        /** Notes from before copies were kept have only the epoch. */
         private static Note decode(byte[] value) {
             WireReader in = new WireReader(Arrays.copyOfRange(value, Integer.BYTES, value.length));
             int epoch = Bytes.getInt(value, 0);
-            return in.hasMore() ? new Note(epoch, in.varlong(), in.bool()) : new Note(epoch, 0, false);
+            return new Note(epoch, in.varlong(), in.bool());
         }
 
         private byte[] encode() {

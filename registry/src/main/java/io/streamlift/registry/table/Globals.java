@@ -1,5 +1,6 @@
 package io.streamlift.registry.table;
 
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import java.util.List;
@@ -11,6 +12,8 @@ import java.util.UUID;
 public final class Globals {
     private static final int FORMAT = 5;
 
+    /** The {@link ClusterVersion} of the command that is being applied, or else of the last one. It never falls. */
+    public int clusterVersion = ClusterVersion.CURRENT;
     /** Named by the first command. */
     public UUID cluster = new UUID(0, 0);
 
@@ -60,6 +63,14 @@ public final class Globals {
         meta.load(Meta.Kind.GLOBALS, this::read);
     }
 
+    /**
+     * Whether the command being applied was logged by the first release. It must then have exactly the effects that it had there, so
+     * every rule that has changed since tests this.
+     */
+    public boolean isFirstRelease() {
+        return clusterVersion == ClusterVersion.FIRST;
+    }
+
     private void read(WireReader in) {
         int format = in.u8();
         if (format != FORMAT) {
@@ -79,11 +90,16 @@ public final class Globals {
         slotsOwed = in.bool();
         failure = in.string();
         invitedMembers.addAll(in.list(WireReader::string));
-        // A row from an earlier version ends here.
-        agreedAheadMillis = in.hasMore() ? in.fixed64() : 0;
-        timerMillis = in.hasMore() ? in.fixed64() : wallMillis;
-        reachedMillis = in.hasMore() ? in.fixed64() : 0;
-        heardAheadMillis = in.hasMore() ? in.fixed64() : 0;
+        agreedAheadMillis = in.fixed64();
+        timerMillis = in.fixed64();
+        reachedMillis = in.fixed64();
+        heardAheadMillis = in.fixed64();
+        // A row of the first release ends here.
+        if (!in.hasMore()) {
+            clusterVersion = ClusterVersion.FIRST;
+            return;
+        }
+        clusterVersion = in.varint();
     }
 
     void save() {
@@ -106,6 +122,7 @@ public final class Globals {
             out.fixed64(timerMillis);
             out.fixed64(reachedMillis);
             out.fixed64(heardAheadMillis);
+            out.varint(clusterVersion);
         });
     }
 }
