@@ -170,22 +170,40 @@ public final class StreamliftClient implements AutoCloseable {
 
     /** The same, but with {@code create} false the subscription waits for the stream whatever the client's rights. */
     public Subscription subscribe(String stream, long from, boolean create, SubscriptionListener listener) {
-        return subscribe(stream, from, false, create, listener);
+        return subscribe(stream, from, false, 0, create, listener);
     }
 
     /** The same, for a caller that has had the events before {@code from}. It ends as lost if the stream is now shorter. */
     public Subscription resume(String stream, long from, boolean create, SubscriptionListener listener) {
-        return subscribe(stream, from, true, create, listener);
+        return resume(stream, from, 0, create, listener);
+    }
+
+    /**
+     * The same, with the last {@link SubscriptionListener#onRecoveryEpoch} before that position was stored, or 0. It ends as lost if a later
+     * recovery has cut the stream below {@code from}.
+     */
+    public Subscription resume(
+            String stream, long from, int recoveryEpoch, boolean create, SubscriptionListener listener) {
+        if (recoveryEpoch < 0 || recoveryEpoch == Request.Subscribe.UNCHECKED) {
+            throw new StreamliftException(ErrorCode.INVALID, "no recovery has the epoch " + recoveryEpoch);
+        }
+        return subscribe(stream, from, true, recoveryEpoch, create, listener);
     }
 
     private Subscription subscribe(
-            String stream, long from, boolean resumes, boolean create, SubscriptionListener listener) {
+            String stream,
+            long from,
+            boolean resumes,
+            int recoveryEpoch,
+            boolean create,
+            SubscriptionListener listener) {
         StreamName name = nameOf(stream);
         if (from < END) {
             throw new StreamliftException(ErrorCode.INVALID, "a subscription cannot start at " + from);
         }
         Subscription subscription = new Subscription(laneOf(name).loop, listener);
-        subscription.start(name, from, resumes, create, user, options.subscriptionWindowBytes(), timeoutMillis);
+        subscription.start(
+                name, from, resumes, recoveryEpoch, create, user, options.subscriptionWindowBytes(), timeoutMillis);
         return subscription;
     }
 

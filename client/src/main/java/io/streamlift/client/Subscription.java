@@ -20,6 +20,7 @@ public final class Subscription implements AutoCloseable {
     private @Nullable Tail tail;
 
     private boolean opened;
+    private int toldRecoveryEpoch;
 
     Subscription(IoLoop loop, SubscriptionListener listener) {
         this.loop = loop;
@@ -37,12 +38,13 @@ public final class Subscription implements AutoCloseable {
             StreamName stream,
             long from,
             boolean resumes,
+            int recoveryEpoch,
             boolean create,
             long user,
             int windowBytes,
             long timeoutMillis) {
-        loop.execute(core ->
-                tail = core.subscribe(stream, from, resumes, create, user, windowBytes, timeoutMillis, this::hear));
+        loop.execute(core -> tail = core.subscribe(
+                stream, from, resumes, recoveryEpoch, create, user, windowBytes, timeoutMillis, this::hear));
     }
 
     void release(int bytes) {
@@ -62,6 +64,10 @@ public final class Subscription implements AutoCloseable {
             return;
         }
         try {
+            if (!(response instanceof Response.Failure) && requireNonNull(tail).recoveryEpoch() != toldRecoveryEpoch) {
+                toldRecoveryEpoch = tail.recoveryEpoch();
+                listener.onRecoveryEpoch(toldRecoveryEpoch);
+            }
             if (response instanceof Response.Delivery delivery) {
                 EventBatch batch = new EventBatch(delivery.firstPosition(), delivery.events(), this);
                 listener.onEvents(batch);

@@ -8,6 +8,12 @@ public interface SubscriptionListener {
     /** The subscription is open, and every event from this position on will come. Called once, before any events. */
     default void onOpen(long from) {}
 
+    /**
+     * The stream was recovered by force in this epoch. Store it with each position from now on, for {@link StreamliftClient#resume(String,
+     * long, int, boolean, SubscriptionListener)}. It comes before {@link #onOpen}, and again if the subscription outlasts another recovery.
+     */
+    default void onRecoveryEpoch(int epoch) {}
+
     /** The next events were deleted, or expired, before they could be delivered. The next batch starts here. */
     default void onSkip(long to) {}
 

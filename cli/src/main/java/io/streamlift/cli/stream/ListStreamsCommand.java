@@ -88,8 +88,7 @@ final class ListStreamsCommand implements Runnable {
                 each(session, status, in(StreamCondition.WAITING), found -> {
                     List<String> awaited =
                             ReplicaReport.awaited(status, found.stream().record(), found.replicas());
-                    if (!awaited.isEmpty()
-                            || ReplicaReport.isHeld(status, found.stream().record(), found.why(), found.replicas())) {
+                    if (!awaited.isEmpty()) {
                         print(status, found, "waiting", awaited);
                     }
                 });

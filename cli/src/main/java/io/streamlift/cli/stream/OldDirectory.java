@@ -19,6 +19,7 @@ final class OldDirectory implements AutoCloseable {
     private final Path path;
     private final SetAsideDirectory files;
     private final Salvage salvage;
+    private final long journalEnd;
     private @Nullable UUID fingerprint;
 
     OldDirectory(Path path, UUID cluster, Consumer<String> warnings) {
@@ -33,7 +34,7 @@ final class OldDirectory implements AutoCloseable {
                 files.states()::load, files.states()::loadOlder, files::readHistory, files::nextChunkBoundary);
         try {
             requireCluster(cluster, warnings);
-            files.replay(salvage::replay, damage -> {
+            journalEnd = files.replay(salvage::replay, damage -> {
                 salvage.journalIsBroken();
                 warnings.accept("The journal in " + path + " has damage: " + damage + ".");
             });
@@ -45,6 +46,10 @@ final class OldDirectory implements AutoCloseable {
 
     Path path() {
         return path;
+    }
+
+    long journalEnd() {
+        return journalEnd;
     }
 
     /** Whether it is known to be that node's. It is not if its identity is damaged. */

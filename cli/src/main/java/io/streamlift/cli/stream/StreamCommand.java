@@ -20,7 +20,8 @@ import picocli.CommandLine.Parameters;
             RetentionCommands.Keep.class,
             RetentionCommands.Truncate.class,
             RetentionCommands.Delete.class,
-            RecoverCommand.class
+            RecoverCommand.class,
+            ConfirmResetCommand.class
         })
 public final class StreamCommand {
     record Description(

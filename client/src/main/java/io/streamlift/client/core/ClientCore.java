@@ -101,21 +101,32 @@ public final class ClientCore {
      */
     public Tail subscribe(
             StreamName stream, long from, boolean create, int windowBytes, long timeoutMillis, Consumer<Response> to) {
-        return subscribe(stream, from, false, create, 0, windowBytes, timeoutMillis, to);
+        return subscribe(stream, from, false, 0, create, 0, windowBytes, timeoutMillis, to);
     }
 
-    /** The same. If it {@code resumes} an earlier tail, the stream has reached that position, and a shorter one has lost events. */
+    /** The same. If it {@code resumes} an earlier tail, the stream has reached that position, and a shorter one has lost events.
+     * {@code recoveryEpoch} is what {@link Tail#recoveryEpoch} was at that position, or 0 if that is not known. */
     public Tail subscribe(
             StreamName stream,
             long from,
             boolean resumes,
+            int recoveryEpoch,
             boolean create,
             long user,
             int windowBytes,
             long timeoutMillis,
             Consumer<Response> to) {
-        Tail tail =
-                new Tail(stream, from, resumes, create, user, windowBytes, deadline(timeoutMillis), timeoutMillis, to);
+        Tail tail = new Tail(
+                stream,
+                from,
+                resumes,
+                recoveryEpoch,
+                create,
+                user,
+                windowBytes,
+                deadline(timeoutMillis),
+                timeoutMillis,
+                to);
         dispatcher.dispatch(tail);
         return tail;
     }

@@ -4,8 +4,6 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.LastEvent;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
-import io.streamlift.protocol.cluster.ForcedRecovery;
-import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +38,8 @@ public final class Tail extends StreamCall {
     /** The event just before {@link #nextPosition}, if it was delivered. */
     private @Nullable LastEvent lastEvent;
 
-    /** The stream's last forced recovery when the tail was last opened. */
-    private ForcedRecovery recovery = ForcedRecovery.NONE;
+    /** The epoch of the stream's last recovery when the tail was last opened, or 1 if it had none. Until then, what the caller said. */
+    private int seenInEpoch;
 
     private @Nullable Link link;
     private long id;
@@ -65,6 +63,7 @@ public final class Tail extends StreamCall {
             StreamName stream,
             long from,
             boolean resumes,
+            int recoveryEpoch,
             boolean create,
             long user,
             int mostWindowBytes,
@@ -74,6 +73,7 @@ public final class Tail extends StreamCall {
         super(stream, deadlineMillis, caller);
         this.nextPosition = from;
         this.reached = resumes;
+        this.seenInEpoch = recoveryEpoch;
         this.create = create;
         this.user = user;
         this.mostWindowBytes = mostWindowBytes;
@@ -90,6 +90,11 @@ public final class Tail extends StreamCall {
         grantCredit();
     }
 
+    /** Once the tail has opened, the epoch of the last forced recovery before what it delivers, or 0 if there was none. */
+    public int recoveryEpoch() {
+        return seenInEpoch > 1 ? seenInEpoch : 0;
+    }
+
     /** Ends the tail. The caller hears nothing more of it. */
     public void cancel() {
         finishSilently();
@@ -102,26 +107,32 @@ public final class Tail extends StreamCall {
         id = attemptId;
         creditBytes = Math.max(0, windowBytes - heldBytes);
         return new Request.Subscribe(
-                id, stream, route.epoch(), insist, nextPosition, (int) creditBytes, create, isLazy(), lastEvent, user);
+                id,
+                stream,
+                route.epoch(),
+                insist,
+                nextPosition,
+                (int) creditBytes,
+                create,
+                isLazy(),
+                lastEvent,
+                user,
+                announced && !reached ? Request.Subscribe.UNCHECKED : seenInEpoch);
     }
 
     @Override
     void answered(Response response, Link on, Dispatcher dispatcher) {
         if (open && response instanceof Response.Delivery delivery && delivery.firstPosition() == nextPosition) {
             deliver(delivery);
-        } else if (!open && response instanceof Response.Subscribed subscribed && mayHaveLostItsPlace(subscribed)) {
+        } else if (!open && response instanceof Response.Subscribed subscribed && isBeyondAShortenedEnd(subscribed)) {
             detached(true);
             fail(
                     ErrorCode.LOST,
-                    subscribed.end() < nextPosition
-                            ? "the stream " + stream + " has lost events: it ends at " + subscribed.end()
-                                    + ", and this tail is at " + nextPosition
-                            : "the stream " + stream
-                                    + " was recovered by force, and may have lost events before position "
-                                    + nextPosition);
+                    "the stream " + stream + " has lost events: it ends at " + subscribed.end()
+                            + ", and this tail is at " + nextPosition);
         } else if (response instanceof Response.Subscribed subscribed
                 && subscribed.from() >= nextPosition
-                && (!open || subscribed.record().recovery().equals(recovery))) {
+                && (!open || epochOf(subscribed) == seenInEpoch)) {
             opened(subscribed, on);
         } else {
             dispatcher.counters().count(Counters.Of.MISPLACED_DELIVERIES);
@@ -185,30 +196,21 @@ public final class Tail extends StreamCall {
         return setbacks < SETBACKS_OF_A_LONG_OUTAGE ? super.maxPauseMillis() : LONG_OUTAGE_PAUSE_MILLIS;
     }
 
-    /** Unless the node has compared the last event, any recovery may have put others before this position. */
-    private boolean mayHaveLostItsPlace(Response.Subscribed subscribed) {
-        ForcedRecovery latest = subscribed.record().recovery();
-        if (subscribed.end() < nextPosition) {
-            // Only a recovery shortens a stream. After one, a position beyond the end may well be a stored one.
-            return reached || !latest.equals(ForcedRecovery.NONE);
-        }
-        return reached && nextPosition > 0 && announced && !latest.equals(recovery) && !wasSurelyCompared(subscribed);
+    /** Only a recovery shortens a stream. After one, a position beyond the end may well be a stored one. */
+    private boolean isBeyondAShortenedEnd(Response.Subscribed subscribed) {
+        return subscribed.end() < nextPosition
+                && (reached || subscribed.record().recovery().epoch() != 0);
     }
 
-    /** A node compares only an event that it keeps, and only the node knows what has expired. */
-    private boolean wasSurelyCompared(Response.Subscribed subscribed) {
-        Retention retention = subscribed.record().retention();
-        return lastEvent != null
-                && subscribed.from() == nextPosition
-                && retention.firstKept(subscribed.end()) < nextPosition
-                && retention.maxAgeMillis() == Retention.UNLIMITED;
+    private static int epochOf(Response.Subscribed subscribed) {
+        return Math.max(1, subscribed.record().recovery().epoch());
     }
 
     private void opened(Response.Subscribed subscribed, Link on) {
         boolean skips = subscribed.from() > nextPosition;
         reached |= skips || subscribed.from() <= subscribed.end();
         lastEvent = skips ? null : lastEvent;
-        recovery = subscribed.record().recovery();
+        seenInEpoch = epochOf(subscribed);
         nextPosition = subscribed.from();
         if (!open) {
             open = true;

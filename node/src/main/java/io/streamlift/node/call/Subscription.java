@@ -1,9 +1,11 @@
 package io.streamlift.node.call;
 
+import io.streamlift.node.log.Lineage;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.client.LastEvent;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +85,38 @@ public final class Subscription extends Call {
         return LastEvent.of(events).equals(((Request.Subscribe) request()).after());
     }
 
+    /** Whether it names only a position, which a subscriber may have stored before a recovery that cut the stream below it. */
+    public boolean needsReset(ForcedRecovery recovery) {
+        return seenInEpoch() == Request.Subscribe.BARE_POSITION && from > recovery.unconfirmedCut();
+    }
+
+    /** Why the events before its start may not be those that its subscriber was given, or null if they are. */
+    public @Nullable String doubtAfter(ForcedRecovery recovery) {
+        int epoch = seenInEpoch();
+        if (needsReset(recovery)) {
+            return changedFrom(recovery.unconfirmedCut())
+                    + ". A later position is taken once the operator has run `streamlift stream confirm-reset`";
+        }
+        if (epoch == Request.Subscribe.BARE_POSITION || epoch == Request.Subscribe.UNCHECKED) {
+            return null;
+        }
+        if (epoch > Math.max(1, recovery.epoch())) {
+            return "the stream " + request().stream() + " has had no recovery in epoch " + epoch
+                    + ", so this tail's position is from another history";
+        }
+        long cut = Lineage.unchangedSince(recovery, epoch);
+        return from > cut ? changedFrom(cut) : null;
+    }
+
+    private String changedFrom(long cut) {
+        return "the stream " + request().stream() + " was recovered by force, and its events from position " + cut
+                + " on may not be those that this tail was given; subscribe again from there";
+    }
+
+    private int seenInEpoch() {
+        return ((Request.Subscribe) request()).seenInEpoch();
+    }
+
     long user() {
         return ((Request.Subscribe) request()).user();
     }
@@ -108,7 +142,8 @@ public final class Subscription extends Call {
                 asked.create(),
                 false,
                 asked.after(),
-                user());
+                user(),
+                asked.seenInEpoch());
     }
 
     /** The request that would continue this open subscription, under the same id and with the credit that it has. */

@@ -56,7 +56,17 @@ final class Tails implements Subscription.Source {
                 && last < replica.log().committed().position()) {
             openIfItFollows(subscription, last);
         } else {
+            openUncompared(subscription);
+        }
+    }
+
+    /** With no event to compare, only the cuts of the stream's recoveries can show that the subscriber has lost nothing. */
+    private void openUncompared(Subscription subscription) {
+        String doubt = subscription.doubtAfter(replica.record().recovery());
+        if (doubt == null) {
             open(subscription);
+        } else {
+            subscription.fail(ErrorCode.LOST, doubt);
         }
     }
 
@@ -64,7 +74,9 @@ final class Tails implements Subscription.Source {
     private void openIfItFollows(Subscription subscription, long last) {
         subscription.awaitLastEvent(this);
         read(subscription, last, last + 1, 1, () -> isStillOpening(subscription), events -> {
-            if (last < retentionHandler.firstKept() || (events.count() > 0 && subscription.follows(events))) {
+            if (last < retentionHandler.firstKept()) {
+                openUncompared(subscription);
+            } else if (events.count() > 0 && subscription.follows(events)) {
                 open(subscription);
             } else if (events.count() == 0) {
                 subscription.failToRead(replica.record(), shard.self());

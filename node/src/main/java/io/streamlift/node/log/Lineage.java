@@ -21,7 +21,7 @@ public final class Lineage {
         if (recovery.continues(copyEpoch, last.rank())) {
             return last;
         }
-        Point chosen = pointIn(recovery, 0);
+        Point chosen = endIn(recovery.end());
         ForcedRecovery earlier = recovery.earlier();
         Point prefix;
         if (last.ballot().equals(chosen.ballot())) {
@@ -30,7 +30,7 @@ public final class Lineage {
             // What this recovery chose is part of what the one before went on with, or continues that.
             prefix = sharedEnd(earlier, copyEpoch, last, committed);
         } else {
-            prefix = agreement(committed, chosen, pointIn(recovery, 1));
+            prefix = agreement(committed, chosen, committedIn(recovery.end()));
         }
         Point shared = shorter(prefix, chosen);
         return shared.position() > 0 ? shared : Point.START;
@@ -61,8 +61,32 @@ public final class Lineage {
                 .array());
     }
 
-    private static Point pointIn(ForcedRecovery recovery, int index) {
-        byte[] ranks = recovery.end().bytes();
+    /**
+     * The position below which no recovery after that epoch can have changed an event. It is 0 if there were more such recoveries
+     * than a record remembers.
+     */
+    public static long unchangedSince(ForcedRecovery last, int epoch) {
+        long cut = ForcedRecovery.NO_CUT;
+        for (ForcedRecovery each = last; each != null && each.epoch() > epoch; each = each.earlier()) {
+            cut = Math.min(
+                    cut,
+                    each.cut() != ForcedRecovery.NO_CUT && each.end().isKnown()
+                            ? each.cut()
+                            : committedIn(each.end()).position());
+        }
+        return cut;
+    }
+
+    public static Point endIn(Rank described) {
+        return pointIn(described, 0);
+    }
+
+    public static Point committedIn(Rank described) {
+        return pointIn(described, 1);
+    }
+
+    private static Point pointIn(Rank described, int index) {
+        byte[] ranks = described.bytes();
         try {
             return ranks.length == 2 * RANK_BYTES
                     ? Point.ofRank(Arrays.copyOfRange(ranks, index * RANK_BYTES, (index + 1) * RANK_BYTES))

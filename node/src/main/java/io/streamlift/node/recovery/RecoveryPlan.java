@@ -230,6 +230,11 @@ public final class RecoveryPlan<T> {
                 && copies.stream().allMatch(copy -> copy.last.position() == 0 || isUnfinished(copy, isSyncNode));
     }
 
+    /** Whether no copy has, hides or has had an event. */
+    public boolean showsNoEvent() {
+        return firstKept == 0 && !endHidden && copies.stream().allMatch(copy -> copy.last.position() == 0);
+    }
+
     private boolean isUnfinished(Copy<T> copy, Predicate<T> isSyncNode) {
         if (isSyncNode.test(copy.holder)) {
             return !endsInJointBallot(copy.last, record.epoch());

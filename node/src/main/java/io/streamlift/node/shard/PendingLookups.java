@@ -145,7 +145,9 @@ final class PendingLookups {
         StreamName stream = replica.stream();
         Question question = !replica.record().exists() && calls.stream().anyMatch(this::mayCreate)
                 ? Question.CREATE
-                : needsRecovery(replica) ? Question.LOOK_UP_FRESH : Question.LOOK_UP;
+                : needsRecovery(replica) || replica.record().recovery().awaitsReset()
+                        ? Question.LOOK_UP_FRESH
+                        : Question.LOOK_UP;
         Inquiry inquiry = new Inquiry(stream, question, calls, shard.nowMillis());
         open.put(stream, inquiry);
         waitingCalls += calls.size();

@@ -37,6 +37,9 @@ final class RequestCodec {
     private static final int SETS_METADATA = 32;
     private static final int HAS_USER = 64;
 
+    /** Only a subscription has this, and only a read is backward. */
+    private static final int HAS_SEEN_EPOCH = BACKWARD;
+
     /** A request was read to its end, and breaks a rule. */
     static final class Rejection extends RuntimeException {
         private final long id;
@@ -64,11 +67,13 @@ final class RequestCodec {
             out.varint(read.limit());
         } else if (request instanceof Request.Subscribe subscribe) {
             LastEvent after = subscribe.after();
+            boolean checked = subscribe.seenInEpoch() != Request.Subscribe.UNCHECKED;
             writeRouted(
                     SUBSCRIBE,
                     subscribe,
                     (subscribe.create() ? 0 : NO_CREATE)
                             | (subscribe.lazy() ? LAZY : 0)
+                            | (checked ? HAS_SEEN_EPOCH : 0)
                             | (after == null ? 0 : HAS_LAST_EVENT)
                             | (subscribe.user() == 0 ? 0 : HAS_USER),
                     subscribe.from(),
@@ -81,6 +86,9 @@ final class RequestCodec {
             }
             if (subscribe.user() != 0) {
                 out.fixed64(subscribe.user());
+            }
+            if (checked) {
+                out.varint(subscribe.seenInEpoch());
             }
         } else if (request instanceof Request.Retain retain) {
             writeRouted(RETAIN, retain, 0, retain.expected(), out);
@@ -204,7 +212,8 @@ final class RequestCodec {
                     (flags & NO_CREATE) == 0,
                     (flags & LAZY) != 0,
                     after,
-                    user);
+                    user,
+                    (flags & HAS_SEEN_EPOCH) == 0 ? Request.Subscribe.UNCHECKED : in.varint());
         }
         boolean backward = (flags & BACKWARD) != 0;
         if (amount < 1 || amount > Limits.MAX_READ_EVENTS) {

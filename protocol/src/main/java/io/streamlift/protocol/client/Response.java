@@ -92,7 +92,6 @@ public sealed interface Response {
      * @param waitsFor the members that must vouch for this copy before its vote counts; empty once it is proven
      * @param setback why the last move that this node drove was given up, if that was lately; otherwise empty
      * @param boot the number of the node's present boot
-     * @param holdsAppends whether the node, as the leader, refuses every append since the stream has just been recovered
      * @param lacksWitnesses whether this is the only copy, and neither the registry nor enough witnesses answer its node
      * @param takesAppends whether the node has room, and has heard a second machine's clock
      */
@@ -106,7 +105,6 @@ public sealed interface Response {
             NodeList waitsFor,
             String setback,
             int boot,
-            boolean holdsAppends,
             boolean lacksWitnesses,
             boolean takesAppends)
             implements Response {}

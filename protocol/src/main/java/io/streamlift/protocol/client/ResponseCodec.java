@@ -82,7 +82,7 @@ final class ResponseCodec {
             inspected.waitsFor().write(out);
             out.string(inspected.setback());
             out.varint(inspected.boot());
-            out.bool(inspected.holdsAppends());
+            out.bool(false); // Clients of the first release read a flag here.
             out.bool(inspected.lacksWitnesses());
             out.bool(inspected.takesAppends());
         } else if (response instanceof Response.CopyPart part) {
@@ -144,20 +144,7 @@ final class ResponseCodec {
                                         in.varlong(), StreamRecord.read(in), in.varlong(), in.varlong(), in.bool())
                                 : null);
             case FAILURE -> new Response.Failure(id, in.oneOf(CODES), in.string());
-            case INSPECTED ->
-                new Response.Inspected(
-                        id,
-                        StreamRecord.read(in),
-                        in.bool(),
-                        in.varlong(),
-                        in.varlong(),
-                        in.bytes(),
-                        NodeList.read(in),
-                        in.string(),
-                        in.varint(),
-                        in.bool(),
-                        in.bool(),
-                        in.bool());
+            case INSPECTED -> readInspected(id, in);
             case COPY_PART ->
                 new Response.CopyPart(
                         id,
@@ -178,6 +165,20 @@ final class ResponseCodec {
             case ADMINISTERED -> new Response.Administered(id, RegistryCodec.readReply(in));
             default -> throw new MalformedException("unknown kind of response " + kind);
         };
+    }
+
+    private static Response readInspected(long id, WireReader in) {
+        StreamRecord record = StreamRecord.read(in);
+        boolean leading = in.bool();
+        long committedEnd = in.varlong();
+        long end = in.varlong();
+        byte[] rank = in.bytes();
+        NodeList waitsFor = NodeList.read(in);
+        String setback = in.string();
+        int boot = in.varint();
+        in.bool();
+        return new Response.Inspected(
+                id, record, leading, committedEnd, end, rank, waitsFor, setback, boot, in.bool(), in.bool());
     }
 
     private static void writeHead(int kind, Response response, WireWriter out) {

@@ -14,17 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param source a fingerprint of the chosen copy's rank
  * @param end that rank itself and its commit point, by which a copy can be seen to be a prefix of the chosen one. Earlier versions did not keep it
  * @param earlier the recovery before this one, if there was one and {@code end} is known
- * @param blindUntilMillis by the registry's own clock, until when an append may be the retry of a deleted one whose ids
- *     were lost; or 0
- * @param blindUntilWallMillis a time of day by which that is over, for a node that could not check the registry's clock; or 0
+ * @param cut below this position, the recovery is known to have changed no event; or {@link #NO_CUT} if it did not record that
+ * @param unconfirmedCut the lowest cut of the recoveries since the operator last confirmed that subscribers were reset, or
+ *     {@link #NO_CUT} if there has been none
  */
 public record ForcedRecovery(
-        int epoch,
-        long source,
-        Rank end,
-        @Nullable ForcedRecovery earlier,
-        long blindUntilMillis,
-        long blindUntilWallMillis) {
+        int epoch, long source, Rank end, @Nullable ForcedRecovery earlier, long cut, long unconfirmedCut) {
+    /** Beyond every position. */
+    public static final long NO_CUT = Long.MAX_VALUE;
+
     public static final ForcedRecovery NONE = new ForcedRecovery(0, 0);
 
     /** How many recoveries are remembered with their ends. */
@@ -33,15 +31,15 @@ public record ForcedRecovery(
     /** Stands where the epoch would, which is never 0, if an end follows. */
     private static final int HAS_END = 0;
 
-    /** Stands twice where the epoch would if {@link #blindUntilMillis} follows. */
-    private static final int IS_BLIND = 0;
+    /** Stands twice where the epoch would, before numbers that only the last recovery has. */
+    private static final int HAS_NUMBERS = 0;
 
-    /** Stands where {@link #blindUntilMillis} would, if {@link #blindUntilWallMillis} comes before it. */
-    private static final long HAS_WALL_TIME = 0;
+    /** Stands where the only such number would, if there are two. */
+    private static final long HAS_TWO_NUMBERS = 0;
 
-    /** A recovery that lost no id that could still be needed. */
+    /** A recovery whose cut is not known. */
     public ForcedRecovery(int epoch, long source, Rank end, @Nullable ForcedRecovery earlier) {
-        this(epoch, source, end, earlier, 0, 0);
+        this(epoch, source, end, earlier, NO_CUT, NO_CUT);
     }
 
     /** A recovery whose end is not known. */
@@ -60,8 +58,13 @@ public record ForcedRecovery(
         return new ForcedRecovery(newEpoch, newSource, newEnd, NONE.equals(before) ? null : before).limitedTo(MAX_ENDS);
     }
 
-    public ForcedRecovery blindUntil(long registryClockMillis, long wallMillis) {
-        return new ForcedRecovery(epoch, source, end, earlier, registryClockMillis, wallMillis);
+    public ForcedRecovery withCuts(long newCut, long newUnconfirmedCut) {
+        return new ForcedRecovery(epoch, source, end, earlier, newCut, newUnconfirmedCut);
+    }
+
+    /** Whether the operator has yet to confirm that no subscriber keeps a position from before a recovery. */
+    public boolean awaitsReset() {
+        return unconfirmedCut != NO_CUT;
     }
 
     private ForcedRecovery limitedTo(int ends) {
@@ -74,23 +77,14 @@ public record ForcedRecovery(
         return read(in, MAX_ENDS, true);
     }
 
-    private static ForcedRecovery read(WireReader in, int ends, boolean mayBeBlind) {
+    private static ForcedRecovery read(WireReader in, int ends, boolean isLast) {
         int head = in.varint();
         if (head != HAS_END) {
             return new ForcedRecovery(head, in.fixed64());
         }
         int epoch = in.varint();
-        if (epoch == IS_BLIND && mayBeBlind) {
-            long untilMillis = in.varlong();
-            long wallMillis = 0;
-            if (untilMillis == HAS_WALL_TIME) {
-                wallMillis = in.fixed64();
-                untilMillis = in.varlong();
-            }
-            if (untilMillis == 0) {
-                throw new MalformedException("a hold on retries that has no end");
-            }
-            return read(in, ends, false).blindUntil(untilMillis, wallMillis);
+        if (epoch == HAS_NUMBERS && isLast) {
+            return readWithNumbers(in, ends);
         }
         long source = in.fixed64();
         Rank end = Rank.read(in);
@@ -100,15 +94,27 @@ public record ForcedRecovery(
         return new ForcedRecovery(epoch, source, end, in.bool() ? read(in, ends - 1, false) : null);
     }
 
+    /**
+     * The first release kept one or two positive times here, which are dropped. The cuts are written in the same shape, so that its
+     * clients can read them: the first number is negative, and the second is never 0.
+     */
+    private static ForcedRecovery readWithNumbers(WireReader in, int ends) {
+        if (in.varlong() != HAS_TWO_NUMBERS) {
+            return read(in, ends, false);
+        }
+        long first = in.fixed64();
+        long second = in.varlong();
+        ForcedRecovery recovery = read(in, ends, false);
+        return first >= 0 ? recovery : recovery.withCuts(~first, second < 2 ? NO_CUT : second - 2);
+    }
+
     void write(WireWriter out) {
-        if (blindUntilMillis != 0) {
-            out.varint(IS_BLIND);
-            out.varint(IS_BLIND);
-            if (blindUntilWallMillis != 0) {
-                out.varint(HAS_WALL_TIME);
-                out.fixed64(blindUntilWallMillis);
-            }
-            out.varint(blindUntilMillis);
+        if (cut != NO_CUT || awaitsReset()) {
+            out.varint(HAS_NUMBERS);
+            out.varint(HAS_NUMBERS);
+            out.varint(HAS_TWO_NUMBERS);
+            out.fixed64(~cut);
+            out.varint(awaitsReset() ? unconfirmedCut + 2 : 1);
         }
         if (end.isKnown()) {
             out.varint(HAS_END);

@@ -52,11 +52,6 @@ public record Retention(long firstPosition, long maxAgeMillis, long maxCount, bo
         return maxAgeMillis != UNLIMITED && maxAgeMillis < Limits.ID_MEMORY_MILLIS;
     }
 
-    /** Whether a limit can hide an event while its append may still be retried. No record says that it has. */
-    public boolean hidesWithinRetries() {
-        return maxCount != UNLIMITED || expiresWithinRetries();
-    }
-
     /** The same, with nothing kept below that position. */
     public Retention from(long position) {
         return position <= firstPosition ? this : new Retention(position, maxAgeMillis, maxCount, deleted);

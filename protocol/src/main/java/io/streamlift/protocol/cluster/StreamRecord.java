@@ -32,7 +32,11 @@ public record StreamRecord(int epoch, NodeList quorum, NodeList next, Retention 
     }
 
     public static StreamRecord read(WireReader in) {
-        int epoch = in.varint();
+        return readAfterEpoch(in.varint(), in);
+    }
+
+    /** For a caller that has read the first number itself. */
+    public static StreamRecord readAfterEpoch(int epoch, WireReader in) {
         int head = in.u8();
         NodeList quorum = NodeList.read(in, head & (HAS_RETENTION - 1));
         NodeList next = NodeList.read(in);
@@ -76,11 +80,6 @@ public record StreamRecord(int epoch, NodeList quorum, NodeList next, Retention 
 
     public boolean isMoving() {
         return !next.isEmpty();
-    }
-
-    /** Whether it refuses every new append for as long as the hold on retries after its last recovery lasts. */
-    public boolean mayHoldEveryAppend() {
-        return recovery.blindUntilMillis() != 0 && retention.hidesWithinRetries() && !retention.deleted();
     }
 
     /** The quorum, then the sync nodes. */

@@ -120,7 +120,8 @@ public sealed interface AdminRequest extends RegistryRequest {
      * @param nodeId the id that the node had when its copy was inspected
      * @param boot its boot then. The request is refused unless it is up in that boot; with 0, nothing is checked
      * @param end the rank of that copy
-     * @param losesIds whether that copy lacks deleted events that may be young enough to be retried
+     * @param losesIds whether that copy lacks deleted events that may be young enough to be retried. The request is then
+     *     rejected until no append from before the loss can be retried any more
      */
     record Recover(
             StreamName stream,
@@ -144,6 +145,21 @@ public sealed interface AdminRequest extends RegistryRequest {
             this(stream, epoch, node, source, firstPosition, 0, 0);
         }
     }
+
+    /** Answered {@code RecoveryWait}. */
+    record GetRecoveryWait(StreamName stream) implements AdminRequest {}
+
+    /** How far the journal of the node with this id is known to have come. Answered {@code WitnessedPosition}. */
+    record GetWitnessedPosition(int node) implements AdminRequest {}
+
+    /** The streams whose last recovery {@linkplain ForcedRecovery#awaitsReset awaits a reset}. Answered {@code Streams}, in name order. */
+    record ListAwaitingReset(@Nullable StreamName after, int limit) implements AdminRequest {}
+
+    /**
+     * Says that no subscriber keeps a position from before the stream's last recovery, which must be the one that made this epoch.
+     * Answered {@code Records} with the new record.
+     */
+    record ConfirmReset(StreamName stream, int recoveryEpoch) implements AdminRequest {}
 
     /**
      * Lets a registry member of a new name join when it is started. Answered {@code Done}. Replacing a member needs no
@@ -177,6 +193,7 @@ public sealed interface AdminRequest extends RegistryRequest {
         return this instanceof DryRun
                 || this instanceof ListStreams
                 || this instanceof ListStreamsOn
+                || this instanceof ListAwaitingReset
                 || this instanceof ListPending;
     }
 }

@@ -35,6 +35,7 @@ import io.streamlift.protocol.registry.AdminRequest.Status;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
 
 /** Requests from 32. Numbers travel at fixed width, so that a negative one is rejected with a sentence. */
 final class AdminRequestCodec {
@@ -161,16 +162,7 @@ final class AdminRequestCodec {
                     Optionals.writeName(list.after(), out);
                     out.fixed32(list.limit());
                 });
-        codec.add(66, Recover.class, AdminRequestCodec::readRecover, (recover, out) -> {
-            recover.stream().write(out);
-            out.fixed32(recover.epoch() | HAS_BOOT);
-            out.string(recover.node());
-            out.fixed64(recover.source());
-            out.varint(recover.firstPosition());
-            out.varint(recover.nodeId());
-            out.varint(recover.boot() | HAS_END | (recover.losesIds() ? LOSES_IDS : 0));
-            recover.end().write(out);
-        });
+        codec.add(66, Recover.class, AdminRequestCodec::readRecover, AdminRequestCodec::writeRecover);
         codec.add(
                 81,
                 ListPending.class,
@@ -214,7 +206,18 @@ final class AdminRequestCodec {
         });
     }
 
-    private static Recover readRecover(WireReader in) {
+    static void writeRecover(Recover recover, WireWriter out) {
+        recover.stream().write(out);
+        out.fixed32(recover.epoch() | HAS_BOOT);
+        out.string(recover.node());
+        out.fixed64(recover.source());
+        out.varint(recover.firstPosition());
+        out.varint(recover.nodeId());
+        out.varint(recover.boot() | HAS_END | (recover.losesIds() ? LOSES_IDS : 0));
+        recover.end().write(out);
+    }
+
+    static Recover readRecover(WireReader in) {
         StreamName stream = StreamName.read(in);
         int epoch = in.fixed32();
         String node = in.string();

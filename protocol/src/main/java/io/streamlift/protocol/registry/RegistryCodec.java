@@ -11,6 +11,7 @@ public final class RegistryCodec {
 
     static {
         NodeRequestCodec.addTo(REQUESTS);
+        RecoveryCodec.addTo(REQUESTS);
         AdminRequestCodec.addTo(REQUESTS);
     }
 

@@ -86,6 +86,8 @@ public final class RequestLimits {
             checkLabel(restart.node());
         } else if (request instanceof AdminRequest.Recover recover) {
             checkLabel(recover.node());
+        } else if (request instanceof NodeRequest.CheckedRecovery checked) {
+            checkFields(checked.recovery());
         } else if (request instanceof AdminRequest.AddMember member) {
             checkLabel(member.name());
         } else if (request instanceof AdminRequest.RemoveMember member) {

@@ -50,11 +50,6 @@ public final class Availability {
         return !nodes.isLost(shape.quorum()) && !canServe(shape, this::isInTouch, true);
     }
 
-    /** Whether streams of this shape serve, but for those that an unproven replica holds up. */
-    public boolean seemsToServe(Shape shape) {
-        return canServe(shape, this::isInTouch, false);
-    }
-
     /**
      * An upper bound on the streams that wait. Nodes say how many of their replicas are unproven, but not which, so a
      * shape that such replicas could block is counted only as far as there are any.

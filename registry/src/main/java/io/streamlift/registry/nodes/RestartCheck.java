@@ -123,6 +123,11 @@ public final class RestartCheck {
             return " " + crowded + " streams with two replicas span one zone, and repair may move them to '"
                     + self.name() + "'; let it end, or drain the node.";
         }
+        long regrowing = tables.census.sum(shape -> shape.owedFactor() == 2 && !nodes.needsRecovery(shape.quorum()));
+        if (regrowing > 0) {
+            return " Repair may give the second replica of " + regrowing + " recovered streams to '" + self.name()
+                    + "'; let it end, or drain the node.";
+        }
         return waves.active().stream()
                 .filter(wave -> mayBringUnreplicated(tables, wave))
                 .findFirst()

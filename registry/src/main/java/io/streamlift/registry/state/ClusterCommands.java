@@ -2,42 +2,31 @@ package io.streamlift.registry.state;
 
 import static io.streamlift.registry.command.Rejection.require;
 
-import io.streamlift.protocol.Limits;
-import io.streamlift.protocol.cluster.ForcedRecovery;
-import io.streamlift.protocol.cluster.NodeList;
-import io.streamlift.protocol.cluster.Retention;
-import io.streamlift.protocol.cluster.StreamRecord;
-import io.streamlift.protocol.registry.AdminRequest.Recover;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Done;
-import io.streamlift.protocol.registry.RegistryReply.Records;
 import io.streamlift.registry.command.Rejection;
 import io.streamlift.registry.nodes.NodeLifecycle;
 import io.streamlift.registry.nodes.RetirementCheck;
 import io.streamlift.registry.nodes.SoleCopies;
-import io.streamlift.registry.table.Globals;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
-import io.streamlift.registry.table.Row;
 import io.streamlift.registry.table.Tables;
 import java.util.List;
 import java.util.Set;
 
-/** An operator's commands about settings, nodes and lost streams, checked and carried out. */
+/** An operator's commands about settings and nodes, checked and carried out. */
 final class ClusterCommands {
     private static final int MAX_INVITED = 16;
 
     private final Tables tables;
     private final NodeTable nodes;
     private final NodeLifecycle lifecycle;
-    private final RecordChanges changes;
     private final RetirementCheck departures;
 
-    ClusterCommands(Tables tables, NodeLifecycle lifecycle, RecordChanges changes) {
+    ClusterCommands(Tables tables, NodeLifecycle lifecycle) {
         this.tables = tables;
         this.lifecycle = lifecycle;
-        this.changes = changes;
         nodes = tables.nodes;
         departures = new RetirementCheck(tables);
     }
@@ -101,7 +90,7 @@ final class ClusterCommands {
         require(
                 waiting == 0,
                 unchanged + waiting + " streams wait for its disk. If that is gone, `streamlift stream recover --all"
-                        + " --accept-data-loss` lets them go on, at factor 1, with what their other nodes hold");
+                        + " --accept-data-loss` lets them go on with what their other nodes hold");
         List<String> parting = nodes.all().stream()
                 .filter(peer -> !peer.isRetired() && peer.parting.contains(node.id()))
                 .map(NodeEntry::name)
@@ -160,76 +149,6 @@ final class ClusterCommands {
                                 ? ""
                                 : ". With --force alone, " + (dependents.witnessed + dependents.unasked)
                                         + " at factor 1 go on without its word, and may lack acknowledged events"));
-    }
-
-    RegistryReply recover(Recover request) {
-        NodeEntry node = Rejection.requireUnretiredNode(nodes, request.node());
-        Row row = tables.records.current(request.stream());
-        StreamRecord record = row.record();
-        require(record.exists(), "there is no stream '" + request.stream() + "'");
-        Retention retention = record.retention();
-        int epoch = request.epoch() + 1;
-        StreamRecord recovered = new StreamRecord(
-                epoch,
-                NodeList.of(node.id()),
-                NodeList.EMPTY,
-                retention.deleted() ? retention : retention.from(request.firstPosition()),
-                withHold(record.recovery().then(epoch, request.source(), request.end()), request, record));
-        if (!record.equals(recovered)) {
-            require(nodes.needsRecovery(record.quorum()), "stream '" + request.stream() + "' is not lost");
-            require(
-                    record.epoch() == request.epoch(),
-                    "stream '" + request.stream() + "' is at epoch " + record.epoch() + ", not " + request.epoch());
-            // A stream can need a recovery though a majority remains, and those nodes stop only once they hear of that.
-            require(
-                    !record.quorum()
-                            .majority(id -> !nodes.get(id).isRetired()
-                                    && !nodes.get(id).mayBeRunning(tables.globals.nowMillis)),
-                    "a majority of the nodes of stream '" + request.stream() + "' is out of touch with the registry,"
-                            + " and may still serve it; start them or retire them first");
-            // That its heartbeats arrive does not show that the answers do.
-            if (record.quorum().majority(id -> !nodes.get(id).isRetired() && !hasHeardOfLoss(id, record.quorum()))) {
-                return new RegistryReply.Unavailable("a majority of the nodes of stream '" + request.stream()
-                        + "' has yet to report that it has stopped serving it");
-            }
-            // In another boot it may have lost the copy, or been given another.
-            require(
-                    request.boot() == 0
-                            || (node.isUp() && node.id() == request.nodeId() && node.boot == request.boot()),
-                    "node '" + node.name() + "' is down, or has restarted since its copy was inspected");
-            changes.install(request.stream(), row, recovered, 0);
-        }
-        return new Records(List.of(recovered));
-    }
-
-    private boolean hasHeardOfLoss(int member, NodeList quorum) {
-        return quorum.all(id -> nodes.get(member).knownViewVersion >= nodes.get(id).lossViewVersion);
-    }
-
-    /**
-     * A lost stream stores nothing, so every append that can be retried is older than the last retirement in its quorum.
-     * The hold is recorded even if it is over by the registry's clock, since that may have run fast.
-     */
-    private ForcedRecovery withHold(ForcedRecovery next, Recover request, StreamRecord record) {
-        long until = record.recovery().blindUntilMillis();
-        long untilWall = record.recovery().blindUntilWallMillis();
-        boolean repeated = record.epoch() != request.epoch();
-        if (repeated || !request.losesIds()) {
-            return next.blindUntil(until, untilWall);
-        }
-        Globals globals = tables.globals;
-        long lostMillis = record.quorum().stream()
-                .mapToObj(nodes::get)
-                .filter(NodeEntry::isRetired)
-                .mapToLong(member -> member.downMillis)
-                .max()
-                .orElse(globals.nowMillis);
-        // Any one of these may be slow.
-        long wallMillis = Math.max(
-                globals.wallMillis, globals.nowMillis + Math.max(globals.agreedAheadMillis, globals.heardAheadMillis));
-        return next.blindUntil(
-                Math.max(until, lostMillis + Limits.ID_MEMORY_MILLIS),
-                Math.max(untilWall, wallMillis + Limits.ID_MEMORY_MILLIS));
     }
 
     Done invite(String name) {

@@ -92,14 +92,12 @@ final class ClusterReports {
         Rejection.require(request.limit() >= 1, "the limit must be at least 1");
         List<StreamEntry> found = new ArrayList<>();
         Availability availability = new Availability(nodes);
-        boolean withHeld = request.condition() == StreamCondition.WAITING && tables.holds.mayHoldAny();
-        if (!withHeld && count(request.condition(), availability) == 0) {
+        if (count(request.condition(), availability) == 0) {
             return new Streams(found, null);
         }
         Zones zones = new Zones(nodes, waves);
         StreamName last = tables.records.scan(NameRange.ALL.after(request.after()), (stream, row) -> {
-            if (holds(request.condition(), Shape.of(row), availability, zones)
-                    || (withHeld && tables.holds.mayBeHeld(stream))) {
+            if (holds(request.condition(), Shape.of(row), availability, zones)) {
                 found.add(new StreamEntry(stream, row.record()));
             }
             return found.size() < request.limit();
@@ -123,8 +121,6 @@ final class ClusterReports {
         Zones zones = new Zones(nodes, waves);
         return condition == StreamCondition.WAITING
                 ? availability.countWaiting(tables.census)
-                        + tables.holds.count(
-                                availability::seemsToServe, node -> availability.of(node) == Readiness.READY)
                 : tables.census.sum(shape -> holds(condition, shape, availability, zones));
     }
 
@@ -133,7 +129,7 @@ final class ClusterReports {
         return switch (condition) {
             case DEGRADED ->
                 quorum.majority(nodes::isUp)
-                        && (!quorum.all(nodes::isUp) || zones.isCrowded(shape))
+                        && (!quorum.all(nodes::isUp) || shape.owedFactor() != 0 || zones.isCrowded(shape))
                         && !nodes.needsRecovery(quorum);
             case WAITING -> availability.mayWait(shape);
             case LOST -> nodes.isLost(quorum);

@@ -161,7 +161,7 @@ public final class DropTable {
 
     private void tally(int node, StreamRecord record, int delta) {
         NodeList next = record.lists(node) ? record.next() : NodeList.EMPTY;
-        tallies.computeIfAbsent(node, this::load).add(new Shape(record.quorum(), next, 0, 0), delta);
+        tallies.computeIfAbsent(node, this::load).add(new Shape(record.quorum(), next, 0, 0, 0), delta);
     }
 
     private RecordCounts load(int node) {

@@ -29,6 +29,7 @@ public final class Meta {
         WAVE_REACHED,
         AUTHOR,
         DROP_TALLY,
+        /** Only the first release wrote these, and nothing reads them. */
         HOLD
     }
 

@@ -32,7 +32,14 @@ public final class RecordCounts {
             Count count = new Count();
             count.value = value.varlong();
             total += count.value;
-            counts.put(new Shape(NodeList.read(key), NodeList.read(key), key.varlong(), key.varlong()), count);
+            counts.put(
+                    new Shape(
+                            NodeList.read(key),
+                            NodeList.read(key),
+                            key.varlong(),
+                            key.varlong(),
+                            key.hasMore() ? key.u8() : 0),
+                    count);
         });
     }
 
@@ -106,6 +113,9 @@ public final class RecordCounts {
         shape.next().write(key);
         key.varint(shape.chosen());
         key.varint(shape.mover());
+        if (shape.owedFactor() != 0) {
+            key.u8(shape.owedFactor());
+        }
         return key.toByteArray();
     }
 }

@@ -16,6 +16,7 @@ import java.util.List;
  * @param chosen if two members share a zone because a wave was told to move it onto them, the number of that wave's list of nodes; or 0
  * @param mover the wave that began the move that is under way, or 0
  * @param leftOn the nodes that the record has left out, and that had not dropped their copies when it last changed
+ * @param owedFactor the factor that a recovery took from the stream, and that repair has yet to give back; or 0
  */
 public record Row(
         StreamRecord record,
@@ -25,15 +26,24 @@ public record Row(
         List<Long> overruled,
         long chosen,
         long mover,
-        NodeList leftOn) {
+        NodeList leftOn,
+        int owedFactor) {
+    /** Stands where the epoch would, which is never 0 in a stored row, if {@link #owedFactor} follows. */
+    private static final int HAS_OWED_FACTOR = 0;
+
     public static final Row NONE = new Row(StreamRecord.NONE, 0, 0);
 
     public Row(StreamRecord record, long born, long wave) {
-        this(record, born, born, wave, List.of(), 0, 0, NodeList.EMPTY);
+        this(record, born, born, wave, List.of(), 0, 0, NodeList.EMPTY, 0);
     }
 
     public Row withChosen(long number) {
-        return new Row(record, born, changed, wave, overruled, number, mover, leftOn);
+        return new Row(record, born, changed, wave, overruled, number, mover, leftOn, owedFactor);
+    }
+
+    public Row withOwedFactor(int factor) {
+        return new Row(
+                record, born, changed, wave, overruled, chosen, mover, leftOn, factor > record.factor() ? factor : 0);
     }
 
     static Row decode(byte[] bytes) {
@@ -41,15 +51,22 @@ public record Row(
     }
 
     static Row read(WireReader in) {
+        int epoch = in.varint();
+        int owedFactor = 0;
+        if (epoch == HAS_OWED_FACTOR) {
+            owedFactor = in.u8();
+            epoch = in.varint();
+        }
         return new Row(
-                StreamRecord.read(in),
+                StreamRecord.readAfterEpoch(epoch, in),
                 in.varlong(),
                 in.varlong(),
                 in.varlong(),
                 in.list(WireReader::varlong),
                 in.varlong(),
                 in.varlong(),
-                NodeList.read(in));
+                NodeList.read(in),
+                owedFactor);
     }
 
     byte[] encode() {
@@ -59,6 +76,10 @@ public record Row(
     }
 
     void write(WireWriter out) {
+        if (owedFactor != 0) {
+            out.varint(HAS_OWED_FACTOR);
+            out.u8(owedFactor);
+        }
         record.write(out);
         out.varint(born);
         out.varint(changed);

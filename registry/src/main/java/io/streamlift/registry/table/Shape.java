@@ -4,9 +4,9 @@ import io.streamlift.protocol.cluster.NodeList;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Row} without what differs from stream to stream. Placement keeps shapes few, so counts by shape answer most questions with no scan. */
-public record Shape(NodeList quorum, NodeList next, long chosen, long mover) {
+public record Shape(NodeList quorum, NodeList next, long chosen, long mover, int owedFactor) {
     public static Shape of(Row row) {
-        return new Shape(row.record().quorum(), row.record().next(), row.chosen(), row.mover());
+        return new Shape(row.record().quorum(), row.record().next(), row.chosen(), row.mover(), row.owedFactor());
     }
 
     /** Quorums are runs of neighbouring ids, which the usual multiplier of 31 maps onto each other. */
@@ -21,7 +21,8 @@ public record Shape(NodeList quorum, NodeList next, long chosen, long mover) {
                 && quorum.equals(shape.quorum)
                 && next.equals(shape.next)
                 && chosen == shape.chosen
-                && mover == shape.mover;
+                && mover == shape.mover
+                && owedFactor == shape.owedFactor;
     }
 
     private static int mix(int seed, NodeList nodes) {

@@ -15,7 +15,6 @@ public final class Tables {
     public final NodeTable nodes;
     public final RecordTable records;
     public final DropTable drops;
-    public final HoldTable holds;
     public final TokenTable tokens;
     public final TicketTable tickets;
 
@@ -34,7 +33,6 @@ public final class Tables {
         records = new RecordTable(store, writes, meta, MovingRows.LIMIT);
         census.forEach((shape, _) -> records.noteQuorum(shape.quorum()));
         drops = new DropTable(store, writes, meta, nodes);
-        holds = new HoldTable(meta, globals, nodes);
         tokens = new TokenTable(meta);
         tickets = new TicketTable(meta);
     }

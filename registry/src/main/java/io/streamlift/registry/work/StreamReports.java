@@ -81,14 +81,15 @@ public final class StreamReports {
         if (quorum.size() == 1 && nodes.get(quorum.get(0)).lacksWitnesses()) {
             return "it waits for " + names(quorum) + " to hear from the registry or from its witnesses";
         }
-        if (tables.holds.isHeld(stream)) {
-            return Explanations.HELD;
-        }
         if (record.isMoving()) {
             return "it is being moved to " + names(record.next());
         }
         Shape shape = Shape.of(row);
         List<String> reasons = new ArrayList<>();
+        if (record.recovery().awaitsReset()) {
+            reasons.add("since its recovery, a tail from a bare position beyond "
+                    + record.recovery().unconfirmedCut() + " is refused until `streamlift stream confirm-reset`");
+        }
         if (down(quorum).isEmpty() && new Zones(nodes, waves).isCrowded(shape)) {
             reasons.add("it spans fewer zones than it could");
         }

@@ -47,10 +47,13 @@ final class Targets {
     }
 
     boolean needsRepair(Shape shape) {
-        return hasOverdue(shape.quorum()) || zones.canSpread(shape, anywhere);
+        return shape.owedFactor() != 0 || hasOverdue(shape.quorum()) || zones.canSpread(shape, anywhere);
     }
 
     boolean canRepair(Shape shape) {
+        if (shape.owedFactor() != 0 && canRegrow(shape)) {
+            return true;
+        }
         return hasOverdue(shape.quorum())
                 ? canReplace(shape.quorum(), NodeList.NOBODY)
                 : zones.canSpread(shape, anywhere);
@@ -58,6 +61,9 @@ final class Targets {
 
     /** Empty if there is none for now. */
     NodeList forRepair(StreamName stream, Shape shape) {
+        if (shape.owedFactor() != 0 && canRegrow(shape)) {
+            return regrow(stream, shape);
+        }
         return hasOverdue(shape.quorum())
                 ? replace(stream, shape.quorum(), NodeList.NOBODY)
                 : zones.spread(shape, anywhere, nodes.slot(stream.slot()), stream.slot());
@@ -65,6 +71,20 @@ final class Targets {
 
     private boolean hasOverdue(NodeList quorum) {
         return quorum.count(nodes::isOverdue) > 0;
+    }
+
+    private boolean canRegrow(Shape shape) {
+        return shape.quorum().all(nodes::isUp) && anywhere.canExtend(shape.quorum(), shape.owedFactor());
+    }
+
+    /** The one node that survived may have been given every recovered stream, and must not lead them all. */
+    private NodeList regrow(StreamName stream, Shape shape) {
+        NodeList usual = nodes.slot(stream.slot());
+        NodeList target = anywhere.extend(shape.quorum(), shape.owedFactor(), usual, stream.slot());
+        int home = usual.first(_ -> true);
+        return target.contains(home)
+                ? NodeList.of(home).union(target)
+                : Placement.withSpreadLeader(target, stream.slot());
     }
 
     boolean canAdvance(Wave wave, NodeList quorum) {

@@ -232,11 +232,24 @@ public final class Waves {
         return goal.isEmpty() ? usual : goal;
     }
 
+    /** The row with all that upgrades decide of it brought up to date. */
+    public Row withDecisions(StreamName stream, Row row) {
+        return withChoice(stream, withOwedFactor(stream, row));
+    }
+
+    /** An upgrade's factor replaces the one that a recovered stream had. */
+    private Row withOwedFactor(StreamName stream, Row row) {
+        Wave ruler = row.owedFactor() == 0 ? null : all.get(ruler(stream, row));
+        return ruler != null && contenders.contains(ruler) && ruler.state != State.CANCELLED
+                ? row.withOwedFactor(ruler.spec.factor())
+                : row;
+    }
+
     /**
      * The row with its {@link Row#chosen} brought up to date. The active upgrade that has the stream decides. Without one, the
      * last decision holds for as long as the stream stays on those nodes.
      */
-    public Row withChoice(StreamName stream, Row row) {
+    private Row withChoice(StreamName stream, Row row) {
         if (choosers.isEmpty() && row.chosen() == 0) {
             return row;
         }
@@ -400,8 +413,8 @@ public final class Waves {
 
     /** A stream that is where a wave wants it has no change of record at which to note that wave's choice of nodes. */
     private Row amend(StreamName stream, Row before) {
-        Row after = withChoice(stream, before);
-        if (after.chosen() != before.chosen()) {
+        Row after = withDecisions(stream, before);
+        if (after.chosen() != before.chosen() || after.owedFactor() != before.owedFactor()) {
             tables.records.amend(stream, after);
             tables.census.add(Shape.of(before), -1);
             tables.census.add(Shape.of(after), 1);

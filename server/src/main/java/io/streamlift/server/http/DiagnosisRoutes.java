@@ -140,8 +140,8 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
 
     private static Finding finding(
             ClusterStatus status, StreamEntry stream, String reason, List<ReplicaReport> replicas) {
-        boolean waits = ReplicaReport.isHeld(status, stream.record(), reason, replicas)
-                || !ReplicaReport.awaited(status, stream.record(), replicas).isEmpty();
+        boolean waits =
+                !ReplicaReport.awaited(status, stream.record(), replicas).isEmpty();
         return new Finding(stream, ReplicaReport.explain(reason, replicas), replicas, waits);
     }
 

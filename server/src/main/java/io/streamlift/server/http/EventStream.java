@@ -28,7 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * A tail as server-sent events, each with its position as its id. A batch counts against the subscription's window
+ * A tail as server-sent events, each with its {@link EventId}. A batch counts against the subscription's window
  * until the socket has taken it, so a slow reader slows its own subscription. A tail that is evicted from the port's
  * memory is closed, and resumes from its last id.
  *
@@ -49,6 +49,9 @@ final class EventStream implements SubscriptionListener {
     private Runnable unwatch = () -> {};
     private boolean fromEnd;
     private boolean open;
+
+    /** Touched only where the listener is called. */
+    private int recoveryEpoch;
     /** Until the tail is open nothing has been sent, so {@code failedToOpen} can still answer with a status. */
     EventStream(
             Channel channel,
@@ -72,7 +75,7 @@ final class EventStream implements SubscriptionListener {
         try {
             StreamliftClient client = tail.client().onBehalfOf(tail.caller().identity(channel.remoteAddress()));
             Subscription subscription = tail.resumes()
-                    ? client.resume(tail.stream(), tail.from(), tail.create(), this)
+                    ? client.resume(tail.stream(), tail.from(), tail.recoveryEpoch(), tail.create(), this)
                     : client.subscribe(tail.stream(), tail.from(), tail.create(), this);
             Runnable forget = tail.caller().onRevoked(() -> channel.eventLoop().execute(() -> revoked(tail.caller())));
             ChannelFutureListener unsubscribe = _ -> {
@@ -91,13 +94,20 @@ final class EventStream implements SubscriptionListener {
     }
 
     @Override
+    public void onRecoveryEpoch(int epoch) {
+        recoveryEpoch = epoch;
+    }
+
+    @Override
     public void onOpen(long from) {
-        inTurn(() -> begin(from));
+        EventId before = new EventId(from - 1, recoveryEpoch);
+        inTurn(() -> begin(before));
     }
 
     @Override
     public void onEvents(EventBatch batch) {
         Runnable release = batch.hold();
+        int epoch = recoveryEpoch;
         int bytes = batch.block().sizeBytes();
         // Counted here and not on the worker, whose queue is where the batches would pile up.
         if (!backlog.hold(bytes)) {
@@ -107,7 +117,7 @@ final class EventStream implements SubscriptionListener {
             if (backlog.isClosed()) {
                 return;
             }
-            byte[] text = messages(batch);
+            byte[] text = messages(batch, epoch);
             int moreBytes = Math.max(0, text.length - bytes);
             if (backlog.hold(moreBytes)) {
                 channel.eventLoop().execute(() -> {
@@ -141,7 +151,7 @@ final class EventStream implements SubscriptionListener {
         worker.execute(() -> channel.eventLoop().execute(step));
     }
 
-    private void begin(long from) {
+    private void begin(EventId before) {
         open = true;
         HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
         head.headers()
@@ -150,7 +160,7 @@ final class EventStream implements SubscriptionListener {
                 .set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
         var _ = channel.write(head);
         // Without an id, a reader cut off before its first event would come back at a later end, and miss some.
-        var _ = send(ascii(fromEnd ? "id: " + (from - 1) + "\n\n" : ": open\n\n"));
+        var _ = send(ascii(fromEnd ? "id: " + before + "\n\n" : ": open\n\n"));
         var keepAlive = channel.eventLoop()
                 .scheduleWithFixedDelay(this::keepAlive, KEEP_ALIVE_SECONDS, KEEP_ALIVE_SECONDS, TimeUnit.SECONDS);
         traffic.answered(HttpResponseStatus.OK.code());
@@ -180,10 +190,12 @@ final class EventStream implements SubscriptionListener {
         return channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(text)));
     }
 
-    private static byte[] messages(EventBatch batch) {
+    private static byte[] messages(EventBatch batch, int recoveryEpoch) {
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         for (StoredEvent event : batch.events()) {
-            text.writeBytes(message("id: " + event.position(), Json.object(out -> EventJson.write(event, out))));
+            text.writeBytes(message(
+                    "id: " + new EventId(event.position(), recoveryEpoch),
+                    Json.object(out -> EventJson.write(event, out))));
         }
         return text.toByteArray();
     }

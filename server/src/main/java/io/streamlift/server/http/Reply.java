@@ -12,7 +12,14 @@ sealed interface Reply {
     record Whole(int status, String contentType, Map<String, String> headers, byte[] body) implements Reply {}
 
     /** An answer that is to be a stream's events from a position or its end, for as long as the caller stays. */
-    record Tail(StreamliftClient client, Caller caller, String stream, long from, boolean resumes, boolean create)
+    record Tail(
+            StreamliftClient client,
+            Caller caller,
+            String stream,
+            long from,
+            boolean resumes,
+            int recoveryEpoch,
+            boolean create)
             implements Reply {}
 
     static Whole ok(String contentType, byte[] body) {

@@ -109,10 +109,16 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
         }
         long start = from(0);
         String lastSeen = request.header("last-event-id");
-        long from =
-                lastSeen.isEmpty() ? start : 1 + ApiRequest.number("Last-Event-ID", lastSeen, -1, Long.MAX_VALUE - 1);
+        EventId after = lastSeen.isEmpty() ? new EventId(start - 1, 0) : EventId.parse(lastSeen);
         boolean create = caller.may(Right.APPEND, stream) && !SiteCheck.isFromAnUnknownPage(request);
-        return new Reply.Tail(client.withDeadline(TAIL_DEADLINE), caller, stream, from, !lastSeen.isEmpty(), create);
+        return new Reply.Tail(
+                client.withDeadline(TAIL_DEADLINE),
+                caller,
+                stream,
+                after.position() + 1,
+                !lastSeen.isEmpty(),
+                after.recoveryEpoch(),
+                create);
     }
 
     private long from(long unlessGiven) {

@@ -9,7 +9,6 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Quorums;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.ClusterStatus;
-import io.streamlift.protocol.registry.RegistryReply.Explanations;
 import io.streamlift.protocol.registry.StreamEntry;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,7 +20,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * @param state {@code up}, {@code down}, {@code retired} or {@code unreachable}
  * @param waitsFor who must vouch for the copy, after a crash, before its vote counts
  * @param setback why the node gave up the stream's last move, or empty
- * @param holdsAppends whether it would refuse every append as the leader, since the stream has just been recovered
  * @param lacksWitnesses whether it is the only copy, and neither the registry nor enough witnesses answer its node
  * @param takesAppends whether its node has room and the time of day. What the registry knows of one that it has missed may be stale
  */
@@ -45,7 +42,6 @@ public record ReplicaReport(
         @Nullable List<String> waitsFor,
         @Nullable String setback,
         @JsonIgnore byte @Nullable [] rank,
-        @JsonIgnore boolean holdsAppends,
         @JsonIgnore boolean lacksWitnesses,
         @JsonIgnore boolean takesAppends) {
     public static final String HEADINGS = "NODE,ROLE,STATE,EPOCH,COMMITTED,END,WAITS FOR";
@@ -83,7 +79,6 @@ public record ReplicaReport(
                 names(status, copy.waitsFor()),
                 copy.setback(),
                 copy.rank(),
-                copy.holdsAppends(),
                 copy.lacksWitnesses(),
                 copy.takesAppends());
     }
@@ -101,9 +96,6 @@ public record ReplicaReport(
             }
             if (replica.lacksWitnesses) {
                 reasons.add(replica.node + " hears neither the registry nor enough of its witnesses");
-            }
-            if (replica.holdsAppends && replica.role.equals("leader") && !fromRegistry.equals(Explanations.HELD)) {
-                reasons.add("on " + replica.node + ", " + Explanations.HELD);
             }
             if (replica.setback != null && !replica.setback.isEmpty()) {
                 reasons.add("on " + replica.node + ", " + replica.setback);
@@ -173,30 +165,6 @@ public record ReplicaReport(
         return names(status, absent).stream().sorted().toList();
     }
 
-    /**
-     * Whether the stream takes no appends because it has just been recovered. The registry only guesses who leads it, so
-     * its word counts only if no member that could lead has answered.
-     */
-    public static boolean isHeld(
-            ClusterStatus status, StreamRecord record, String fromRegistry, List<ReplicaReport> replicas) {
-        NodeList quorum = record.quorum();
-        List<ReplicaReport> able = IntStream.range(0, quorum.size())
-                .filter(i -> replicas.get(i).epoch != null && isReachedByMost(status, quorum, quorum.get(i)))
-                .mapToObj(replicas::get)
-                .toList();
-        List<ReplicaReport> leading =
-                able.stream().filter(replica -> replica.role.equals("leader")).toList();
-        if (!leading.isEmpty()) {
-            return leading.stream().anyMatch(ReplicaReport::holdsAppends);
-        }
-        return able.isEmpty() ? fromRegistry.startsWith(Explanations.HELD) : able.getFirst().holdsAppends;
-    }
-
-    private static boolean isReachedByMost(ClusterStatus status, NodeList quorum, int member) {
-        return quorum.majority(peer ->
-                peer == member || !status.nodes().get(peer - 1).unreachable().contains(member));
-    }
-
     public static List<String> names(ClusterStatus status, NodeList nodes) {
         return nodes.stream().mapToObj(id -> infoOf(status, id).name()).toList();
     }
@@ -246,6 +214,6 @@ public record ReplicaReport(
     }
 
     private static ReplicaReport silent(NodeInfo node, String role, String state) {
-        return new ReplicaReport(node.name(), role, state, null, null, null, null, null, null, false, false, false);
+        return new ReplicaReport(node.name(), role, state, null, null, null, null, null, null, false, false);
     }
 }

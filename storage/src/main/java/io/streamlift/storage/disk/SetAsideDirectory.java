@@ -79,13 +79,13 @@ public final class SetAsideDirectory implements AutoCloseable {
     }
 
     /**
-     * Hands over the unsealed batches that are intact, oldest first.
+     * Hands over the unsealed batches that are intact, oldest first, and returns the position at which the journal ends.
      *
      * @param damage told, in order with them, of each place where some may be missing
      */
-    public void replay(Consumer<byte[]> batches, Consumer<String> damage) {
+    public long replay(Consumer<byte[]> batches, Consumer<String> damage) {
         Progress progress = store.progress();
-        new JournalSalvage(folder, geometry, progress.salt(), batches, damage)
+        return new JournalSalvage(folder, geometry, progress.salt(), batches, damage)
                 .replay(progress.replayFrom(), progress.journalEnd());
     }
 

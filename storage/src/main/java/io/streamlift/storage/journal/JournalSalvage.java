@@ -34,8 +34,8 @@ public final class JournalSalvage {
         this.damage = damage;
     }
 
-    /** Hands over every intact batch from {@code start} on. The journal is known to have reached {@code knownEnd}. */
-    public void replay(long start, long knownEnd) {
+    /** Hands over every intact batch from {@code start} on. The journal is known to have reached {@code knownEnd}. Returns where it ends. */
+    public long replay(long start, long knownEnd) {
         long end = start;
         for (long segment : Segments.list(folder).tailSet(geometry.segmentOf(start), true)) {
             byte[] bytes = read(segment);
@@ -68,6 +68,7 @@ public final class JournalSalvage {
             damage.accept("nothing shows that it ends at position " + end
                     + ": later frames are erased, a write was torn, or an earlier version wrote it");
         }
+        return end;
     }
 
     /** As much of the segment as can be read. A block that the disk refuses is left as zeros. */

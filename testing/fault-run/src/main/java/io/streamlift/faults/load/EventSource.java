@@ -119,14 +119,16 @@ final class EventSource implements Runnable {
             return;
         }
         lastId = fields.getOrDefault("id", lastId);
+        // After a recovery, an id is followed by that recovery's epoch.
+        String position = lastId.replaceFirst("@[1-9][0-9]*$", "");
         // A tail from the end says where that is by an id with no data.
         if (!open && (from != Entry.NOWHERE || !lastId.isEmpty())) {
             open = true;
-            tail.opened(from != Entry.NOWHERE ? from : Long.parseLong(lastId) + (data.isEmpty() ? 1 : 0));
+            tail.opened(from != Entry.NOWHERE ? from : Long.parseLong(position) + (data.isEmpty() ? 1 : 0));
         }
         if (!data.isEmpty()) {
             Seen seen = api.identify(HttpApi.JSON.readTree(data));
-            boolean idIsPosition = lastId.equals(Long.toString(seen.at()));
+            boolean idIsPosition = position.equals(Long.toString(seen.at()));
             tail.delivered(List.of(idIsPosition ? seen : new Seen(seen.at(), Entry.GARBLED)));
         }
     }

@@ -6,7 +6,6 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.faults.history.Promise;
 import io.streamlift.faults.history.Recorder;
-import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
@@ -19,13 +18,9 @@ import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -38,20 +33,9 @@ public final class Operator implements AutoCloseable {
 
     private static final int PAGE = 1000;
 
-    /** A status may lag by this much. */
-    static final long HOLD_LAG_MILLIS = 6_000;
-
     private final StreamliftClient client;
     private final Recorder recorder;
     private volatile long lastSeenAiling;
-    private volatile long holdsEndNanos = System.nanoTime();
-    private final Map<String, Long> holdEndsNanos = new ConcurrentHashMap<>();
-    private volatile HoldProbe holdProbe = _ -> Set.of();
-
-    /** Appends to streams, and gives those that refused because of the hold after a recovery. */
-    interface HoldProbe {
-        Set<String> refusedOf(Set<String> streams) throws InterruptedException;
-    }
 
     /** Something to wait for. */
     public interface Condition {
@@ -145,76 +129,15 @@ public final class Operator implements AutoCloseable {
     }
 
     /**
-     * Waits until every process is up, every node is ready and every repair is done. Waves may go on. A stream may still wait
-     * only if it is held after its own recovery, which the registry must say and an append must show.
+     * Waits until every process is up, every node is ready and every repair is done. Waves may go on.
      */
     public boolean awaitHealth() throws InterruptedException {
-        Set<String> refused = new HashSet<>();
-        boolean healthy = asSoonAs(PATIENCE, () -> {
-            Optional<ClusterStatus> status =
-                    glance().filter(each -> isWhole(each) && unready(each).isEmpty());
-            return status.isPresent()
-                    && (status.get().waiting() == 0 || areAllHeld(status.get().waiting(), refused));
-        });
+        boolean healthy = asSoonAs(
+                PATIENCE,
+                () -> glance().filter(each -> isWhole(each) && unready(each).isEmpty() && each.waiting() == 0)
+                        .isPresent());
         recorder.expect(Promise.RECOVERY, healthy, "the cluster is healthy again; it shows " + summary());
         return healthy;
-    }
-
-    /** Adds to {@code refused}, so that on a busy machine the appends need not all be answered in the same round. */
-    private boolean areAllHeld(long waiting, Set<String> refused) throws InterruptedException {
-        if (System.nanoTime() - holdsEndNanos >= 0) {
-            return false;
-        }
-        Set<String> held = heldStreams();
-        if (held.size() != waiting) {
-            return false;
-        }
-        held.removeAll(refused);
-        refused.addAll(holdProbe.refusedOf(held));
-        return refused.containsAll(held);
-    }
-
-    private boolean wasJustRecovered(String stream) {
-        Long endNanos = holdEndsNanos.get(stream);
-        return endNanos != null && System.nanoTime() - endNanos < 0;
-    }
-
-    /** Notes that the stream has just been recovered. */
-    public void recovered(String stream) {
-        holdsEndNanos = System.nanoTime() + (Limits.ID_MEMORY_MILLIS + HOLD_LAG_MILLIS) * 1_000_000;
-        holdEndsNanos.put(stream, holdsEndNanos);
-    }
-
-    /** Until this is called, no hold is excused. */
-    void probeHoldsWith(HoldProbe probe) {
-        holdProbe = probe;
-    }
-
-    /** The streams that the registry lists as waiting, and whose records allow a hold after a recovery. */
-    List<StreamEntry> streamsThatMayBeHeld() throws InterruptedException {
-        return streamsThatAre(StreamCondition.WAITING).stream()
-                .filter(entry -> entry.record().mayHoldEveryAppend())
-                .toList();
-    }
-
-    /** Those of them that have just been recovered, and of which the registry says that the hold is why they wait. */
-    private Set<String> heldStreams() throws InterruptedException {
-        List<StreamName> recent = streamsThatMayBeHeld().stream()
-                .map(StreamEntry::stream)
-                .filter(stream -> wasJustRecovered(stream.toString()))
-                .toList();
-        Set<String> held = new HashSet<>();
-        for (int from = 0; from < recent.size(); from += PAGE) {
-            List<StreamName> page = recent.subList(from, Math.min(from + PAGE, recent.size()));
-            List<String> why = ask(new AdminRequest.Explain(page), RegistryReply.Explanations.class)
-                    .sentences();
-            for (int i = 0; i < page.size(); i++) {
-                if (why.get(i).startsWith(RegistryReply.Explanations.HELD)) {
-                    held.add(page.get(i).toString());
-                }
-            }
-        }
-        return held;
     }
 
     @Override

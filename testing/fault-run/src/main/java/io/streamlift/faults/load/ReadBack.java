@@ -46,7 +46,6 @@ public final class ReadBack {
         forEach(streams, this::measure);
         awaitTails(tails);
         tails.stream().filter(tail -> !hasCaughtUp(tail)).forEach(tail -> tail.close(target(tail)));
-        forEach(streams, this::outwaitLostIds);
         forEach(streams, this::finish);
         awaitTails(tails);
         tails.forEach(tail -> tail.close(target(tail)));
@@ -76,16 +75,6 @@ public final class ReadBack {
                 return members.isEmpty();
             });
             behind.put(stream, members);
-        }
-    }
-
-    /** A recovery that has lost the ids of deleted events has appends refused for as long as ids are remembered. */
-    private void outwaitLostIds(Stream stream) throws InterruptedException {
-        Duration left = stream.blindFor();
-        if (left.isPositive()) {
-            StreamRecord record = operator.insist(() -> operator.client().describe(stream.name()))
-                    .record();
-            Thread.sleep(record.recovery().blindUntilMillis() == 0 ? Duration.ZERO : stream.blindFor());
         }
     }
 

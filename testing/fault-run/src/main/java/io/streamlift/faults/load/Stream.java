@@ -1,8 +1,6 @@
 package io.streamlift.faults.load;
 
 import io.streamlift.faults.history.Outcome;
-import io.streamlift.protocol.Limits;
-import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A stream of the run, and what its clients have learnt. That steers the load; the checker does not rely on it. */
@@ -11,7 +9,6 @@ public final class Stream {
     private final AtomicLong length = new AtomicLong();
     private final AtomicLong first = new AtomicLong();
     private volatile boolean lost;
-    private volatile long blindUntilNanos = System.nanoTime();
     private volatile boolean deleted;
 
     Stream(String name) {
@@ -48,12 +45,6 @@ public final class Stream {
     void recovered(long events) {
         length.set(events);
         lost = false;
-        blindUntilNanos = System.nanoTime() + Limits.ID_MEMORY_MILLIS * 1_000_000;
-    }
-
-    /** After a recovery that lost ids, for how much longer it may refuse an append that names no position. */
-    Duration blindFor() {
-        return Duration.ofNanos(blindUntilNanos - System.nanoTime());
     }
 
     void learn(Outcome outcome, long atLeast) {

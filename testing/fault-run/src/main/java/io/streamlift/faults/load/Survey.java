@@ -10,17 +10,14 @@ import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.StreamCondition;
 import io.streamlift.protocol.registry.StreamEntry;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -32,12 +29,8 @@ import java.util.stream.Collectors;
  */
 public final class Survey implements AutoCloseable {
     private static final long PATIENCE_MICROS = 60_000_000;
-    private static final Duration PROBE_DEADLINE = Duration.ofSeconds(1);
     private static final int AT_ONCE = 256;
     private static final int SAMPLE = 1000;
-
-    /** How a leader ends its refusal while it holds every append. One that would take an append with an expected position words it otherwise. */
-    private static final String HOLD_REFUSAL = "; retry four minutes after the loss";
 
     private final Recorder recorder;
     private final Operator operator;
@@ -59,7 +52,6 @@ public final class Survey implements AutoCloseable {
         this.population = population;
         this.api = clients.connect("java-survey");
         this.random = new SplittableRandom(Long.reverse(seed));
-        operator.probeHoldsWith(this::refusedByAHold);
     }
 
     /** Appends to every steady stream, so that a node that is away falls behind on all that it holds. */
@@ -124,7 +116,6 @@ public final class Survey implements AutoCloseable {
     /** Lists the waiting streams before and after reading a sample. Only a stream on which the lists agree is judged. */
     public void waitingStreams(Listing listing) throws InterruptedException, IOException {
         Set<String> lost = lost();
-        // None of these has a limit, so none can be held.
         List<Stream> streams = sample(2 * AT_ONCE, stream -> !lost.contains(stream.name()));
         long counted = operator.status().waiting();
         Set<String> before = listing.names();
@@ -139,58 +130,6 @@ public final class Survey implements AutoCloseable {
         reads.values().stream().filter(Survey::wasNotServed).forEach(read -> waited.add(read.stream()));
         counted = Math.min(counted, operator.status().waiting());
         recorder.add(new Entry.WaitingCount(recorder.now(), counted, waited.size()));
-        heldStreams(listing, after);
-    }
-
-    /**
-     * A held stream serves reads, so an append judges it. It counts if the stream is still listed afterwards, with the same record.
-     * A hold may have just ended, so the list is first given time to follow.
-     */
-    private void heldStreams(Listing listing, Set<String> listed) throws InterruptedException, IOException {
-        List<StreamEntry> held = new ArrayList<>(operator.streamsThatMayBeHeld());
-        held.removeIf(entry -> !listed.contains(entry.stream().toString()));
-        List<Entry.Append> appends = probe(namesOf(held));
-        if (appends.isEmpty()) {
-            return;
-        }
-        if (!appends.stream().allMatch(Traffic::isRetryable)) {
-            Thread.sleep(Operator.HOLD_LAG_MILLIS);
-        }
-        Set<String> stillListed = listing.names();
-        held.retainAll(operator.streamsThatMayBeHeld());
-        Set<String> unchanged = namesOf(held);
-        for (Entry.Append append : appends) {
-            if (stillListed.contains(append.stream()) && unchanged.contains(append.stream())) {
-                recorder.add(new Entry.Surveyed(
-                        append.stream(),
-                        append.end(),
-                        Promise.WAITING,
-                        Claim.WAITS,
-                        append.outcome(),
-                        append.detail()));
-            }
-        }
-    }
-
-    private Set<String> refusedByAHold(Set<String> names) throws InterruptedException {
-        return probe(names).stream()
-                .filter(append -> Traffic.isRetryable(append) && append.detail().contains(HOLD_REFUSAL))
-                .map(Entry.Append::stream)
-                .collect(Collectors.toSet());
-    }
-
-    /** Appends once to each, and gives up soon, since a client retries a refusal until its deadline. */
-    private List<Entry.Append> probe(Set<String> names) throws InterruptedException {
-        Api brief = new JavaApi(api.name(), api.client().withDeadline(PROBE_DEADLINE), api.payloads());
-        Queue<Entry.Append> appends = new ConcurrentLinkedQueue<>();
-        Tasks tasks = new Tasks(recorder, AT_ONCE);
-        for (String name : names) {
-            if (population.owns(name)) {
-                tasks.put(() -> appends.add(clients.append(brief, population.create(name), Entry.NOWHERE, 1)));
-            }
-        }
-        await(tasks);
-        return List.copyOf(appends);
     }
 
     @Override

@@ -117,7 +117,6 @@ final class Salvage {
             String stream = result.get("stream").asString();
             NodeList quorum = lost.remove(stream);
             if (quorum != null) {
-                stage.operator.recovered(stream);
                 // Each acknowledged event is on a majority, and so on at least one of any half of the quorum.
                 boolean whole = 2 * quorum.count(id -> living.contains(id) || sound.contains(id)) >= quorum.size();
                 long length = result.hasNonNull("node") ? result.get("end").asLong() : Entry.NOWHERE;

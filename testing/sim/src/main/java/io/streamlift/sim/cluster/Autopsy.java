@@ -50,6 +50,10 @@ final class Autopsy {
         return log(stream).last();
     }
 
+    Point committed(StreamName stream) {
+        return state(stream).certainlyCommitted();
+    }
+
     long committedEnd(StreamName stream) {
         return log(stream).committed().position();
     }

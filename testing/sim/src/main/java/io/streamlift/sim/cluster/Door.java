@@ -8,6 +8,8 @@ import io.streamlift.node.host.ClientLink;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.check.Append;
@@ -131,6 +133,14 @@ public final class Door {
                         part.events()),
                 answer::complete);
         return answer;
+    }
+
+    /** Has this node pass an operator's request on to the registry. */
+    public CompletableFuture<RegistryReply> administer(AdminRequest request) {
+        CompletableFuture<RegistryReply> reply = new CompletableFuture<>();
+        connect(answer -> reply.complete(((Response.Administered) answer).reply()))
+                .accept(List.of(new Request.Administer(ID, request)));
+        return reply;
     }
 
     /** Opens a connection for a client that keeps to no rules. Its answers are not checked, only handed on. */

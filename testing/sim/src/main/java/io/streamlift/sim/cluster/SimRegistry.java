@@ -1,7 +1,9 @@
 package io.streamlift.sim.cluster;
 
+import io.streamlift.node.recovery.RecoveryCheck;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
@@ -59,6 +61,7 @@ public final class SimRegistry {
     private final List<BiConsumer<StreamName, StreamRecord>> listeners = new ArrayList<>();
     private final List<Consumer<RecordChange>> eavesdroppers = new ArrayList<>();
     private final ArrayDeque<Runnable> uncommitted = new ArrayDeque<>();
+    private final Map<Integer, Long> retiredNanos = new HashMap<>();
     private final Witnesses witnesses = new Witnesses();
 
     /** Each start is another leader's, and so has another {@link Command#author}. */
@@ -184,7 +187,8 @@ public final class SimRegistry {
                     .filter(node -> node.name().equals(retire.node()) && node.state() != NodeInfo.State.RETIRED)
                     .forEach(node -> cluster.excuses().diskKept(node.id()));
         }
-        RegistryReply reply = ask(request);
+        RegistryReply reply =
+                ask(request instanceof AdminRequest.Recover recovery ? RecoveryCheck.complete(recovery, 0) : request);
         world.note("operator", request + ": " + Narrator.describe(reply));
         return reply;
     }
@@ -193,8 +197,13 @@ public final class SimRegistry {
         return ((RegistryReply.Cluster) ask(new AdminRequest.Status())).status();
     }
 
-    long workedMillis() {
-        return state.clockMillis();
+    /** The true time since the last of these nodes was retired. */
+    Duration sinceRetirementIn(NodeList nodes) {
+        return Duration.ofNanos(world.nowNanos()
+                - nodes.stream()
+                        .mapToLong(id -> retiredNanos.getOrDefault(id, 0L))
+                        .max()
+                        .orElseThrow());
     }
 
     List<WaveStatus> waves() {
@@ -221,6 +230,9 @@ public final class SimRegistry {
         observe(request, reply);
         if (view().version() != viewVersion) {
             requireNoWrongfulRetirement();
+            view().nodes().stream()
+                    .filter(node -> node.state() == NodeInfo.State.RETIRED)
+                    .forEach(node -> retiredNanos.putIfAbsent(node.id(), world.nowNanos()));
         }
         return reply;
     }
@@ -354,9 +366,14 @@ public final class SimRegistry {
             for (int i = 0; i < records.size(); i++) {
                 observe(cluster.stream(change.changes().get(i).stream()), records.get(i));
             }
-        } else if (request instanceof AdminRequest.Recover recover
-                && reply instanceof RegistryReply.Records(var records, var _, var _, var _)) {
-            observe(cluster.stream(recover.stream()), records.getFirst());
+        } else if (reply instanceof RegistryReply.Records(var records, var _, var _, var _)) {
+            if (request instanceof NodeRequest.CheckedRecovery checked) {
+                SimStream stream = cluster.stream(checked.recovery().stream());
+                stream.recoveryTaken(checked.recovery());
+                observe(stream, records.getFirst());
+            } else if (request instanceof AdminRequest.ConfirmReset confirm) {
+                observe(cluster.stream(confirm.stream()), records.getFirst());
+            }
         }
     }
 

@@ -2,13 +2,14 @@ package io.streamlift.sim.cluster;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.streamlift.client.core.RetentionChange;
+import io.streamlift.node.log.Lineage;
 import io.streamlift.node.recovery.LiveCopy;
 import io.streamlift.node.recovery.RecoveryPlan;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
-import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -22,6 +23,7 @@ import io.streamlift.sim.check.StreamHistory;
 import io.streamlift.sim.world.Dice;
 import io.streamlift.sim.world.Violation;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -35,12 +37,16 @@ import java.util.concurrent.atomic.AtomicInteger;
  * cluster meanwhile, through the cluster's own patient client.
  */
 public final class SimStream {
+    /** A node hears of a loss with its next heartbeat, and its count of time may lag by a second. */
+    private static final Duration LONGEST_RECOVERY_WAIT = Duration.ofMillis(Limits.ID_MEMORY_MILLIS + 3_000);
+
     private final SimulatedCluster cluster;
     private final StreamName name;
     private final StreamHistory history;
     private final Dice dice;
     private StreamRecord record = StreamRecord.NONE;
     private long settledAtNanos = -1;
+    private Runnable onRecovery = () -> {};
 
     /** The furthest end of a damaged copy in the last plan of recovery. Only damage excuses skipping events that are kept. */
     private long damagedEnd;
@@ -113,7 +119,15 @@ public final class SimStream {
         long source = ForcedRecovery.fingerprint(copy.last(name).rank());
         order(
                 new AdminRequest.Recover(
-                        name, record.epoch(), node, source, first, 0, 0, Rank.UNKNOWN, copy.end(name) < first),
+                        name,
+                        record.epoch(),
+                        node,
+                        source,
+                        first,
+                        0,
+                        0,
+                        Lineage.describe(copy.last(name), copy.committed(name)),
+                        copy.end(name) < first),
                 false,
                 Long.MAX_VALUE);
     }
@@ -197,12 +211,55 @@ public final class SimStream {
 
     private void order(AdminRequest.Recover request, boolean skipsDamage, long certainEnd) {
         SimNode target = cluster.node(request.node());
-        history.keeping().recovering(request.firstPosition(), skipsDamage);
-        cluster.excuses().recovering(this, target, certainEnd, skipsDamage);
-        cluster.count("forced_recoveries");
-        RegistryReply reply = cluster.registry().administer(request);
-        if (!isSettledOn(target.name())) {
+        onRecovery = () -> {
+            history.keeping().recovering(request.firstPosition(), skipsDamage);
+            cluster.excuses().recovering(this, target, certainEnd, skipsDamage);
+            cluster.count("forced_recoveries");
+        };
+        RegistryReply reply = request.losesIds()
+                ? orderOnceRetriesAreOver(request, target)
+                : cluster.registry().administer(request);
+        if (record.recovery().epoch() != request.epoch() + 1 || !record.quorum().equals(NodeList.of(target.id()))) {
             throw new Violation("progress", name + ": a forced recovery was answered " + reply);
+        }
+    }
+
+    /** Asks through that machine, as the command does, for no longer than a recovery may have to wait. */
+    private RegistryReply orderOnceRetriesAreOver(AdminRequest.Recover request, SimNode through) {
+        long dueNanos = cluster.world().nowNanos() + LONGEST_RECOVERY_WAIT.toNanos();
+        while (true) {
+            RegistryReply reply = cluster.await(through.door().administer(request));
+            if (!(reply instanceof RegistryReply.Rejected(String reason)
+                            && reason.startsWith(RegistryReply.RecoveryWait.TOO_EARLY))
+                    || cluster.world().nowNanos() > dueNanos) {
+                return reply;
+            }
+            cluster.count("recoveries_put_off");
+            cluster.runFor(Duration.ofSeconds(1));
+        }
+    }
+
+    /** The registry has just made that recovery, or answered a repeat of it. */
+    void recoveryTaken(AdminRequest.Recover request) {
+        if (request.epoch() != record.epoch()) {
+            return;
+        }
+        Duration waited = cluster.registry().sinceRetirementIn(record.quorum());
+        if (request.losesIds() && waited.toMillis() < Limits.ID_MEMORY_MILLIS) {
+            throw new Violation("P6", name + ": a recovery that loses ids was made only " + waited + " after the loss");
+        }
+        onRecovery.run();
+        onRecovery = () -> {};
+    }
+
+    /** The operator's {@code stream confirm-reset}. */
+    public void confirmReset() {
+        cluster.runUntil(() -> !isMoving());
+        RegistryReply reply = cluster.registry()
+                .administer(
+                        new AdminRequest.ConfirmReset(name, record.recovery().epoch()));
+        if (record.recovery().awaitsReset()) {
+            throw new Violation("progress", name + ": the confirmation of a reset was answered " + reply);
         }
     }
 

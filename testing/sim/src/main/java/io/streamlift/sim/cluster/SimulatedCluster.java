@@ -289,11 +289,6 @@ public final class SimulatedCluster {
         new Convergence(this).requireSpace();
     }
 
-    /** Runs until these streams, which have just been recovered, must take every append again, and checks them meanwhile. */
-    public void verifyHoldOnRetries(List<SimStream> held) {
-        new RetryHold(this).verify(held);
-    }
-
     /** The counters of every life of every node, of the clients and of the simulator itself, added up. */
     public Map<String, Long> counters() {
         Map<String, Long> all = new TreeMap<>(counters);

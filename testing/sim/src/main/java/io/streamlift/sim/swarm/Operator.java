@@ -68,12 +68,11 @@ final class Operator {
         List<SimStream> chosen = cluster.streams().stream()
                 .filter(stream -> stream.isLost() && dice.chance(0.5))
                 .toList();
-        chosen.forEach(this::recover);
-        List<SimStream> held = chosen.stream()
-                .filter(stream -> stream.record().recovery().blindUntilMillis() != 0)
-                .toList();
-        if (!held.isEmpty()) {
-            cluster.verifyHoldOnRetries(held);
+        for (SimStream stream : chosen) {
+            recover(stream);
+            if (!stream.needsRecovery()) {
+                stream.confirmReset();
+            }
         }
         return !chosen.isEmpty();
     }

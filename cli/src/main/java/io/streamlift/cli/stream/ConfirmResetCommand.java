@@ -1,0 +1,109 @@
+package io.streamlift.cli.stream;
+
+import io.streamlift.cli.session.Output;
+import io.streamlift.cli.session.Session;
+import io.streamlift.cli.session.Target;
+import io.streamlift.client.StreamliftException;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.StreamEntry;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "confirm-reset",
+        header = "Say that no subscriber keeps a position from before a stream's recovery.",
+        description =
+                "A recovery may give positions to other events. Until this is run, a tail that starts at a bare position or"
+                        + " revision beyond what the recovery kept is told \"lost\", since it might otherwise miss them."
+                        + " Exits 1 if any stream could not be confirmed.")
+final class ConfirmResetCommand implements Callable<Integer> {
+    private static final int PAGE_STREAMS = 64;
+
+    @Parameters(paramLabel = "STREAM", arity = "0..1")
+    @Nullable
+    String name;
+
+    // Saves naming each stream. Off, because it speaks for every subscriber of the cluster. See
+    // journal/recovering-streams.md.
+    @Option(names = "--all", description = "Every stream that has been recovered since it was last confirmed.")
+    boolean all;
+
+    @Mixin
+    Target target;
+
+    @Mixin
+    Output output;
+
+    /** The note says why it is not confirmed, or is empty. */
+    record Confirmation(String stream, boolean confirmed, String note) {}
+
+    @Override
+    public Integer call() {
+        if (all == (name != null)) {
+            throw new IllegalArgumentException("name one stream, or give --all");
+        }
+        try (Session session = target.connect()) {
+            return (name == null ? confirmAll(session) : confirmOne(session, name)) ? 0 : 1;
+        }
+    }
+
+    private boolean confirmOne(Session session, String stream) {
+        StreamRecord record = session.client().blocking().describe(stream).record();
+        return confirmPage(session, List.of(new StreamEntry(StreamName.of(stream), record)));
+    }
+
+    private boolean confirmAll(Session session) {
+        boolean complete = true;
+        StreamName after = null;
+        do {
+            var page =
+                    session.ask(new AdminRequest.ListAwaitingReset(after, PAGE_STREAMS), RegistryReply.Streams.class);
+            complete &= confirmPage(session, page.streams());
+            after = page.resumeAfter();
+        } while (after != null);
+        return complete;
+    }
+
+    private boolean confirmPage(Session session, List<StreamEntry> streams) {
+        boolean complete = true;
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<CompletableFuture<Confirmation>> begun = streams.stream()
+                    .map(stream -> CompletableFuture.supplyAsync(() -> confirm(session, stream), threads))
+                    .toList();
+            for (CompletableFuture<Confirmation> each : begun) {
+                Confirmation result = each.join();
+                output.print(
+                        result,
+                        result.stream()
+                                + (result.confirmed()
+                                        ? " takes tails from any position again"
+                                        : " is not confirmed: " + result.note()));
+                complete &= result.confirmed();
+            }
+        }
+        return complete;
+    }
+
+    private static Confirmation confirm(Session session, StreamEntry stream) {
+        try {
+            session.ask(
+                    new AdminRequest.ConfirmReset(
+                            stream.stream(), stream.record().recovery().epoch()),
+                    RegistryReply.Records.class);
+            return new Confirmation(stream.stream().toString(), true, "");
+        } catch (StreamliftException e) {
+            return new Confirmation(stream.stream().toString(), false, String.valueOf(e.getMessage()));
+        }
+    }
+}

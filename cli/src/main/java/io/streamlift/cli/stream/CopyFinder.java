@@ -1,0 +1,149 @@
+package io.streamlift.cli.stream;
+
+import io.streamlift.cli.session.Output;
+import io.streamlift.cli.session.Session;
+import io.streamlift.client.BlockingClient;
+import io.streamlift.node.recovery.LiveCopy;
+import io.streamlift.node.recovery.RecoveryPlan;
+import io.streamlift.node.recovery.RecoveryPlan.Copy;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.StreamEntry;
+import io.streamlift.server.inspect.ReplicaReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Finds and reads the surviving copies of lost streams, on running nodes and in old directories. Any thread may use it. */
+final class CopyFinder {
+    /** Where a copy is. */
+    sealed interface Holder {
+        String name();
+
+        default String where() {
+            return (this instanceof OnNode ? "on " : "in ") + name();
+        }
+    }
+
+    record OnNode(String name) implements Holder {}
+
+    record InDirectory(OldDirectory directory) implements Holder {
+        @Override
+        public String name() {
+            return directory.path().toString();
+        }
+    }
+
+    /**
+     * What is left of one stream.
+     *
+     * @param survivors the running nodes that hold a copy
+     * @param restsOnUnfinished whether every copy is empty, or may not have caught up with a move
+     * @param neverHadAnEvent whether the disks of all its members show that
+     */
+    record Found(RecoveryPlan<Holder> plan, NodeList survivors, boolean restsOnUnfinished, boolean neverHadAnEvent) {}
+
+    private final Session session;
+    private final ClusterStatus status;
+    private final List<OldDirectory> directories;
+    private final Output output;
+    private final Map<Integer, Boolean> lastDisks = new ConcurrentHashMap<>();
+    private final Set<Integer> warnedOf = ConcurrentHashMap.newKeySet();
+
+    CopyFinder(Session session, ClusterStatus status, List<OldDirectory> directories, Output output) {
+        this.session = session;
+        this.status = status;
+        this.directories = directories;
+        this.output = output;
+    }
+
+    Found find(StreamEntry stream) {
+        NodeList survivors = stream.record()
+                .nodes()
+                .filter(id -> ReplicaReport.infoOf(status, id).state() != NodeInfo.State.RETIRED)
+                .union(formerHolders(stream));
+        RecoveryPlan<Holder> plan = plan(stream, survivors);
+        return new Found(
+                plan,
+                survivors,
+                plan.restsOnUnfinishedCopies(holder -> mayBeSyncNode(holder, stream)),
+                plan.showsNoEvent() && stream.record().quorum().all(id -> survivors.contains(id) || hasLastDiskOf(id)));
+    }
+
+    /** Whether a directory is that node's, and not an old state of it, which might predate the stream or its first event. */
+    private boolean hasLastDiskOf(int node) {
+        return lastDisks.computeIfAbsent(node, _ -> {
+            long witnessed = session.ask(
+                            new AdminRequest.GetWitnessedPosition(node), RegistryReply.WitnessedPosition.class)
+                    .position();
+            return directories.stream()
+                    .anyMatch(directory ->
+                            directory.isOf(status.nodes().get(node - 1)) && directory.journalEnd() >= witnessed);
+        });
+    }
+
+    /** The nodes that the stream has left, and that still have their copies. They come last, since theirs are older. */
+    private NodeList formerHolders(StreamEntry stream) {
+        NodeList holders = NodeList.EMPTY;
+        for (ClusterStatus.NodeStatus node : status.nodes()) {
+            NodeInfo info = node.info();
+            if (node.toDrop() == 0 || stream.record().lists(info.id())) {
+                continue;
+            }
+            if (info.state() == NodeInfo.State.UP) {
+                Response.CopyPart part =
+                        BlockingClient.await(session.client().readCopy(info.id(), stream.stream(), Long.MAX_VALUE));
+                holders = LiveCopy.isLeftOver(part, stream.record()) ? holders.union(NodeList.of(info.id())) : holders;
+            } else if (warnedOf.add(info.id())) {
+                output.warn(
+                        info.name() + " is down, and still has " + node.toDrop()
+                                + " copies of streams that have left it. Start it, or give its directory with --from-dir, if it may have one that is lost.");
+            }
+        }
+        return holders;
+    }
+
+    /** Reads all that those nodes and the directories hold of the stream. */
+    private RecoveryPlan<Holder> plan(StreamEntry stream, NodeList survivors) {
+        List<Copy<Holder>> copies = new ArrayList<>();
+        survivors.stream()
+                .forEach(id -> copies.add(LiveCopy.examine(
+                        new OnNode(ReplicaReport.infoOf(status, id).name()),
+                        id,
+                        from -> BlockingClient.await(session.client().readCopy(id, stream.stream(), from)))));
+        for (OldDirectory directory : directories) {
+            copies.addAll(directory.copiesOf(stream.stream(), new InDirectory(directory)));
+        }
+        RecoveryPlan<Holder> plan = RecoveryPlan.of(stream.record(), copies);
+        for (Copy<Holder> copy : copies) {
+            String about =
+                    "The copy of " + stream.stream() + " " + copy.holder().where();
+            if (plan.abandoned().contains(copy)) {
+                output.warn(about + " is not used: it holds a history that an earlier recovery gave up.");
+            } else if (copy.hidden() == RecoveryPlan.Hidden.STATE
+                    || !copy.intact().equals(copy.last())) {
+                output.warn(about + " is damaged.");
+            }
+        }
+        return plan;
+    }
+
+    private boolean mayBeSyncNode(Holder holder, StreamEntry stream) {
+        if (holder instanceof InDirectory(OldDirectory old) && old.mayBeOfSyncNode(stream.stream(), status.nodes())) {
+            return true;
+        }
+        StreamRecord record = stream.record();
+        return status.nodes().stream()
+                .filter(node -> record.next().contains(node.info().id())
+                        && !record.quorum().contains(node.info().id()))
+                .anyMatch(node -> switch (holder) {
+                    case OnNode(String name) -> node.info().name().equals(name);
+                    case InDirectory(OldDirectory directory) -> directory.isOf(node);
+                });
+    }
+}

@@ -1,0 +1,43 @@
+package io.streamlift.protocol.registry;
+
+import io.streamlift.protocol.registry.AdminRequest.ConfirmReset;
+import io.streamlift.protocol.registry.AdminRequest.GetRecoveryWait;
+import io.streamlift.protocol.registry.AdminRequest.ListAwaitingReset;
+import io.streamlift.protocol.registry.NodeRequest.CheckedRecovery;
+import io.streamlift.protocol.stream.StreamName;
+
+/** The requests around a forced recovery, from 160. */
+final class RecoveryCodec {
+    private RecoveryCodec() {}
+
+    static void addTo(Union<RegistryRequest> codec) {
+        codec.add(
+                160,
+                CheckedRecovery.class,
+                in -> new CheckedRecovery(AdminRequestCodec.readRecover(in), in.varlong(), in.varlong(), in.varlong()),
+                (checked, out) -> {
+                    AdminRequestCodec.writeRecover(checked.recovery(), out);
+                    out.varint(checked.agedViewVersion());
+                    out.varint(checked.committedEnd());
+                    out.varint(checked.ownedEnd());
+                });
+        codec.add(
+                161,
+                GetRecoveryWait.class,
+                in -> new GetRecoveryWait(StreamName.read(in)),
+                (get, out) -> get.stream().write(out));
+        codec.add(
+                162,
+                ListAwaitingReset.class,
+                in -> new ListAwaitingReset(Optionals.readName(in), in.fixed32()),
+                (list, out) -> {
+                    Optionals.writeName(list.after(), out);
+                    out.fixed32(list.limit());
+                });
+        codec.add(
+                163, ConfirmReset.class, in -> new ConfirmReset(StreamName.read(in), in.fixed32()), (confirm, out) -> {
+                    confirm.stream().write(out);
+                    out.fixed32(confirm.recoveryEpoch());
+                });
+    }
+}

@@ -1,0 +1,191 @@
+package io.streamlift.registry.state;
+
+import static io.streamlift.registry.command.Rejection.require;
+
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.cluster.ForcedRecovery;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.AdminRequest.ConfirmReset;
+import io.streamlift.protocol.registry.AdminRequest.ListAwaitingReset;
+import io.streamlift.protocol.registry.AdminRequest.Recover;
+import io.streamlift.protocol.registry.NodeRequest.CheckedRecovery;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.RegistryReply.Records;
+import io.streamlift.protocol.registry.RegistryReply.RecoveryWait;
+import io.streamlift.protocol.registry.StreamEntry;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.command.Rejection;
+import io.streamlift.registry.table.NameRange;
+import io.streamlift.registry.table.NodeEntry;
+import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.Row;
+import io.streamlift.registry.table.Tables;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Forced recoveries of lost streams, and the operator's word that their subscribers were reset. */
+final class RecoveryCommands {
+    private final Tables tables;
+    private final NodeTable nodes;
+    private final RecordChanges changes;
+
+    RecoveryCommands(Tables tables, RecordChanges changes) {
+        this.tables = tables;
+        this.changes = changes;
+        nodes = tables.nodes;
+    }
+
+    RegistryReply recover(CheckedRecovery checked) {
+        return recover(checked.recovery(), checked);
+    }
+
+    /** A recovery that no node has checked. The logs of the first release have only such. */
+    RegistryReply recover(Recover request) {
+        return recover(request, tables.globals.isFirstRelease() ? null : new CheckedRecovery(request, 0, 0, 0));
+    }
+
+    private RegistryReply recover(Recover request, @Nullable CheckedRecovery checked) {
+        StreamName stream = request.stream();
+        NodeEntry node = Rejection.requireUnretiredNode(nodes, request.node());
+        Row row = tables.records.current(stream);
+        StreamRecord record = row.record();
+        require(record.exists(), "there is no stream '" + stream + "'");
+        ForcedRecovery last = record.recovery();
+        ForcedRecovery next = last.then(request.epoch() + 1, request.source(), request.end());
+        if (record.equals(recovered(record, request, node, next.withCuts(last.cut(), last.unconfirmedCut())))) {
+            return new Records(List.of(record));
+        }
+
+        NodeList quorum = record.quorum();
+        require(nodes.needsRecovery(quorum), "stream '" + stream + "' is not lost");
+        require(
+                record.epoch() == request.epoch(),
+                "stream '" + stream + "' is at epoch " + record.epoch() + ", not " + request.epoch());
+        // A stream can need a recovery though a majority remains, and those nodes stop only once they hear of that.
+        require(
+                !quorum.majority(
+                        id -> !nodes.get(id).isRetired() && !nodes.get(id).mayBeRunning(tables.globals.nowMillis)),
+                "a majority of the nodes of stream '" + stream + "' is out of touch with the registry,"
+                        + " and may still serve it; start them or retire them first");
+        // That its heartbeats arrive does not show that the answers do.
+        if (quorum.majority(
+                id -> !nodes.get(id).isRetired() && nodes.get(id).knownViewVersion < lossViewVersion(quorum))) {
+            return new RegistryReply.Unavailable("a majority of the nodes of stream '" + stream
+                    + "' has yet to report that it has stopped serving it");
+        }
+        // In another boot it may have lost the copy, or been given another.
+        require(
+                request.boot() == 0 || (node.isUp() && node.id() == request.nodeId() && node.boot == request.boot()),
+                "node '" + node.name() + "' is down, or has restarted since its copy was inspected");
+
+        int owedFactor = 0;
+        if (checked != null) {
+            requireRetriesOver(checked, quorum);
+            long cut = cutOf(checked, record);
+            next = next.withCuts(cut, Math.min(cut, last.unconfirmedCut()));
+            owedFactor = Math.max(record.factor(), row.owedFactor());
+        }
+        StreamRecord recovered = recovered(record, request, node, next);
+        changes.install(stream, row, recovered, 0, owedFactor);
+        return new Records(List.of(recovered));
+    }
+
+    private static StreamRecord recovered(
+            StreamRecord lost, Recover request, NodeEntry owner, ForcedRecovery recovery) {
+        Retention retention = lost.retention();
+        return new StreamRecord(
+                request.epoch() + 1,
+                NodeList.of(owner.id()),
+                NodeList.EMPTY,
+                retention.deleted() ? retention : retention.from(request.firstPosition()),
+                recovery);
+    }
+
+    /**
+     * Without the ids of deleted events, a retry would store them anew. So the stream stays lost until no append from before the
+     * loss can be retried. The registry and a node must both have counted that time, since either's timer may run fast.
+     */
+    private void requireRetriesOver(CheckedRecovery checked, NodeList quorum) {
+        long leftMillis = waitMillis(quorum);
+        require(
+                !checked.recovery().losesIds()
+                        || (leftMillis == 0 && checked.agedViewVersion() >= lossViewVersion(quorum)),
+                RecoveryWait.TOO_EARLY + " stream '" + checked.recovery().stream()
+                        + "': the ids of deleted events are lost, so a retry could store them anew; try again "
+                        + (leftMillis > 0
+                                ? "in " + Math.ceilDiv(leftMillis, 1000) + " s"
+                                : "once the node that you ask has known of the loss for four minutes"));
+    }
+
+    /** A later leader may have replaced the uncommitted end of a copy, unless that is the sole member's own. */
+    private static long cutOf(CheckedRecovery checked, StreamRecord lost) {
+        long certainEnd = lost.nodes().size() == 1 ? checked.ownedEnd() : checked.committedEnd();
+        return Math.min(Math.max(certainEnd, checked.recovery().firstPosition()), Limits.MAX_POSITION);
+    }
+
+    RegistryReply witnessedPosition(int node) {
+        require(nodes.exists(node), "no node has that id");
+        return new RegistryReply.WitnessedPosition(nodes.get(node).witnessedPosition);
+    }
+
+    RecoveryWait waitOf(StreamName stream) {
+        return new RecoveryWait(
+                waitMillis(tables.records.stored(stream).record().quorum()));
+    }
+
+    /** A lost stream stores nothing, so every append that can be retried is older than the last retirement in its quorum. */
+    private long waitMillis(NodeList quorum) {
+        return quorum.stream()
+                .mapToObj(nodes::get)
+                .filter(NodeEntry::isRetired)
+                .mapToLong(member -> member.downMillis + Limits.ID_MEMORY_MILLIS - tables.globals.nowMillis)
+                .reduce(0, Math::max);
+    }
+
+    private long lossViewVersion(NodeList quorum) {
+        return quorum.stream().mapToLong(id -> nodes.get(id).lossViewVersion).reduce(0, Math::max);
+    }
+
+    /** The new epoch keeps the quorum, as a change of retention does. A move is left for its leader to end. */
+    RegistryReply confirmReset(ConfirmReset request) {
+        StreamName stream = request.stream();
+        Row row = tables.records.current(stream);
+        StreamRecord record = row.record();
+        ForcedRecovery last = record.recovery();
+        require(last.epoch() != 0, "stream '" + stream + "' was never recovered");
+        require(
+                last.epoch() == request.recoveryEpoch(),
+                "the last recovery of stream '" + stream + "' is that of epoch " + last.epoch());
+        if (!last.awaitsReset()) {
+            return new Records(List.of(record));
+        }
+        require(!nodes.needsRecovery(record.quorum()), "stream '" + stream + "' needs another recovery");
+        if (record.isMoving()) {
+            return new RegistryReply.Unavailable(
+                    "stream '" + stream + "' is being moved; try again when that has ended");
+        }
+        StreamRecord confirmed = new StreamRecord(
+                record.epoch() + 1,
+                record.quorum(),
+                NodeList.EMPTY,
+                record.retention(),
+                last.withCuts(last.cut(), ForcedRecovery.NO_CUT));
+        changes.install(stream, row, confirmed, 0);
+        return new Records(List.of(confirmed));
+    }
+
+    RegistryReply.Streams list(ListAwaitingReset request) {
+        require(request.limit() >= 1, "the limit must be at least 1");
+        List<StreamEntry> found = new ArrayList<>();
+        StreamName last = tables.records.scan(NameRange.ALL.after(request.after()), (stream, row) -> {
+            if (row.record().recovery().awaitsReset()) {
+                found.add(new StreamEntry(stream, row.record()));
+            }
+            return found.size() < request.limit();
+        });
+        return new RegistryReply.Streams(found, last);
+    }
+}
