@@ -35,7 +35,7 @@ public final class StreamHistory {
         }
     }
 
-    private record Duplicate(Append append, long firstPosition, long seenNanos) {}
+    private record Duplicate(Append append, long firstPosition) {}
 
     private static final Duration SAFE_TO_RETRY = Duration.ofMinutes(2);
 
@@ -51,7 +51,7 @@ public final class StreamHistory {
     private final Map<Long, Origin> sequence = new HashMap<>();
     private final Map<Long, Long> times = new HashMap<>();
     private final List<Duplicate> lateDuplicates = new ArrayList<>();
-    private final WrongClocks clocks;
+    private final Timing timing;
     private final Keeping keeping;
     private final WholeAppends whole;
     private long knownEnd;
@@ -64,17 +64,14 @@ public final class StreamHistory {
 
     private long checkedBelow = Long.MAX_VALUE;
 
-    public StreamHistory(World world, StreamName name) {
+    public StreamHistory(World world, StreamName name, Timing timing) {
         this.world = world;
         this.name = name;
-        this.clocks = new WrongClocks(world);
-        this.keeping = new Keeping(world, this);
+        this.timing = timing;
+        this.keeping = new Keeping(world, this, timing);
         this.whole = new WholeAppends(name);
     }
 
-    public WrongClocks clocks() {
-        return clocks;
-    }
 
     public Keeping keeping() {
         return keeping;
@@ -201,7 +198,7 @@ public final class StreamHistory {
         for (Duplicate duplicate : lateDuplicates) {
             Long first = times.get(duplicate.append.firstPosition);
             Long second = times.get(duplicate.firstPosition);
-            if (first != null && second != null && clocks.wereRight(duplicate.append.begunNanos, duplicate.seenNanos)) {
+            if (first != null && second != null && timing.stampsAreRight(duplicate.append.begunNanos)) {
                 boolean late = Math.abs(second - first)
                         > RETRY_WINDOW.plus(CLOCK_AGREEMENT).toMillis();
                 require(late, "P6", "%s was stored again %d ms later", duplicate.append, Math.abs(second - first));
@@ -380,7 +377,7 @@ public final class StreamHistory {
             // Only a late call is a new append. An attempt that a node or the network kept waiting is not.
             boolean arrivedLate = Math.max(first, append.firstPosition) >= append.endWhenLate;
             require(arrivedLate, "P6", "%s is stored at both %d and %d", append, append.firstPosition, first);
-            lateDuplicates.add(new Duplicate(append, first, world.nowNanos()));
+            lateDuplicates.add(new Duplicate(append, first));
         }
     }
 

@@ -63,13 +63,9 @@ final class Convergence {
 
     /** Leaves the cluster alone, with no request to wake any stream, until every replica must have freed its space. */
     void requireSpace() {
-        // A frame that comes late looks like a slow clock, and keeps events for as long as ids are remembered from then
-        // on.
-        cluster.runFor(Duration.ofNanos(
+        // An event that comes late is timed from its arrival.
+cluster.runFor(Duration.ofNanos(
                 Math.max(0, cluster.network().lateUntilNanos() - cluster.world().nowNanos())));
-        if (excuses.clocks().isWrongAgreementKept()) {
-            cluster.runFor(ClockExcuses.AGREEMENT_KEPT);
-        }
         cluster.runFor(Duration.ofMillis(Limits.ID_MEMORY_MILLIS).plus(StreamHistory.CLOCK_AGREEMENT));
         eventually("P8", cluster.durability()::unreclaimed);
         cluster.durability().requireAll();

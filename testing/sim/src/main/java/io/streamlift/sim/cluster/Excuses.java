@@ -22,7 +22,7 @@ final class Excuses {
     private record Replica(int node, StreamName stream) {}
 
     private final SimulatedCluster cluster;
-    private final ClockExcuses clocks;
+    
     /** Ids whose disk may lack what it confirmed. Only these may be retired. */
     private final Set<Integer> harmed = new HashSet<>();
 
@@ -51,7 +51,7 @@ final class Excuses {
 
     Excuses(SimulatedCluster cluster) {
         this.cluster = cluster;
-        this.clocks = new ClockExcuses(cluster);
+        
     }
 
     /** The id's disk is wiped, or the operator has given it up. */
@@ -141,9 +141,6 @@ final class Excuses {
         shortened.keySet().removeIf(replica -> replica.node == node);
     }
 
-    ClockExcuses clocks() {
-        return clocks;
-    }
 
     /** No answer from before a rollback is on its way any more, so what came after it is held to every promise. */
     void clusterIsAtRest() {

@@ -91,6 +91,8 @@ public final class SimDisk {
         return contents.folder();
     }
 
+boolean isSlow() { return stalled || slowNanos > 0; }
+
     boolean isFailing() {
         return contents.folder().isFailing();
     }

@@ -59,6 +59,7 @@ final class SimHost implements Host {
         SimNode target = cluster.node(peer.address());
         world.mix(Arrays.hashCode(frame));
         cluster.sentTo(target, frame);
+cluster.timeFaults().sending(machine, target);
         Narrator.peerFrame(world, machine, "-> ", target, frame);
         machine.endpoint().to(target.endpoint()).carry(frame.length, () -> {
             Life receiver = target.life();
@@ -88,11 +89,8 @@ final class SimHost implements Host {
         loop.schedule(REGISTRY_PATIENCE_MILLIS, () -> question.answer(new RegistryReply.Unavailable("timed out")));
         SimRegistry registry = cluster.registry();
         Wire back = registry.endpoint().to(machine.endpoint());
-        Consumer<RegistryReply> respond = answer -> {
-            question.givenMillis = machine.clock.wallMillis() - machine.clock.skewMillis();
-            back.carry(0, () -> loop.execute(() -> question.answer(answer)));
-        };
-        machine.endpoint().to(registry.endpoint()).carry(0, () -> registry.receive(request, respond));
+        Consumer<RegistryReply> respond = answer -> back.carry(0, () -> loop.execute(() -> question.answer(answer)));
+machine.endpoint().to(registry.endpoint()).carry(0, () -> registry.receive(request, respond));
     }
 
     @Override
@@ -109,13 +107,9 @@ final class SimHost implements Host {
     private final class Question {
         private final RegistryRequest request;
         private final Consumer<RegistryReply> reply;
-        private final long askedMillis = world.nowNanos() / 1_000_000;
         private boolean answered;
 
-        /** The true time of day at which the registry answered. */
-        private long givenMillis;
-
-        Question(RegistryRequest request, Consumer<RegistryReply> reply) {
+Question(RegistryRequest request, Consumer<RegistryReply> reply) {
             this.request = request;
             this.reply = reply;
         }
@@ -124,11 +118,6 @@ final class SimHost implements Host {
             if (!answered) {
                 answered = true;
                 Narrator.registry(world, machine, request, answer);
-                if (answer instanceof RegistryReply.Time(var time)) {
-                    cluster.excuses().clocks().told(machine, time, givenMillis, askedMillis);
-                } else if (answer instanceof RegistryReply.Booted booted) {
-                    cluster.excuses().clocks().told(machine, booted.time(), givenMillis, askedMillis);
-                }
                 reply.accept(answer);
             }
         }

@@ -110,7 +110,7 @@ public final class SimNode implements CopyHolder {
         powered = true;
         if (life == null) {
             world.note(this, "starts");
-            cluster.excuses().clocks().started(this);
+            cluster.timeFaults().interrupted(this);
             life = new Life(this);
         }
     }
@@ -183,7 +183,7 @@ public final class SimNode implements CopyHolder {
         if (stepMillis != 0) {
             world.note(this, "has a clock that is off by " + skew);
             clock.skewBy(skew);
-            cluster.excuses().clocks().stepped(this);
+            cluster.timeFaults().clockRead(this);
         }
     }
 
@@ -201,7 +201,7 @@ public final class SimNode implements CopyHolder {
     /** Makes the monotonic clock run at this rate, where 1 is right. */
     public void runTimerAt(double rate) {
         clock.runTimerAt(rate);
-        cluster.streams().forEach(stream -> stream.history().clocks().timerRunsAt(name(), rate));
+        
     }
 
     /** Copies the disk as a power cut would leave it at this moment. */

@@ -52,7 +52,7 @@ public final class SimRegistry {
     private final SimulatedCluster cluster;
     private final World world;
     private final Dice dice;
-    private final Clock clock;
+    final Clock clock;
     private final Network.Endpoint endpoint;
     private final MemoryStore store = new MemoryStore();
     private final Map<StreamName, List<Version>> versions = new HashMap<>();
@@ -123,13 +123,13 @@ public final class SimRegistry {
         }
         world.note(endpoint, "has a clock that is off by " + skew);
         clock.skewBy(skew);
-        cluster.excuses().clocks().stepped("the registry", skew.toMillis());
+        
     }
 
     /** Makes the leader's monotonic clock run at this rate, where 1 is right. */
     public void runTimerAt(double rate) {
         clock.runTimerAt(rate);
-        cluster.streams().forEach(stream -> stream.history().clocks().timerRunsAt("the registry", rate));
+        
     }
 
     /** Lets lookups be this stale, and some commands take this long to commit. */
@@ -196,6 +196,8 @@ public final class SimRegistry {
     long workedMillis() {
         return state.clockMillis();
     }
+
+boolean isPrompt() { return running && takesHeartbeats && lagNanos == 0; }
 
     List<WaveStatus> waves() {
         return ((RegistryReply.Waves) ask(new AdminRequest.ListWaves())).waves();

@@ -1,5 +1,7 @@
 package io.streamlift.sim.cluster;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.node.recovery.LiveCopy;
@@ -39,6 +41,10 @@ public final class SimStream {
     private final StreamName name;
     private final StreamHistory history;
     private final Dice dice;
+
+/** Every machine that a record of the stream has listed. */
+private final Set<SimNode> holders = new LinkedHashSet<>();
+
     private StreamRecord record = StreamRecord.NONE;
     private long settledAtNanos = -1;
 
@@ -48,7 +54,7 @@ public final class SimStream {
     SimStream(SimulatedCluster cluster, StreamName name) {
         this.cluster = cluster;
         this.name = name;
-        this.history = new StreamHistory(cluster.world(), name);
+        this.history = new StreamHistory(cluster.world(), name, cluster.timeFaults().of(holders));
         this.dice = cluster.world().forkDice();
     }
 
@@ -300,12 +306,9 @@ public final class SimStream {
             settledAtNanos = cluster.world().nowNanos();
         }
         boolean existed = record.exists();
-        boolean moved = !record.nodes().equals(changed.nodes());
         record = changed;
-        if (moved) {
-            cluster.excuses().clocks().nodesChanged(this);
-        }
-        if (existed) {
+changed.nodes().stream().mapToObj(cluster::machineOf).forEach(holders::add);
+if (existed) {
             history.keeping().recorded(changed.retention());
         } else {
             history.keeping().created(changed.retention());

@@ -37,13 +37,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SimulatedCluster {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
-    private static final Duration PATROL_PERIOD = Duration.ofMillis(250);
+    static final Duration PATROL_PERIOD = Duration.ofMillis(250);
 
     private final World world;
     private final Network network;
     private final SimRegistry registry;
     private final Excuses excuses = new Excuses(this);
-    private final Statuses statuses = new Statuses(this);
+    private final TimeFaults timeFaults = new TimeFaults(this);
+private final Statuses statuses = new Statuses(this);
     private final Durability durability;
     private final OtherCopies otherCopies = new OtherCopies(this);
     private final Dice dice;
@@ -64,8 +65,6 @@ public final class SimulatedCluster {
         this.durability = new Durability(this);
         onSentTo(durability::sent);
         onSentTo((_, message) -> otherCopies.sent(message));
-
-        onSentTo((_, message) -> excuses.clocks().sent(message));
         world.every(PATROL_PERIOD, this::patrol);
     }
 
@@ -317,6 +316,8 @@ public final class SimulatedCluster {
         return excuses;
     }
 
+TimeFaults timeFaults() { return timeFaults; }
+
     OtherCopies otherCopies() {
         return otherCopies;
     }
@@ -348,7 +349,7 @@ public final class SimulatedCluster {
         throw new IllegalArgumentException("the registry answered " + reply);
     }
 
-    private void patrol() {
+    private void patrol() { timeFaults.patrol();
         for (SimNode node : nodes.values()) {
             Life life = node.life();
             if (life != null) {

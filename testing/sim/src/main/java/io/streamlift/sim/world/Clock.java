@@ -11,6 +11,8 @@ public final class Clock {
     private long skewMillis;
     private double drift;
     private long driftsSinceNanos;
+private long pastErrorNanos;
+private boolean gained;
 
     public Clock(World world, Dice dice) {
         this.world = world;
@@ -33,14 +35,23 @@ public final class Clock {
     /** Moves the monotonic clock on, as a timer that runs fast would. */
     public void gain(Duration gain) {
         originNanos += gain.toNanos();
+pastErrorNanos += gain.toNanos();
+gained = true;
     }
 
     /** From now on the monotonic clock runs at this rate, where 1 is right. The time of day is not affected. */
     public void runTimerAt(double rate) {
         originNanos += driftedNanos();
+pastErrorNanos = timerErrorNanos();
+gained |= rate > 1;
         driftsSinceNanos = world.nowNanos();
         drift = rate - 1;
     }
+
+/** All that the monotonic clock has gained, plus all that it has lost. */
+public long timerErrorNanos() { return pastErrorNanos + Math.abs(driftedNanos()); }
+
+public boolean hasGained() { return gained; }
 
     private long driftedNanos() {
         return (long) (drift * (double) (world.nowNanos() - driftsSinceNanos));

@@ -72,6 +72,9 @@ public final class Wire {
         lagNanos = lag.toNanos();
     }
 
+/** Whether messages may be lost, or some that were sent may still be held up. */
+public boolean isHindered() { return cut != null || lagNanos > 0 || !weather.equals(Weather.FAIR) || lateUntilNanos > world.nowNanos(); }
+
     public long heldBytes() {
         return heldBytes;
     }

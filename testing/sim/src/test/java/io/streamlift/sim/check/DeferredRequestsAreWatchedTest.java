@@ -43,6 +43,6 @@ class DeferredRequestsAreWatchedTest implements SessionWatch.Surroundings {
 
     @Override
     public StreamHistory history(StreamName stream) {
-        return new StreamHistory(world, stream);
+        return new StreamHistory(world, stream, Timing.SOUND);
     }
 }

@@ -28,7 +28,12 @@ class KeepingTest {
     private static final int END = 10;
 
     private final World world = new World(0, Trace.OFF);
-    private final StreamHistory history = new StreamHistory(world, StreamName.of("s"));
+    private long unmeasuredMillis;
+private boolean fastTimer;
+private final StreamHistory history = new StreamHistory(world, StreamName.of("s"), new Timing() {
+@Override public long unmeasuredMillis(long sinceNanos) { return sinceNanos == 0 ? unmeasuredMillis : 0; }
+
+@Override public boolean hasHadAFastTimer() { return fastTimer; }});
     private final Keeping keeping = history.keeping();
     private final List<StoredEvent> events = new ArrayList<>();
 
@@ -68,26 +73,33 @@ class KeepingTest {
     }
 
     @Test
-    void aWrongTimerExcusesOnlyWhatItHasDrifted() {
+    void anEventMayStayOnlyForASecondAndTheTimeThatWasNotMeasured() {
         change(limits(100_000, Retention.UNLIMITED), new Retention(0, 100_000, Retention.UNLIMITED, false));
-        history.clocks().timerRunsAt("a", 3);
-        history.clocks().timerRunsAt("b", 1);
-        world.runFor(Duration.ofSeconds(20));
-        history.clocks().timerRunsAt("a", 1);
+        unmeasuredMillis = 40_000;
+world.runFor(Duration.ofSeconds(20));
 
-        world.runFor(Duration.ofMinutes(2));
+world.runFor(Duration.ofMinutes(2));
         keeping.read(keeping.outset(), 0, 1, false, events.subList(0, 1));
-        world.runFor(Duration.ofSeconds(5));
-        breaks("expired", () -> keeping.read(keeping.outset(), 0, 1, false, events.subList(0, 1)));
+        world.runFor(Duration.ofMillis(1_100)); breaks("expired", () -> keeping.read(keeping.outset(), 0, 1, false, events.subList(0, 1)));
     }
 
+@Test void onlyAFastTimerLetsAnEventGoEarlyAndOnlyByASecond() {
+change(limits(100_000, Retention.UNLIMITED), new Retention(0, 100_000, Retention.UNLIMITED, false));
+fastTimer = true;
+world.runFor(Duration.ofMillis(98_900));
+breaks("skipped to 1", () -> keeping.subscribed(keeping.outset(), 0, 1));
+
+world.runFor(Duration.ofMillis(1_099));
+keeping.subscribed(keeping.outset(), 0, 1);
+fastTimer = false;
+breaks("skipped to 1", () -> keeping.subscribed(keeping.outset(), 0, 1));
+}
+
     @Test
-    void aTimerThatHasLongBeenRightExcusesNothing() {
+    void aFaultBeforeAnEventExcusesNothing() {
         change(limits(100_000, Retention.UNLIMITED), new Retention(0, 100_000, Retention.UNLIMITED, false));
-        history.clocks().timerRunsAt("a", 10);
-        world.runFor(Duration.ofSeconds(100));
-        history.clocks().timerRunsAt("a", 1);
-        world.runFor(Duration.ofMinutes(5));
+        unmeasuredMillis = 100_000;
+world.runFor(Duration.ofMinutes(5));
         append();
 
         world.runFor(Duration.ofSeconds(105));

@@ -19,7 +19,9 @@ import org.junit.jupiter.api.Test;
 /** Shows that the checker can fail: each test tells it of one thing that a wrong cluster might do. */
 class StreamHistoryTest {
     private final World world = new World(0, Trace.OFF);
-    private final StreamHistory history = new StreamHistory(world, StreamName.of("s"));
+    private long wrongClockUntilNanos = -1;
+private final StreamHistory history = new StreamHistory(world, StreamName.of("s"), new Timing() {
+@Override public boolean stampsAreRight(long sinceNanos) { return sinceNanos > wrongClockUntilNanos; }});
     private int events;
 
     @Test
@@ -87,13 +89,13 @@ class StreamHistoryTest {
         history.acknowledged(append, 0, 1);
 
         breaks("P6", () -> history.acknowledged(append, 1, 2));
-        history.clocks().are(60_000);
+        wrongClockUntilNanos = Long.MAX_VALUE;
         breaks("P6", () -> history.acknowledged(append, 2, 3));
     }
 
     @Test
     void aLateCallExcusesOnlyACopyThatCameAfterIt() {
-        history.clocks().are(3_600_000);
+        wrongClockUntilNanos = Long.MAX_VALUE;
         Append twice = call(Request.ANY_POSITION);
         history.acknowledged(twice, 0, 1);
         history.acknowledged(call(Request.ANY_POSITION), 2, 3);
@@ -118,8 +120,7 @@ class StreamHistoryTest {
 
     @Test
     void stampsMustShowThatACopyCameLateThoughAClockWasWrongBefore() {
-        history.clocks().are(60_000);
-        history.clocks().are(0);
+        wrongClockUntilNanos = world.nowNanos();
         world.runFor(Duration.ofMillis(1));
         Append append = call(Request.ANY_POSITION);
         history.delivered(0, List.of(stored(append, 0)));
@@ -187,13 +188,13 @@ class StreamHistoryTest {
 
     @Test
     void aWildClockExcusesNeitherAConditionalRetryNorLaterAppends() {
-        history.clocks().are(60_000);
+        wrongClockUntilNanos = Long.MAX_VALUE;
         Append conditional = call(0);
         history.acknowledged(conditional, 0, 1);
         history.called(conditional);
         breaks("P6", () -> history.conflicted(conditional, 1, 1));
 
-        history.clocks().are(0);
+        wrongClockUntilNanos = world.nowNanos();
         world.runFor(Duration.ofMillis(1));
         Append later = call(Request.ANY_POSITION);
         history.acknowledged(later, 1, 2);

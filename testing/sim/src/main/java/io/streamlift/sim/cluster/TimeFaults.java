@@ -1,0 +1,136 @@
+package io.streamlift.sim.cluster;
+
+import io.streamlift.sim.check.StreamHistory;
+import io.streamlift.sim.check.Timing;
+import io.streamlift.sim.world.Wire;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Records when each machine could not measure time, which bounds how late an event may expire. It goes only by the faults
+ * that were injected, never by what a node says of itself.
+ *
+ * <p>A machine is excused while its node is down or paused, while its disk or a link to a peer holds work up, and while no
+ * other node runs and the registry does not answer either. Every machine is excused by as much as any timer is wrong. A
+ * wrong time of day excuses nothing, and nor does an outage of the registry alone.
+ */
+final class TimeFaults {
+    /** A node notices that it is in touch again only at its next heartbeats. */
+    private static final int TICKS_TO_RECOVER = 4;
+
+    private static final long TICK_NANOS = SimulatedCluster.PATROL_PERIOD.toNanos();
+
+    private record Link(SimNode from, SimNode to) {
+        Wire wire() {
+            return from.endpoint().to(to.endpoint());
+        }
+    }
+
+    private final SimulatedCluster cluster;
+    private final Map<SimNode, BitSet> blindTicks = new HashMap<>();
+    private final Map<SimNode, Integer> lastWrongClockTick = new HashMap<>();
+    private final Set<Link> hindered = new LinkedHashSet<>();
+
+    /** For each tick, how much all timers together had gained or lost when it began. */
+    private final List<Long> timerErrorNanos = new ArrayList<>(List.of(0L));
+
+    TimeFaults(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Runs at the start of each tick. */
+    void patrol() {
+        timerErrorNanos.add(timerErrorNanos());
+        List<SimNode> machines = cluster.nodes();
+        boolean alone = machines.stream().filter(TimeFaults::isAwake).count() == 1;
+        for (SimNode machine : machines) {
+            if (!isAwake(machine) || machine.disk().isSlow() || (alone && !reachesRegistry(machine))) {
+                interrupted(machine);
+            }
+            clockRead(machine);
+        }
+        hindered.forEach(this::interrupted);
+        hindered.removeIf(link -> !link.wire().isHindered());
+    }
+
+    void sending(SimNode from, SimNode to) {
+        Link link = new Link(from, to);
+        if (link.wire().isHindered() && hindered.add(link)) {
+            interrupted(link);
+        }
+    }
+
+    /** Takes a fault that may be over before the next tick. */
+    void interrupted(SimNode machine) {
+        blindTicks.computeIfAbsent(machine, _ -> new BitSet()).set(tickNow(), tickNow() + TICKS_TO_RECOVER);
+    }
+
+    void clockRead(SimNode machine) {
+        if (Math.abs(machine.clock.skewMillis()) > StreamHistory.CLOCK_AGREEMENT.toMillis() / 2) {
+            lastWrongClockTick.put(machine, tickNow());
+        }
+    }
+
+    /** The faults of these machines. The set may grow. */
+    Timing of(Set<SimNode> holders) {
+        return new Timing() {
+            @Override
+            public long unmeasuredMillis(long sinceNanos) {
+                int since = tickAt(sinceNanos);
+                BitSet blind = new BitSet();
+                holders.forEach(machine -> blind.or(blindTicks.getOrDefault(machine, new BitSet())));
+                blind.clear(0, since);
+                long wrong = timerErrorNanos() - timerErrorNanos.get(Math.max(0, since - TICKS_TO_RECOVER));
+                return (blind.cardinality() * TICK_NANOS + wrong) / 1_000_000;
+            }
+
+            @Override
+            public boolean hasHadAFastTimer() {
+                return cluster.registry().clock.hasGained()
+                        || cluster.nodes().stream().anyMatch(machine -> machine.clock.hasGained());
+            }
+
+            @Override
+            public boolean stampsAreRight(long sinceNanos) {
+                return holders.stream()
+                        .allMatch(machine -> lastWrongClockTick.getOrDefault(machine, -1) < tickAt(sinceNanos));
+            }
+        };
+    }
+
+    private void interrupted(Link link) {
+        interrupted(link.from);
+        interrupted(link.to);
+    }
+
+    private static boolean isAwake(SimNode machine) {
+        return machine.isServing() && !machine.process().isPaused();
+    }
+
+    private boolean reachesRegistry(SimNode machine) {
+        SimRegistry registry = cluster.registry();
+        return registry.isPrompt()
+                && !machine.endpoint().to(registry.endpoint()).isHindered()
+                && !registry.endpoint().to(machine.endpoint()).isHindered();
+    }
+
+    private long timerErrorNanos() {
+        return Stream.concat(Stream.of(cluster.registry().clock), cluster.nodes().stream().map(machine -> machine.clock))
+                .mapToLong(clock -> clock.timerErrorNanos())
+                .sum();
+    }
+
+    private int tickNow() {
+        return tickAt(cluster.world().nowNanos());
+    }
+
+    private static int tickAt(long nanos) {
+        return (int) (nanos / TICK_NANOS);
+    }
+}
