@@ -72,7 +72,6 @@ public final class StreamHistory {
         this.whole = new WholeAppends(name);
     }
 
-
     public Keeping keeping() {
         return keeping;
     }

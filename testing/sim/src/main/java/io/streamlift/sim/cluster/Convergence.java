@@ -64,7 +64,7 @@ final class Convergence {
     /** Leaves the cluster alone, with no request to wake any stream, until every replica must have freed its space. */
     void requireSpace() {
         // An event that comes late is timed from its arrival.
-cluster.runFor(Duration.ofNanos(
+        cluster.runFor(Duration.ofNanos(
                 Math.max(0, cluster.network().lateUntilNanos() - cluster.world().nowNanos())));
         cluster.runFor(Duration.ofMillis(Limits.ID_MEMORY_MILLIS).plus(StreamHistory.CLOCK_AGREEMENT));
         eventually("P8", cluster.durability()::unreclaimed);

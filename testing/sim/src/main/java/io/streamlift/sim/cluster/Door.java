@@ -84,7 +84,7 @@ public final class Door {
         return answer;
     }
 
-    /** Runs until the node has checked the time and put the append into its log, but has yet to send it to anyone. */
+    /** Runs until the node has put the append into its log, but has yet to send it to anyone. */
     @CanIgnoreReturnValue
     public CompletableFuture<Response> appendUntilWritten(SimStream stream, Append append, boolean insist) {
         long before = appendsWritten();

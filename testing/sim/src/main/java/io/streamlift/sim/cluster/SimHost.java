@@ -59,7 +59,7 @@ final class SimHost implements Host {
         SimNode target = cluster.node(peer.address());
         world.mix(Arrays.hashCode(frame));
         cluster.sentTo(target, frame);
-cluster.timeFaults().sending(machine, target);
+        cluster.timeFaults().sending(machine, target);
         Narrator.peerFrame(world, machine, "-> ", target, frame);
         machine.endpoint().to(target.endpoint()).carry(frame.length, () -> {
             Life receiver = target.life();
@@ -90,7 +90,7 @@ cluster.timeFaults().sending(machine, target);
         SimRegistry registry = cluster.registry();
         Wire back = registry.endpoint().to(machine.endpoint());
         Consumer<RegistryReply> respond = answer -> back.carry(0, () -> loop.execute(() -> question.answer(answer)));
-machine.endpoint().to(registry.endpoint()).carry(0, () -> registry.receive(request, respond));
+        machine.endpoint().to(registry.endpoint()).carry(0, () -> registry.receive(request, respond));
     }
 
     @Override
@@ -109,7 +109,7 @@ machine.endpoint().to(registry.endpoint()).carry(0, () -> registry.receive(reque
         private final Consumer<RegistryReply> reply;
         private boolean answered;
 
-Question(RegistryRequest request, Consumer<RegistryReply> reply) {
+        Question(RegistryRequest request, Consumer<RegistryReply> reply) {
             this.request = request;
             this.reply = reply;
         }

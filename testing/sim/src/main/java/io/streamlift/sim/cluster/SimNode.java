@@ -201,7 +201,6 @@ public final class SimNode implements CopyHolder {
     /** Makes the monotonic clock run at this rate, where 1 is right. */
     public void runTimerAt(double rate) {
         clock.runTimerAt(rate);
-        
     }
 
     /** Copies the disk as a power cut would leave it at this moment. */
@@ -351,6 +350,10 @@ public final class SimNode implements CopyHolder {
         Autopsy copy = disk.autopsy();
         long floor = copy.floor(stream.name());
         return floor + copy.ids(stream.name(), floor, Long.MAX_VALUE).size() == copy.end(stream.name());
+    }
+
+    public boolean canRead(SimStream stream, long position) {
+        return !disk.autopsy().ids(stream.name(), position, position + 1).isEmpty();
     }
 
     /** Flips a bit in the sealed history while the node runs on, none the wiser. */

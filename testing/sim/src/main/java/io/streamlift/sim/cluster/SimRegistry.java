@@ -123,13 +123,11 @@ public final class SimRegistry {
         }
         world.note(endpoint, "has a clock that is off by " + skew);
         clock.skewBy(skew);
-        
     }
 
     /** Makes the leader's monotonic clock run at this rate, where 1 is right. */
     public void runTimerAt(double rate) {
         clock.runTimerAt(rate);
-        
     }
 
     /** Lets lookups be this stale, and some commands take this long to commit. */
@@ -197,7 +195,9 @@ public final class SimRegistry {
         return state.clockMillis();
     }
 
-boolean isPrompt() { return running && takesHeartbeats && lagNanos == 0; }
+    boolean isPrompt() {
+        return running && takesHeartbeats && lagNanos == 0;
+    }
 
     List<WaveStatus> waves() {
         return ((RegistryReply.Waves) ask(new AdminRequest.ListWaves())).waves();

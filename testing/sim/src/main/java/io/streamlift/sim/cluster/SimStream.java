@@ -1,7 +1,5 @@
 package io.streamlift.sim.cluster;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.node.recovery.LiveCopy;
@@ -26,8 +24,10 @@ import io.streamlift.sim.world.Violation;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -42,8 +42,8 @@ public final class SimStream {
     private final StreamHistory history;
     private final Dice dice;
 
-/** Every machine that a record of the stream has listed. */
-private final Set<SimNode> holders = new LinkedHashSet<>();
+    /** Every machine that a record of the stream has listed. */
+    private final Set<SimNode> holders = new LinkedHashSet<>();
 
     private StreamRecord record = StreamRecord.NONE;
     private long settledAtNanos = -1;
@@ -54,7 +54,8 @@ private final Set<SimNode> holders = new LinkedHashSet<>();
     SimStream(SimulatedCluster cluster, StreamName name) {
         this.cluster = cluster;
         this.name = name;
-        this.history = new StreamHistory(cluster.world(), name, cluster.timeFaults().of(holders));
+        this.history =
+                new StreamHistory(cluster.world(), name, cluster.timeFaults().of(holders));
         this.dice = cluster.world().forkDice();
     }
 
@@ -307,8 +308,8 @@ private final Set<SimNode> holders = new LinkedHashSet<>();
         }
         boolean existed = record.exists();
         record = changed;
-changed.nodes().stream().mapToObj(cluster::machineOf).forEach(holders::add);
-if (existed) {
+        changed.nodes().stream().mapToObj(cluster::machineOf).forEach(holders::add);
+        if (existed) {
             history.keeping().recorded(changed.retention());
         } else {
             history.keeping().created(changed.retention());

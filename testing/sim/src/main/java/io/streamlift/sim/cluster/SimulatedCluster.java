@@ -44,7 +44,7 @@ public final class SimulatedCluster {
     private final SimRegistry registry;
     private final Excuses excuses = new Excuses(this);
     private final TimeFaults timeFaults = new TimeFaults(this);
-private final Statuses statuses = new Statuses(this);
+    private final Statuses statuses = new Statuses(this);
     private final Durability durability;
     private final OtherCopies otherCopies = new OtherCopies(this);
     private final Dice dice;
@@ -316,7 +316,9 @@ private final Statuses statuses = new Statuses(this);
         return excuses;
     }
 
-TimeFaults timeFaults() { return timeFaults; }
+    TimeFaults timeFaults() {
+        return timeFaults;
+    }
 
     OtherCopies otherCopies() {
         return otherCopies;
@@ -349,7 +351,8 @@ TimeFaults timeFaults() { return timeFaults; }
         throw new IllegalArgumentException("the registry answered " + reply);
     }
 
-    private void patrol() { timeFaults.patrol();
+    private void patrol() {
+        timeFaults.patrol();
         for (SimNode node : nodes.values()) {
             Life life = node.life();
             if (life != null) {

@@ -121,7 +121,9 @@ final class TimeFaults {
     }
 
     private long timerErrorNanos() {
-        return Stream.concat(Stream.of(cluster.registry().clock), cluster.nodes().stream().map(machine -> machine.clock))
+        return Stream.concat(
+                        Stream.of(cluster.registry().clock),
+                        cluster.nodes().stream().map(machine -> machine.clock))
                 .mapToLong(clock -> clock.timerErrorNanos())
                 .sum();
     }

@@ -20,8 +20,12 @@ import org.junit.jupiter.api.Test;
 class StreamHistoryTest {
     private final World world = new World(0, Trace.OFF);
     private long wrongClockUntilNanos = -1;
-private final StreamHistory history = new StreamHistory(world, StreamName.of("s"), new Timing() {
-@Override public boolean stampsAreRight(long sinceNanos) { return sinceNanos > wrongClockUntilNanos; }});
+    private final StreamHistory history = new StreamHistory(world, StreamName.of("s"), new Timing() {
+        @Override
+        public boolean stampsAreRight(long sinceNanos) {
+            return sinceNanos > wrongClockUntilNanos;
+        }
+    });
     private int events;
 
     @Test

@@ -190,7 +190,8 @@ class StatusTest {
         a.start();
         cluster.runUntil(a::isServing);
         a.disk().slowTo(ofMillis(900));
-        for (int step = 0; step < 100; step++) {
+        // Flushes that queue for over a second make its peers miss it, and it then counts as catching up for a moment.
+        for (int step = 0; step < 100 || (step < 200 && readinessOf(a) == Readiness.CATCHING_UP); step++) {
             var _ = stream.append("slow");
             cluster.runFor(ofMillis(100));
             assertThat(cluster.registry().status().isHealthy()).isFalse();
