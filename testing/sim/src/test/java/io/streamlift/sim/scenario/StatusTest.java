@@ -190,7 +190,7 @@ class StatusTest {
         a.start();
         cluster.runUntil(a::isServing);
         a.disk().slowTo(ofMillis(900));
-        // Flushes that queue for over a second make its peers miss it, and it then counts as catching up for a moment.
+        // When flushes queue for over a second its peers miss it, and the status says that instead.
         for (int step = 0; step < 100 || (step < 200 && readinessOf(a) == Readiness.CATCHING_UP); step++) {
             var _ = stream.append("slow");
             cluster.runFor(ofMillis(100));
