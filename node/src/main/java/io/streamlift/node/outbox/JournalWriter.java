@@ -35,6 +35,7 @@ public final class JournalWriter {
     private final WireWriter buffer = new WireWriter(1 << 12);
     private final List<Batch> flushing = new ArrayList<>();
     private Batch open = new Batch();
+    private boolean endsWithMark;
     private long durableBatches;
     private long durablePosition;
     private long flushingBytes;
@@ -61,9 +62,11 @@ public final class JournalWriter {
 
     /** Applies the change to the state and adds it to the open batch. Returns the bytes that it takes there. */
     public int record(ReplicaState state, Change change) {
-        if (buffer.size() > MAX_BATCH_BYTES) {
+        // A mark that outlived a crash without its write would date the events which that was to replace.
+        if (buffer.size() > MAX_BATCH_BYTES && !endsWithMark) {
             submit();
         }
+        endsWithMark = change instanceof Change.Date;
         int before = buffer.size();
         state.applyAndRecord(change, buffer);
         turn.open();

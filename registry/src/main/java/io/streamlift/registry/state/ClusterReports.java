@@ -6,7 +6,6 @@ import io.streamlift.protocol.registry.AdminRequest.ListStreams;
 import io.streamlift.protocol.registry.AdminRequest.ListStreamsOn;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.ClusterStatus.NodeStatus;
-import io.streamlift.protocol.registry.ClusterTime;
 import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.protocol.registry.RegistryReply.Cluster;
 import io.streamlift.protocol.registry.RegistryReply.Streams;
@@ -15,7 +14,7 @@ import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.command.Rejection;
 import io.streamlift.registry.nodes.Availability;
-import io.streamlift.registry.nodes.ClockAgreement;
+import io.streamlift.registry.nodes.NodeClocks;
 import io.streamlift.registry.table.Globals;
 import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeTable;
@@ -26,15 +25,16 @@ import io.streamlift.registry.work.Zones;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** An operator's questions about the cluster, answered from the census wherever possible. */
 final class ClusterReports {
     private final Tables tables;
     private final NodeTable nodes;
     private final Waves waves;
-    private final ClockAgreement clocks;
+    private final NodeClocks clocks;
 
-    ClusterReports(Tables tables, Waves waves, ClockAgreement clocks) {
+    ClusterReports(Tables tables, Waves waves, NodeClocks clocks) {
         this.waves = waves;
         this.clocks = clocks;
         this.tables = tables;
@@ -52,13 +52,13 @@ final class ClusterReports {
             leads[shape.quorum().get(0)] += count;
             byFactor[shape.quorum().size() - 1] += count;
         });
-        ClusterTime time = clocks.time();
+        IntPredicate farOff = clocks.farOff();
         List<NodeStatus> statuses = nodes.all().stream()
                 .map(node -> new NodeStatus(
                         node.info,
                         NodeStatus.fingerprintOf(node.token),
                         node.draining,
-                        availability.of(node.id()) == Readiness.READY && clocks.isFarOff(node.id(), time)
+                        availability.of(node.id()) == Readiness.READY && farOff.test(node.id())
                                 ? Readiness.WRONG_CLOCK
                                 : availability.of(node.id()),
                         node.health.takesAppends(),

@@ -37,6 +37,7 @@ public final class SimDisk {
     private final Hardware hardware;
     private final ArrayDeque<Runnable> stalledWork = new ArrayDeque<>();
     private MemoryDisk contents = new MemoryDisk();
+    private long leastSlowNanos;
     private long slowNanos;
     private boolean stalled;
     private long stalledSinceNanos;
@@ -49,7 +50,12 @@ public final class SimDisk {
 
     /** Makes every piece of work take up to this long. */
     public void slowTo(Duration latency) {
-        slowNanos = latency.toNanos();
+        slowTo(latency.dividedBy(4), latency);
+    }
+
+    public void slowTo(Duration least, Duration most) {
+        leastSlowNanos = least.toNanos();
+        slowNanos = most.toNanos();
     }
 
     /** Finishes no work until {@link #recover}. */
@@ -89,6 +95,10 @@ public final class SimDisk {
     /** The files of the live directory. Whatever is done to them is excused by no check. */
     public MemoryFolder files() {
         return contents.folder();
+    }
+
+    boolean isSlow() {
+        return stalled || slowNanos > 0;
     }
 
     boolean isFailing() {
@@ -140,7 +150,7 @@ public final class SimDisk {
     private void submit(Executor loop, Runnable task) {
         long nanos = dice.spread(SOUND_MIN_NANOS, SOUND_MAX_NANOS);
         if (slowNanos > 0) {
-            nanos += dice.spread(slowNanos / 4, slowNanos);
+            nanos += dice.spread(leastSlowNanos, slowNanos);
         }
         world.afterNanos(nanos, () -> {
             if (stalled) {

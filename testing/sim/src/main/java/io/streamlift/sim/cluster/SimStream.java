@@ -26,8 +26,10 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -44,6 +46,10 @@ public final class SimStream {
     private final StreamName name;
     private final StreamHistory history;
     private final Dice dice;
+
+    /** Every machine that a record of the stream has listed. */
+    private final Set<SimNode> holders = new LinkedHashSet<>();
+
     private StreamRecord record = StreamRecord.NONE;
     private long settledAtNanos = -1;
     private Runnable onRecovery = () -> {};
@@ -54,7 +60,8 @@ public final class SimStream {
     SimStream(SimulatedCluster cluster, StreamName name) {
         this.cluster = cluster;
         this.name = name;
-        this.history = new StreamHistory(cluster.world(), name);
+        this.history =
+                new StreamHistory(cluster.world(), name, cluster.timeFaults().of(holders));
         this.dice = cluster.world().forkDice();
     }
 
@@ -357,11 +364,8 @@ public final class SimStream {
             settledAtNanos = cluster.world().nowNanos();
         }
         boolean existed = record.exists();
-        boolean moved = !record.nodes().equals(changed.nodes());
         record = changed;
-        if (moved) {
-            cluster.excuses().clocks().nodesChanged(this);
-        }
+        changed.nodes().stream().mapToObj(cluster::machineOf).forEach(holders::add);
         if (existed) {
             history.keeping().recorded(changed.retention());
         } else {
