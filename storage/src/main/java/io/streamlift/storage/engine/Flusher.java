@@ -105,6 +105,13 @@ final class Flusher {
         }
     }
 
+    /** Runs the task, which must not block, unless a spill is under way or is waiting for room to be made. */
+    synchronized void unlessSpilling(Runnable task) {
+        if (!spilling && !listener.isMakingRoom()) {
+            task.run();
+        }
+    }
+
     private boolean hasWork() {
         return store.fullness() > 0 || !store.progress().equals(flushed);
     }

@@ -4,6 +4,7 @@ import io.streamlift.storage.journal.Journal;
 import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.upkeep.Upkeep;
 import java.time.InstantSource;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** What the shards share once start-up is over. Seals pass from the sealer through the flusher to the upkeep. */
 final class Running implements Flusher.Listener {
@@ -12,6 +13,10 @@ final class Running implements Flusher.Listener {
     final Flusher flusher;
     final Upkeep upkeep;
     private final DiskSpaceGuard room;
+    private final long retryGrowthBytes;
+
+    /** The least spare room that has been seen since room was last to be made. */
+    private final AtomicLong leastSpareBytes = new AtomicLong(Long.MAX_VALUE);
 
     Running(
             Journal journal,
@@ -21,25 +26,45 @@ final class Running implements Flusher.Listener {
             Workers workers,
             InstantSource clock) {
         this.journal = journal;
+        retryGrowthBytes = settings.store().tableBytes() / 4;
         room = new DiskSpaceGuard(volume, store, journal::durablePosition, settings);
         flusher = new Flusher(store, journal, settings, workers, clock, this);
         sealer = new Sealer(journal, store, workers.sealer(), flusher::consider);
         upkeep = new Upkeep(
-                store,
-                settings.upkeep(),
-                workers.merger(),
-                workers.scheduler(),
-                clock,
-                room::spareBytes,
-                flusher::consider);
+                store, settings.upkeep(), workers.merger(), workers.scheduler(), clock, room::spareBytes, () -> {
+                    // Or the room that the merge itself has given back would later look like growth.
+                    volume.measureFree();
+                    flusher.consider();
+                });
         if (!room.isEnoughForAppends(0)) {
-            upkeep.makeRoom(room::spareBytesWhileSpillsWait, room.rewriteBytes());
+            makeRoom();
         }
         flusher.consider();
     }
 
     boolean hasRoomForAppends(long backlogBytes) {
-        return !upkeep.isStarved() && room.isEnoughForAppends(backlogBytes);
+        if (!room.isEnoughForAppends(backlogBytes)) {
+            retryIfRoomHasGrown();
+            return false;
+        }
+        return !upkeep.isStarved();
+    }
+
+    /** A node that refuses appends soon stops spilling, so nothing else would repeat a merge that had too little room. */
+    private void retryIfRoomHasGrown() {
+        if (upkeep.isMakingRoom()) {
+            return;
+        }
+        long spare = room.spareBytesWhileSpillsWait();
+        long least = leastSpareBytes.accumulateAndGet(spare, Math::min);
+        if (spare - least >= retryGrowthBytes && leastSpareBytes.compareAndSet(least, spare)) {
+            flusher.unlessSpilling(this::makeRoom);
+        }
+    }
+
+    private void makeRoom() {
+        leastSpareBytes.set(room.spareBytesWhileSpillsWait());
+        upkeep.makeRoom(room::spareBytesWhileSpillsWait, room.rewriteBytes());
     }
 
     boolean hasRoomForReplication(long backlogBytes) {
@@ -56,7 +81,7 @@ final class Running implements Flusher.Listener {
         upkeep.spilled(awaited);
         if (!room.isEnoughForAppends(0)) {
             journal.shrink();
-            upkeep.makeRoom(room::spareBytesWhileSpillsWait, room.rewriteBytes());
+            makeRoom();
         }
     }
 

@@ -117,6 +117,29 @@ class AlmostFullTest {
     }
 
     @Test
+    void aMergeOfStatesIsTriedAgainWhenAnotherProgramGivesRoomBack() {
+        writeStates(2_000, 0);
+        awaitDurable();
+        tasks.idle();
+        for (int i = 0; i < 2_000; i++) {
+            seal(List.of(new Seal(smallStream(i), new byte[1], Seal.KEEP_ALL, 0, List.of(), false)));
+        }
+        disk.setCapacity(disk.usedBytes() + 3 * SEGMENT_BYTES + 2 * TABLE_BYTES);
+        awaitDurable();
+        disk.setCapacity(disk.usedBytes() + 2 * SEGMENT_BYTES);
+        tasks.idle();
+        assertThat(shard.hasRoomForAppends(0)).isFalse();
+
+        disk.setCapacity(disk.usedBytes() + 3 * SEGMENT_BYTES + 4 * TABLE_BYTES);
+        assertThat(shard.hasRoomForAppends(0))
+                .as("room for appends before the merge")
+                .isFalse();
+        tasks.runFor(5_000);
+
+        assertThat(shard.hasRoomForAppends(0)).isTrue();
+    }
+
+    @Test
     void aMergeOfStatesThatCannotEndDoesNotTakeTheLastRoom() {
         writeStates(2_000, 0);
         awaitDurable();
