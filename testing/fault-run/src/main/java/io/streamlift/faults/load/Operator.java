@@ -169,9 +169,7 @@ public final class Operator implements AutoCloseable {
 
     private Optional<ClusterStatus> glance() {
         Optional<ClusterStatus> status = once(client.admin().status());
-        // A hold is no ailment of a node, and excuses no wave.
-        boolean mayHold = System.nanoTime() - holdsEndNanos < 0;
-        if (status.filter(each -> mayHold ? isWhole(each) : isHealthy(each)).isEmpty()) {
+        if (status.filter(Operator::isHealthy).isEmpty()) {
             lastSeenAiling = recorder.now();
         }
         return status;

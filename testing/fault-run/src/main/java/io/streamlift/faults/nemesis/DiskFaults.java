@@ -8,6 +8,8 @@ import io.streamlift.faults.load.Waves;
 import io.streamlift.local.LocalProcess;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -216,7 +218,22 @@ final class DiskFaults {
         }
     }
 
-    private static String logSince(LocalProcess process, long bytes) {
+    /**
+     * The registry keeps a disk that may have the last copy of a lost stream. If the run has destroyed that disk, the operator gives it
+     * up by force, as the refusal advises.
+     */
+    void retireIfRefused(LocalProcess node, String log) throws InterruptedException {
+        if (!node.isRegistryMember()
+                && mustBeRetired(stage.operator.idOf(node.name()))
+                && Refusal.isOnlyForLostStreams(log)
+                && stage.operator.status().lost() > 0) {
+            stage.excuseExit(node);
+            stage.say("retire " + node + " by force, since its start was refused");
+            stage.operator.ask(new AdminRequest.Retire(node.name(), true, true), RegistryReply.Done.class);
+        }
+    }
+
+    static String logSince(LocalProcess process, long bytes) {
         try {
             return Files.readString(process.log(), StandardCharsets.ISO_8859_1).substring(Math.toIntExact(bytes));
         } catch (IOException e) {

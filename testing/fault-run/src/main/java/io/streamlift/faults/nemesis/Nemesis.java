@@ -87,7 +87,7 @@ public final class Nemesis {
     }
 
     private boolean recovers() throws InterruptedException, IOException {
-        if (!stage.heal() || !stage.operator.awaitHealth()) {
+        if (!stage.heal(disks::retireIfRefused) || !stage.operator.awaitHealth()) {
             return false;
         }
         checkIdentities();

@@ -2,6 +2,7 @@ package io.streamlift.faults.nemesis;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,6 +16,10 @@ final class Refusal {
     /** It names no peer. */
     private static final Pattern UNASKED =
             Pattern.compile("\\d+ streams were being copied to '[^']+' when their only node crashed, .*");
+
+    private static final Pattern LAST_COPY =
+            Pattern.compile("\\d+ streams are lost, and '[^']+' may have their last copy, .*"
+                    + "|'[^']+' may have the last copy of \\d+ lost streams that had left it, .*");
 
     /** These are listed too, but the start accepts them. */
     private static final Pattern ACCEPTED = Pattern.compile("\\d+ streams would be lost with node '[^']+'"
@@ -35,14 +40,23 @@ final class Refusal {
 
     /** Whether the start was refused, and for no other reason than that some of these peers may need the old disk's word. */
     static boolean isOnlyFor(String log, List<String> peers) {
+        return !peers.isEmpty() && isOnly(log, reason -> isFor(reason, peers));
+    }
+
+    /** Whether it was refused for no other reason than that the old disk may have the last copy of streams that were lost already. */
+    static boolean isOnlyForLostStreams(String log) {
+        return isOnly(log, LAST_COPY.asMatchPredicate());
+    }
+
+    private static boolean isOnly(String log, Predicate<String> expected) {
         Matcher needed = NEEDED.matcher(log);
-        if (peers.isEmpty() || !needed.find()) {
+        if (!needed.find()) {
             return false;
         }
         List<String> reasons = Arrays.stream(needed.group(1).split("; ", -1))
                 .filter(reason -> !ACCEPTED.matcher(reason).matches())
                 .toList();
-        return !reasons.isEmpty() && reasons.stream().allMatch(reason -> isFor(reason, peers));
+        return !reasons.isEmpty() && reasons.stream().allMatch(expected);
     }
 
     private static boolean isFor(String reason, List<String> peers) {

@@ -85,7 +85,15 @@ final class Salvage {
             // A wave leaves lost streams out, so one that was recovered as a wave ended would seem to have been missed.
             stage.load.waves().holdDuring(() -> {
                 stage.load.survey().lostStreams();
-                recover(copies);
+                recover(copies, false);
+                if (isALiveDiskNeeded()) {
+                    stage.load.survey().lostStreams();
+                    recover(copies, true);
+                }
+                // Repair must give each recovered stream its factor back. No tail of the run starts from a stored
+                // position.
+                stage.operator.awaitHealth();
+                stage.cluster.command(List.of("stream", "confirm-reset", "--all"));
                 stage.load.survey().lostStreams();
             });
         }
@@ -95,7 +103,17 @@ final class Salvage {
         sound.clear();
     }
 
-    private void recover(List<Path> copies) throws InterruptedException, IOException {
+    /**
+     * Whether a stream that is still lost lists a node that is not. Its copy there is empty or unfinished, as when it was lost before its
+     * first event, and yet that node's disk could never be replaced.
+     */
+    private boolean isALiveDiskNeeded() throws InterruptedException {
+        Set<Integer> living = stage.operator.nodes().stream().map(NodeInfo::id).collect(Collectors.toSet());
+        return stage.operator.streamsThatAre(StreamCondition.LOST).stream()
+                .anyMatch(entry -> entry.record().nodes().count(living::contains) > 0);
+    }
+
+    private void recover(List<Path> copies, boolean allowEmpty) throws InterruptedException, IOException {
         Population population = stage.load.population();
         Map<String, NodeList> lost = new HashMap<>();
         for (StreamEntry entry : stage.operator.streamsThatAre(StreamCondition.LOST)) {
@@ -109,6 +127,9 @@ final class Salvage {
         List<String> command = new ArrayList<>(List.of("stream", "recover", "--all", "--accept-data-loss"));
         // Of a damaged disk, the operator takes what can be read. That excuses no loss where a sound copy is on offer.
         command.addAll(List.of("--on-damage", "keep_events", "--on-count", "show"));
+        if (allowEmpty) {
+            command.add("--allow-empty");
+        }
         copies.forEach(copy -> command.addAll(List.of("--from-dir", copy.toString())));
         stage.say("recover " + lost.size() + " lost streams, with " + copies.size() + " directories to look in");
         long start = stage.recorder.now();

@@ -13,8 +13,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 
@@ -168,15 +170,33 @@ final class Stage {
         mayBeDown.remove(process);
     }
 
-    /** Ends every fault, and returns whether every process then came to serve. */
+    /** The operator's answer to a process that has exited at its start, having logged that. */
+    interface Remedy {
+        void apply(LocalProcess process, String log) throws InterruptedException;
+    }
+
     boolean heal() throws InterruptedException {
+        return heal((_, _) -> {});
+    }
+
+    /** Ends every fault, and returns whether every process then came to serve. */
+    boolean heal(Remedy remedy) throws InterruptedException {
+        Map<LocalProcess, Long> logBytes = new HashMap<>();
+        cluster.processes()
+                .forEach(process -> logBytes.put(process, process.log().toFile().length()));
         say("heal");
         cluster.faults().healAll();
         cluster.processes().stream().filter(LocalProcess::isPaused).forEach(LocalProcess::resume);
         cluster.processes().forEach(this::launch);
         Operator.eventually(
                 () -> cluster.processes().stream().allMatch(process -> !process.isRunning() || process.isServing()));
-        // One that exited is a violation. It gets another chance, so that the run can go on to find more.
+        for (LocalProcess process : cluster.processes()) {
+            if (!process.isRunning()) {
+                remedy.apply(process, DiskFaults.logSince(process, logBytes.getOrDefault(process, 0L)));
+            }
+        }
+        // One that exited is a violation, unless the remedy has excused it. It gets another chance, so that the run can
+        // go on to find more.
         cluster.processes().forEach(this::launch);
         boolean serving =
                 Operator.eventually(() -> silent().stream().noneMatch(LocalProcess::isRunning)) && silent().isEmpty();

@@ -53,4 +53,18 @@ class RefusalTest {
     private static String log(String... reasons) {
         return "and that one is needed: " + String.join("; ", reasons) + ". If its volume is not mounted, mount it";
     }
+
+    @Test
+    void onlyTheLastCopyOfALostStreamLetsTheOperatorRetireByForce() {
+        String lost =
+                "that one is needed: 3 streams would be lost with node 'n'; 2 streams are lost, and 'n' may have their"
+                        + " last copy, which `streamlift stream recover` can use";
+        String unproven =
+                "; 1 streams may have events that are only on 'n', which has yet to vouch for m after a crash";
+
+        assertThat(Refusal.isOnlyForLostStreams(lost + ". If its volume")).isTrue();
+        assertThat(Refusal.isOnlyForLostStreams(lost + unproven + ". If its volume"))
+                .isFalse();
+        assertThat(Refusal.isOnlyForLostStreams("out of memory")).isFalse();
+    }
 }
