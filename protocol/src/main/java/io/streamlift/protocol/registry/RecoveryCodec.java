@@ -2,6 +2,7 @@ package io.streamlift.protocol.registry;
 
 import io.streamlift.protocol.registry.AdminRequest.ConfirmReset;
 import io.streamlift.protocol.registry.AdminRequest.GetRecoveryWait;
+import io.streamlift.protocol.registry.AdminRequest.GetWitnessedPosition;
 import io.streamlift.protocol.registry.AdminRequest.ListAwaitingReset;
 import io.streamlift.protocol.registry.NodeRequest.CheckedRecovery;
 import io.streamlift.protocol.stream.StreamName;
@@ -39,5 +40,10 @@ final class RecoveryCodec {
                     confirm.stream().write(out);
                     out.fixed32(confirm.recoveryEpoch());
                 });
+        codec.add(
+                164,
+                GetWitnessedPosition.class,
+                in -> new GetWitnessedPosition(in.fixed32()),
+                (get, out) -> out.fixed32(get.node()));
     }
 }

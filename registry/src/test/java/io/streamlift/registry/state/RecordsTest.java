@@ -55,7 +55,11 @@ class RecordsTest {
 
         assertThat(scene.ask(new Recover(STREAM, epoch, "n3", 7, 0)))
                 .isEqualTo(new Records(List.of(new StreamRecord(
-                        epoch + 1, NodeList.of(3), NodeList.EMPTY, limited, new ForcedRecovery(epoch + 1, 7)))));
+                        epoch + 1,
+                        NodeList.of(3),
+                        NodeList.EMPTY,
+                        limited,
+                        new ForcedRecovery(epoch + 1, 7).withCuts(0, 0)))));
     }
 
     @Test
@@ -190,7 +194,11 @@ class RecordsTest {
         assertThat(scene.rejection(new Recover(STREAM, epoch - 1, "n3", 7, 0))).contains("is at epoch");
 
         Records recovered = new Records(List.of(new StreamRecord(
-                epoch + 1, NodeList.of(3), NodeList.EMPTY, Retention.EVERYTHING, new ForcedRecovery(epoch + 1, 7))));
+                epoch + 1,
+                NodeList.of(3),
+                NodeList.EMPTY,
+                Retention.EVERYTHING,
+                new ForcedRecovery(epoch + 1, 7).withCuts(0, 0))));
         assertThat(scene.ask(new Recover(STREAM, epoch, "n3", 7, 0))).isEqualTo(recovered);
         assertThat(scene.ask(new Recover(STREAM, epoch, "n3", 7, 0))).isEqualTo(recovered);
         assertThat(scene.status().lost()).isZero();

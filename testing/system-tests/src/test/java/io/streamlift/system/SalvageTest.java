@@ -141,13 +141,18 @@ class SalvageTest {
             for (String stream : List.of("shown", "hidden")) {
                 cluster.client.retention(stream).limit(Retention.UNLIMITED, 1).join();
             }
+            long beforeLossNanos = System.nanoTime();
             setAside(cluster, node, 2);
             String options = " --accept-data-loss --from-dir " + node.dataDir().resolve("set-aside-1");
 
             cluster.cli("stream recover shown" + options).failedSaying("see --on-count");
             cluster.cli("stream recover shown --on-count show" + options).succeeded();
+            cluster.cli("stream recover hidden --on-count hide" + options.replace(" --accept-data-loss", ""))
+                    .failedSaying("so it must wait");
             cluster.cli("stream recover hidden --on-count hide" + options).succeeded();
-            long holdEndsNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Limits.ID_MEMORY_MILLIS);
+            assertThat(Duration.ofNanos(System.nanoTime() - beforeLossNanos))
+                    .as("the wait for retries of hidden events")
+                    .isGreaterThan(Duration.ofMillis(Limits.ID_MEMORY_MILLIS));
 
             assertThat(cluster.blocking.read("shown", 0, 10))
                     .map(StoredEvent::position)
@@ -155,8 +160,6 @@ class SalvageTest {
             assertThat(cluster.blocking.read("hidden", 0, 10)).isEmpty();
             assertThat(cluster.blocking.append("hidden", 3, TestCluster.oneEvent()))
                     .isEqualTo(new AppendResult.WrongPosition(2));
-            // It may be the retry of a hidden event.
-            eventually("an append is refused for that reason", () -> isHeldOff(cluster, "hidden", 2));
             assertThat(cluster.client.retention("hidden").get().join())
                     .extracting(Kept::firstPosition, Kept::nextPosition)
                     .containsExactly(2L, 2L);
@@ -164,7 +167,6 @@ class SalvageTest {
             assertThat(cluster.blocking.append("shown", 2, TestCluster.oneEvent()))
                     .isInstanceOf(AppendResult.Appended.class);
 
-            Thread.sleep(Duration.ofNanos(holdEndsNanos - System.nanoTime()));
             assertThat(cluster.blocking.append("hidden", 2, TestCluster.oneEvent()))
                     .isInstanceOf(AppendResult.Appended.class);
             assertThat(cluster.blocking.read("hidden", 0, 10))
@@ -343,17 +345,6 @@ class SalvageTest {
                 "a part has been copied",
                 () -> cluster.client.inspect(names.getLast(), "s").join().end() > 0);
         return nodes;
-    }
-
-    /** Fails on any other answer, but for that of an attempt which the deadline has caught on its way. */
-    private static boolean isHeldOff(TestCluster cluster, String stream, long expected) {
-        AppendResult result = cluster.client
-                .withDeadline(Duration.ofSeconds(2))
-                .append(stream, expected, TestCluster.oneEvent())
-                .join();
-        assertThat(result).isInstanceOfAny(AppendResult.Refused.class, AppendResult.Unknown.class);
-        return result instanceof AppendResult.Refused(String reason)
-                && reason.contains("retry four minutes after the loss");
     }
 
     private static void replaceInFiles(Path directory, String text, String replacement) throws IOException {

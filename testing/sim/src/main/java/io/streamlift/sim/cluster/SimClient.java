@@ -181,6 +181,14 @@ public final class SimClient {
         return heard;
     }
 
+    /** The same, for a subscriber that has stored a position with the epoch of the stream's last recovery. */
+    public List<Response> resume(SimStream stream, long from, int recoveryEpoch) {
+        List<Response> heard = new ArrayList<>();
+        execute(() ->
+                core.subscribe(stream.name(), from, true, recoveryEpoch, false, 0, 1 << 20, timeoutMillis, heard::add));
+        return heard;
+    }
+
     @Override
     public String toString() {
         return name;

@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.Request;
-import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
@@ -178,17 +177,6 @@ class FrozenStreamIssues {
         cluster.network().heal();
 
         assertThat(stream.tryReadAll()).as("a read").isPresent();
-    }
-
-    @Test
-    void aRecoveredStreamWithACountTakesAppendsAtOnce() {
-        stream.retainAndAwait(new RetentionChange(0, new RetentionChange.Limits(Retention.UNLIMITED, 1), false));
-        stream.appendAndAwaitAck("hidden", "last");
-        cluster.node("a").wipeDisk();
-        cluster.healAndVerify();
-        stream.recover(stream.planRecovery(List.of()), cluster.node("b"));
-
-        assertThat(cluster.await(stream.append("new"))).as("an append").isEqualTo(SimClient.Outcome.STORED);
     }
 
     @Test

@@ -74,6 +74,8 @@ class RecoveryTest {
     @Test
     void aFormerMemberWithALongerLogGivesItUpWhenItReturns() {
         recoverWithoutTheLongestCopy();
+        // Or repair would give it a new copy.
+        stream.moveAndAwaitSettled("b");
 
         cluster.healAndVerify();
 

@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** P7: a tail that was away while its stream lost events must not go on as if nothing had happened. */
 class ResumedTailTest {
@@ -103,9 +104,67 @@ class ResumedTailTest {
         stream.appendAndAwaitAck("old 0", "old 1");
         loseAndRecover();
         stream.appendAndAwaitAck("new 0");
+        stream.confirmReset();
 
         assertThat(comeBack(subscriber.listen(stream, 2))).containsExactly("LOST");
         assertThat(comeBack(subscriber.listen(stream, 1))).containsExactly("open at 1");
+    }
+
+    @Test
+    void aBarePositionBeyondTheCutIsToldUntilTheOperatorConfirmsAReset() {
+        stream.appendAndAwaitAck("old 0", "old 1");
+        loseAndRecover();
+        stream.appendAndAwaitAck("new 0", "new 1", "new 2");
+
+        assertThat(comeBack(subscriber.listen(stream, 2))).containsExactly("LOST");
+        assertThat(comeBack(subscriber.listen(stream, 0))).containsExactly("open at 0", "0+3");
+        assertThat(comeBack(subscriber.listen(stream, Request.END))).containsExactly("open at 3");
+        stream.confirmReset();
+        assertThat(comeBack(subscriber.listen(stream, 2))).containsExactly("open at 2", "2+1");
+    }
+
+    @Test
+    void oneThatWasOpenBeforeTheRecoveryIsToldEvenAfterThat() {
+        List<Response> heard = listenAndLeave(Request.END);
+        loseAndRecover();
+        stream.confirmReset();
+        stream.appendAndAwaitAck("new 0", "new 1", "new 2");
+
+        assertThat(comeBack(heard)).containsExactly("open at 2", "LOST");
+    }
+
+    @Test
+    void aPositionWithItsEpochIsJudgedByTheRecoveriesSinceThen() {
+        stream.appendAndAwaitAck("old 0");
+        loseAndRecover();
+        int epoch = stream.record().recovery().epoch();
+        stream.appendAndAwaitAck("new 0", "new 1");
+        assertThat(comeBack(subscriber.resume(stream, 1, epoch))).containsExactly("open at 1", "1+1");
+        assertThat(comeBack(subscriber.resume(stream, 1, epoch + 1))).containsExactly("LOST");
+
+        cluster.node("b").wipeDisk();
+        cluster.node("b").retire();
+        cluster.runFor(ofSeconds(3));
+        stream.recoverOn("c");
+        stream.confirmReset();
+        stream.appendAndAwaitAck("newer 0", "newer 1");
+
+        assertThat(comeBack(subscriber.resume(stream, 1, epoch))).containsExactly("LOST");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, Request.END})
+    void oneThatHasLostNothingGoesOnThoughItHasNoEventToCompare(long from) {
+        stream.retainAndAwait(
+                new RetentionChange(0, new RetentionChange.Limits(86_400_000, Retention.UNLIMITED), false));
+        stream.moveAndAwaitSettled("a", "b");
+        List<Response> heard = listenAndLeave(from);
+        stream.retainAndAwait(new RetentionChange(2, null, false));
+        loseAndRecover();
+        stream.appendAndAwaitAck("new 2");
+
+        assertThat(comeBack(heard)).endsWith("2+1");
+        assertThat(comeBack(subscriber.listen(stream, 2))).containsExactly("open at 2", "2+1");
     }
 
     private List<Response> listenAndLeave(long from) {

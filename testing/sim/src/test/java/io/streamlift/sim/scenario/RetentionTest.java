@@ -6,14 +6,12 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.core.RetentionChange;
-import io.streamlift.node.recovery.RecoveryPlan;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.sim.check.Append;
 import io.streamlift.sim.cluster.Backup;
-import io.streamlift.sim.cluster.CopyHolder;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
@@ -23,9 +21,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** P8: what has gone stays gone, nothing else goes, and positions never restart. */
 class RetentionTest {
@@ -194,93 +189,6 @@ class RetentionTest {
 
         assertThat(stream.isLost()).isTrue();
         assertThat(cluster.await(stream.append("second"))).isEqualTo(SimClient.Outcome.DELETED);
-    }
-
-    @Test
-    void aRetryDoesNotBringADeletedEventBackAfterARecovery() {
-        Append append = stream.prepare(Request.ANY_POSITION, "deleted");
-        cluster.await(stream.send(append));
-        stream.retainAndAwait(DELETE);
-        a.wipeDisk();
-        cluster.healAndVerify();
-        stream.recoverOn("b");
-
-        assertThat(cluster.await(stream.send(append))).isEqualTo(SimClient.Outcome.REFUSED);
-        assertThat(stream.readAll()).as("events of the recovered stream").isEmpty();
-
-        cluster.node("b").kill();
-        cluster.node("b").start();
-        stream.moveAndAwaitSettled("c");
-        assertThat(cluster.await(stream.send(append))).isEqualTo(SimClient.Outcome.REFUSED);
-        cluster.runFor(ofMinutes(4));
-        stream.appendAndAwaitAck("new");
-        assertThat(stream.readAll()).containsExactly("new");
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {Request.ANY_POSITION, 1})
-    void anEventThatACountHasHiddenStaysHiddenAfterARecovery(long expected) {
-        stream.moveAndAwaitSettled("a", "b", "c");
-        stream.retainAndAwait(limits(Retention.UNLIMITED, 1));
-        stream.appendAndAwaitAck("hidden");
-        cluster.runFor(ofSeconds(3));
-        cluster.isolate("b");
-        Append hiddenAndLost = stream.prepare(expected, "hidden and lost");
-        assertThat(cluster.await(stream.send(hiddenAndLost))).isEqualTo(SimClient.Outcome.STORED);
-        stream.appendAndAwaitAck("last");
-        assertThat(stream.readAll()).containsExactly("last");
-        for (SimNode lost : List.of(a, cluster.node("c"))) {
-            lost.wipeDisk();
-            lost.retire();
-        }
-        cluster.healAndVerify();
-
-        RecoveryPlan<CopyHolder> plan = stream.planRecovery(List.of());
-        assertThat(plan.mayShowHidden()).as("the operator is asked").isTrue();
-        stream.recover(plan.hidingAll(), a);
-
-        assertThat(cluster.await(stream.send(hiddenAndLost))).isEqualTo(SimClient.Outcome.REFUSED);
-        assertThat(stream.readAll()).as("events of the recovered stream").isEmpty();
-        cluster.runFor(ofMinutes(4));
-        assertThat(cluster.await(stream.send(stream.prepare(1, "new")))).isEqualTo(SimClient.Outcome.STORED);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"3000, 0, false", "3000, 0, true", "0, 1, false", "0, 1, true"})
-    void aRetryDoesNotShowWhatALimitHadHiddenOnALostDisk(long maxAgeMillis, long maxCount, boolean positioned) {
-        stream.retainAndAwait(limits(maxAgeMillis, maxCount));
-        Append append = stream.prepare(positioned ? 0 : Request.ANY_POSITION, "hidden");
-        cluster.await(stream.send(append));
-        stream.appendAndAwaitAck("last");
-        cluster.runFor(ofSeconds(4));
-        assertThat(stream.readAll()).doesNotContain("hidden");
-        a.wipeDisk();
-        cluster.healAndVerify();
-        stream.recover(stream.planRecovery(List.of()), cluster.node("b"));
-
-        assertThat(cluster.await(stream.send(append))).isEqualTo(SimClient.Outcome.REFUSED);
-        cluster.await(stream.retain(Request.ANY_POSITION, limits(Retention.UNLIMITED, Retention.UNLIMITED))
-                .handle((_, _) -> true));
-        assertThat(cluster.await(stream.send(append)))
-                .as("a retry after an attempt to lift the limit")
-                .isEqualTo(SimClient.Outcome.REFUSED);
-
-        cluster.runFor(ofMinutes(4));
-        stream.appendAndAwaitAck("new");
-        assertThat(stream.readAll()).containsExactly("new");
-    }
-
-    @Test
-    void aRecoveryLongAfterTheLossHoldsNoAppend() {
-        stream.appendAndAwaitAck("deleted");
-        stream.retainAndAwait(DELETE);
-        a.wipeDisk();
-        cluster.healAndVerify();
-        cluster.runFor(ofMinutes(4));
-
-        stream.recoverOn("b");
-
-        assertThat(cluster.await(stream.append("new"))).isEqualTo(SimClient.Outcome.STORED);
     }
 
     @Test

@@ -21,7 +21,9 @@ import io.streamlift.sim.cluster.SimDisk;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** {@code stream recover --from-dir}: a lost stream comes back from the disk that its node has set aside. */
@@ -83,12 +85,16 @@ class SalvageTest {
     void aRetryDoesNotBringBackADeletedEventThatTheOldDiskNeverHad() {
         stream.appendAndAwaitAck("old");
         Append deleted = stream.prepare(Request.ANY_POSITION, "deleted");
-        stream.salvageOnto("b", loseAllThatFollows(() -> {
+        OldDisk.Copy copy = loseAllThatFollows(() -> {
             cluster.await(stream.send(deleted));
             stream.retainAndAwait(new RetentionChange(Request.END, null, false));
-        }));
+        });
+        List<CompletableFuture<SimClient.Outcome>> retries = new ArrayList<>();
+        cluster.world().after(ofMinutes(1), () -> retries.add(stream.send(deleted)));
 
-        assertThat(cluster.await(stream.send(deleted))).isNotEqualTo(SimClient.Outcome.STORED);
+        stream.salvageOnto("b", copy);
+
+        assertThat(retries).map(cluster::await).containsExactly(SimClient.Outcome.LOST);
         assertThat(stream.readAll()).isEmpty();
     }
 
@@ -112,9 +118,7 @@ class SalvageTest {
 
         stream.salvageOnto("b", copy);
 
-        assertThat(cluster.await(stream.send(stream.prepare(3, "may be a retry"))))
-                .isEqualTo(SimClient.Outcome.REFUSED);
-        cluster.runFor(ofMinutes(4));
+        assertThat(cluster.counters()).as("the wait for retries").containsKey("recoveries_put_off");
         assertThat(cluster.await(stream.send(stream.prepare(3, "four")))).isEqualTo(SimClient.Outcome.STORED);
         cluster.healAndVerify();
     }

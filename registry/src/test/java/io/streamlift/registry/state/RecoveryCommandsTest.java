@@ -1,0 +1,123 @@
+package io.streamlift.registry.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.cluster.ClusterVersion;
+import io.streamlift.protocol.cluster.ForcedRecovery;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Rank;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.AdminRequest.ConfirmReset;
+import io.streamlift.protocol.registry.AdminRequest.Recover;
+import io.streamlift.protocol.registry.NodeRequest.CheckedRecovery;
+import io.streamlift.protocol.registry.RegistryReply.Records;
+import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
+import io.streamlift.registry.command.Command;
+import io.streamlift.registry.kv.MemoryStore;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecoveryCommandsTest {
+    private static final StreamName STREAM = StreamName.of("s");
+    private static final Recover LOSING_IDS = new Recover(STREAM, 1, "n2", 7, 0, 0, 0, Rank.UNKNOWN, true);
+
+    private final Scene scene = new Scene(5);
+
+    @Test
+    void aRecoveryThatLosesIdsNeedsTheRegistrysTimeAndANodes() {
+        scene.create(1, "s");
+        scene.retire(1);
+        var timedByANode = new CheckedRecovery(LOSING_IDS, scene.view().version(), 0, 0);
+
+        scene.pass(239_000);
+        assertThat(scene.rejection(timedByANode)).contains("too early");
+        scene.pass(2_000);
+        assertThat(scene.rejection(LOSING_IDS)).contains("too early");
+        assertThat(scene.ask(timedByANode)).isInstanceOf(Records.class);
+        assertThat(scene.ask(LOSING_IDS)).as("a repeat").isEqualTo(new Records(List.of(scene.record(STREAM))));
+    }
+
+    @Test
+    void oneInALogOfTheFirstReleaseIsStillMadeAtOnce() {
+        scene.create(1, "s");
+        scene.retire(1);
+        scene.ask(LOSING_IDS);
+
+        Registry replayed = new Registry(new MemoryStore());
+        for (Command each : scene.log) {
+            replayed.apply(
+                    replayed.position() + 1,
+                    new Command(
+                            each.cluster(),
+                            each.wallMillis(),
+                            each.timerMillis(),
+                            each.requests(),
+                            ClusterVersion.FIRST));
+        }
+
+        assertThat(((Records) replayed.query(new AdminRequest.Describe(STREAM))).records())
+                .map(StreamRecord::recovery)
+                .containsExactly(new ForcedRecovery(2, 7));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRecordWithTheFirstReleasesHoldIsReadWithoutIt(boolean withTimeOfDay) {
+        WireWriter out = new WireWriter();
+        // The epoch, a quorum of one with a recovery, no next quorum, and the mark of a hold.
+        IntStream.of(2, 0x81, 3, 0, 0, 0).forEach(out::u8);
+        if (withTimeOfDay) {
+            out.u8(0);
+            out.fixed64(1_799_000_000_000L);
+        }
+        out.varint(300_000);
+        out.varint(2);
+        out.fixed64(7);
+
+        assertThat(StreamRecord.read(new WireReader(out.toByteArray())))
+                .isEqualTo(new StreamRecord(
+                        2, NodeList.of(3), NodeList.EMPTY, Retention.EVERYTHING, new ForcedRecovery(2, 7)));
+    }
+
+    @Test
+    void streamsThatOneNodeSurvivedWithGetTheirFactorBackAndOtherLeaders() {
+        List<StreamName> streams = scene.createAtHome("s", 90);
+        streams.forEach(stream -> scene.move(stream, 1, 2, 3));
+        scene.retire(1);
+        scene.retire(2);
+        streams.forEach(
+                stream -> scene.ask(new Recover(stream, scene.record(stream).epoch(), "n3", 7, 0)));
+        assertThat(scene.status().degraded()).isEqualTo(90);
+
+        scene.pass(31_000);
+        scene.settle();
+
+        assertThat(scene.status().degraded()).isZero();
+        assertThat(scene.quorums(streams)).allMatch(quorum -> quorum.size() == 3);
+        assertThat(streams)
+                .allMatch(stream -> scene.record(stream).quorum().get(0)
+                        == scene.view().slotOf(stream).get(0));
+        assertThat(scene.quorums(streams)).map(quorum -> quorum.get(0)).contains(3, 4, 5);
+    }
+
+    @Test
+    void aLateConfirmationDoesNotCoverALaterRecovery() {
+        scene.create(1, "s");
+        scene.retire(1);
+        scene.ask(new CheckedRecovery(new Recover(STREAM, 1, "n2", 7, 0), 0, 3, 4));
+        scene.retire(2);
+        scene.ask(new CheckedRecovery(new Recover(STREAM, 2, "n3", 8, 0), 0, 9, 9));
+
+        assertThat(scene.rejection(new ConfirmReset(STREAM, 2))).contains("epoch 3");
+        assertThat(scene.record(STREAM).recovery().unconfirmedCut()).isEqualTo(4);
+        scene.ask(new ConfirmReset(STREAM, 3));
+        assertThat(scene.record(STREAM).recovery().awaitsReset()).isFalse();
+    }
+}
