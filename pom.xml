@@ -149,6 +149,39 @@
         <module>testing/kafka-comparison</module>
       </modules>
     </profile>
+    <!-- bin/test builds once with this profile, and then runs the tests of all modules side by side with JUnit's own launcher.
+         See journal/quick-tests.md. -->
+    <profile>
+      <id>launcher</id>
+      <dependencies>
+        <dependency>
+          <groupId>org.junit.platform</groupId>
+          <artifactId>junit-platform-console</artifactId>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <version>3.11.0</version>
+            <executions>
+              <execution>
+                <id>test-classpath</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>build-classpath</goal>
+                </goals>
+                <configuration>
+                  <includeScope>test</includeScope>
+                  <outputFile>${project.build.directory}/test-classpath</outputFile>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Static checks run in every build but the one bin/streamlift makes (-Dquick) to get a user going.
          That switch saves their time, which was not measured. It is off because CI needs them, and has no journal entry. -->
     <profile>

@@ -20,6 +20,9 @@ final class NodeJs {
     private static final Path LOCK_FILE = HOME.resolve("package-lock.json");
     private static final Path INSTALLED = HOME.resolve("node_modules/.installed-from.json");
 
+    /** Debian's packages, where they are not named after their programs. */
+    private static final Map<String, String> PACKAGES = Map.of("promtool", "prometheus");
+
     private NodeJs() {}
 
     /** Skips the test on a machine without the program, unless that is continuous integration. */
@@ -28,7 +31,7 @@ final class NodeJs {
                 System.getenv("CI") != null
                         || Arrays.stream(System.getenv("PATH").split(":", -1))
                                 .anyMatch(dir -> Files.isExecutable(Path.of(dir, program))),
-                "this test needs " + program);
+                "it needs %s (apt-get install %s)".formatted(program, PACKAGES.getOrDefault(program, program)));
     }
 
     static void install() throws IOException, InterruptedException {
