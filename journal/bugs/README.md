@@ -17,7 +17,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [What had failed to flush was trusted after a restart](failed-flush-trusted.md)
 - [What the first 10,000 seeds found in the core](first-simulator-runs.md)
 - [A full disk stopped a node for good](full-disk-stops-a-node.md)
-- [A merge that a full disk cut short is not tried again when room returns (open)](abandoned-merge-is-not-retried.md)
+- [A merge that a full disk cut short was not tried again when room returned](abandoned-merge-is-not-retried.md)
 - [Full followers went on filling through elections](full-followers-fill-through-elections.md)
 - [A stamp from the future kept deleted events on disk](future-stamp-keeps-deleted-events.md)
 - [The gRPC server wrote frames inside a frame](frames-inside-a-frame.md)

@@ -1,4 +1,4 @@
-# A merge that a full disk cut short is not tried again when room returns (open)
+# A merge that a full disk cut short was not tried again when room returned
 
 **Found by.** A tester of storage, at `ec322a7d`.
 
@@ -7,4 +7,7 @@ Appends stayed refused for the 70 s that were watched. One truncation made the m
 
 **Cause.** That merge is asked for only at a start and after a spill, and a node that refuses appends soon stops spilling.
 
-**Not tried.** It should be asked for again, between two spills, once the free room has grown. Until then, free more room, delete anything, or restart the node. There is no test.
+**Fix.** Whenever storage says that it has no room for appends, which each heartbeat asks, it notes the least spare room since the last attempt. Once there is a quarter of a table more than that, the merge is asked for again.
+A timer would have repeated a merge that cannot fit for as long as the disk stays full. Free space is measured anew after each merge, so that the room which an abandoned one gives back does not count as growth.
+
+**Test.** `AlmostFullTest.aMergeOfStatesIsTriedAgainWhenAnotherProgramGivesRoomBack` fails without it.

@@ -21,3 +21,5 @@ The record of such a stream is nine bytes longer, and the registry's state eight
 **Not chosen.** Holding for 240 s after every boot needs no time of day, but would last for the life of the stream.
 
 A node's own fast timer is [another entry](fast-timer-forgets-ids.md).
+
+**Later.** The hold is gone, and [the recovery waits instead](../recovering-streams.md#waiting-instead-of-holding) (`RecoveryWaitTest`).

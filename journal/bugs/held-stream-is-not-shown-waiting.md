@@ -17,3 +17,5 @@ A stream whose hold refuses only the appends that have no expected position is n
 
 **A second one,** which another tester found. The registry only guesses who leads. When the first member was up but cut off from its peers, a restarted follower held the stream while it was not listed.
 Each member now says in its answer to an inspection whether it would hold the stream, and the leader's word decides the list. The count includes the stream whenever its first member is not ready and another would hold it (`butItIsShownAsWaitingOnceThatFollowerLeadsIt`). This took wire version 8.
+
+**Later.** The hold is gone, and [the recovery waits instead](../recovering-streams.md#waiting-instead-of-holding) (`RecoveryWaitTest`).

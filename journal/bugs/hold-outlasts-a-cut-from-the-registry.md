@@ -15,3 +15,5 @@ And a leader whose clock is slow now holds the stream until the registry is back
 **Test.** `HeldStreamTest.theHoldEndsThoughItsLeaderIsCutOffFromTheRegistry`.
 
 **Cost.** The registry's clock stands still while it is down, so after an outage it can count such a stream as waiting for a while after it serves. The list asks the leader.
+
+**Later.** The hold is gone, and [the recovery waits instead](../recovering-streams.md#waiting-instead-of-holding) (`RecoveryWaitTest`).

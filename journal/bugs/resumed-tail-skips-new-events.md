@@ -20,3 +20,5 @@ A subscriber that read up to that position before the recovery sends the same by
 **Test.** `ResumedTailTest`, and `HttpTest` for `Last-Event-ID`.
 
 **Cost.** `Subscribe` and `Subscribed` changed on the wire. Each resumed tail reads one event, from the disk if the stream is idle. If that event is damaged in every copy, the tail ends with an error, where it used to go on. A forced recovery ends every tail of a stream that has an age limit, even if it lost nothing. On a stream that was ever recovered, a tail cannot start beyond the end, and the simulator now accepts "lost" for such a start.
+
+**Later.** What was left is [fixed by epochs and a confirmation](../recovering-streams.md#tails), and its tests are in `ResumedTailTest`.

@@ -14,3 +14,5 @@ An append that expects the stream's end is taken, since no deleted append can ha
 the request for a recovery has one more flag, and the registry tells nodes its own clock. Old records and logs are read as before.
 
 **Not chosen.** Having the command wait would hold up reads too. Counting from each leader's start would need no change of format, but would refuse appends after every restart for as long as the stream stayed idle.
+
+**Later.** The hold is gone, and [the recovery waits instead](../recovering-streams.md#waiting-instead-of-holding) (`RecoveryWaitTest`).

@@ -12,3 +12,5 @@ Nor did an age limit start a hold at all, or a count on a stream that came back 
 Two tests named `SalvageTest` required that an append at the end is taken at once after such a recovery. No node can tell that append from the retry, so they now require that it is refused.
 
 **Cost.** Such a stream takes no append until four minutes after its nodes were retired, even if its copy was whole. It serves reads. No format changed.
+
+**Later.** The hold is gone, and [the recovery waits instead](../recovering-streams.md#waiting-instead-of-holding) (`RecoveryWaitTest`).

@@ -16,6 +16,12 @@ def event(key):
     return {"id": str(uuid.UUID(int=(key * 0x9E3779B97F4A7C15 % 2**64) << 64 | key)), "type": f"t{n % 7}", "metadata": key, "data": f"{key}{pad}"}
 
 
+def position_of(event_id):
+    """After a recovery, the id of a server-sent event is followed by that recovery's epoch."""
+    position, _, epoch = event_id.partition("@")
+    return position if epoch.isdigit() else event_id
+
+
 def seen(stored):
     key = int(stored["id"][-12:], 16)
     same = all(stored.get(field) == value for field, value in event(key).items())
@@ -269,10 +275,10 @@ class Load:
                         entry["r"], entry["why"] = json.loads(fields["data"])["error"], fields["data"][:200]
                     elif "data" in fields:
                         events.append(seen(json.loads(fields["data"])))
-                        if fields["id"] != str(events[-1][0]):
+                        if position_of(fields["id"]) != str(events[-1][0]):
                             events[-1][1] = -1
                     elif start is None and "start" not in entry and not entry["got"] and not events:
-                        entry["start"] = int(fields.get("id", -1)) + 1
+                        entry["start"] = int(position_of(fields.get("id", "-1"))) + 1
                 if events:
                     entry["got"].append([now(), events])
         except (OSError, EOFError):

@@ -37,7 +37,6 @@ public final class NodeClocks {
             NodeEntry node = nodes.edit(request.node());
             node.clockReport = request.report();
             node.clockReportedMillis = globals.nowMillis;
-            globals.heardAheadMillis = request.report().wallMillis() - globals.nowMillis;
             skewsMillis.put(request.node(), request.skewMillis());
         }
         return new RegistryReply.Time(globals.nowMillis, globals.wallMillis);
