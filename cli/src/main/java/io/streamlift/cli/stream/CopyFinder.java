@@ -1,5 +1,7 @@
 package io.streamlift.cli.stream;
 
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.client.BlockingClient;
