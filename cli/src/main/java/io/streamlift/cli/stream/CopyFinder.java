@@ -1,7 +1,5 @@
 package io.streamlift.cli.stream;
 
-import io.streamlift.protocol.registry.RegistryReply;
-import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.client.BlockingClient;
@@ -12,7 +10,9 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.server.inspect.ReplicaReport;
 import java.util.ArrayList;

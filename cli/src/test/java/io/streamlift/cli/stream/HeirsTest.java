@@ -1,5 +1,6 @@
 package io.streamlift.cli.stream;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.NodeInfo;
@@ -49,7 +50,7 @@ class HeirsTest {
 
     private static String heirOf(ClusterStatus status, String stream, int... quorum) {
         var entry = new StreamEntry(StreamName.of(stream), new StreamRecord(1, NodeList.of(quorum), NodeList.EMPTY));
-        return Heirs.of(status, entry, NodeList.EMPTY).name();
+        return requireNonNull(Heirs.of(status, entry, NodeList.EMPTY)).name();
     }
 
     private static NodeStatus node(int id, String name, NodeInfo.State state, Readiness readiness) {

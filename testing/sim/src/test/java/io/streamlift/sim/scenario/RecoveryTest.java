@@ -75,7 +75,7 @@ class RecoveryTest {
     void aFormerMemberWithALongerLogGivesItUpWhenItReturns() {
         recoverWithoutTheLongestCopy();
         // Or repair would give it a new copy.
-        stream.moveAndAwaitSettled("b");
+        stream.moveAndAwaitSettled(stream.quorum().getFirst());
 
         cluster.healAndVerify();
 

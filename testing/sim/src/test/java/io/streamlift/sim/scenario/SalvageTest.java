@@ -118,7 +118,7 @@ class SalvageTest {
 
         stream.salvageOnto("b", copy);
 
-        assertThat(cluster.counters()).as("the wait for retries").containsKey("recoveries_put_off");
+        assertThat(cluster.counters()).as("the wait for retries").containsKey("sim_recoveries_put_off_total");
         assertThat(cluster.await(stream.send(stream.prepare(3, "four")))).isEqualTo(SimClient.Outcome.STORED);
         cluster.healAndVerify();
     }
