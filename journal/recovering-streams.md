@@ -28,6 +28,8 @@ The node could have sent the age of the last retirement that it saw, but then an
 | Install a record that is already moving. | One abort would lose the goal. |
 | Keep the owed factor in the stream's row and shape, for repair. | Chosen. Other rows do not grow, and statuses count it with no scan. |
 
+Repair first made the home of the stream's slot its leader, as other moves do. That put all 30 on one node again: once every node has been retired, the first to join gets every slot. The leader is now drawn from the new quorum by the slot's hash, at the cost of a redirect until a rebalance.
+
 ## Streams that never had an event
 
 Two such streams stayed lost in a fault run, and kept a node from replacing its disk. [Three earlier rules](bugs/recovery-takes-an-unfinished-copy.md) for trusting empty copies had been wrong.

@@ -77,14 +77,11 @@ final class Targets {
         return shape.quorum().all(nodes::isUp) && anywhere.canExtend(shape.quorum(), shape.owedFactor());
     }
 
-    /** The one node that survived may have been given every recovered stream, and must not lead them all. */
+    /** One node may have been given every recovered stream, and every slot too, and must not lead them all. */
     private NodeList regrow(StreamName stream, Shape shape) {
-        NodeList usual = nodes.slot(stream.slot());
-        NodeList target = anywhere.extend(shape.quorum(), shape.owedFactor(), usual, stream.slot());
-        int home = usual.first(_ -> true);
-        return target.contains(home)
-                ? NodeList.of(home).union(target)
-                : Placement.withSpreadLeader(target, stream.slot());
+        int slot = stream.slot();
+        return Placement.withSpreadLeader(
+                anywhere.extend(shape.quorum(), shape.owedFactor(), nodes.slot(slot), slot), slot);
     }
 
     boolean canAdvance(Wave wave, NodeList quorum) {

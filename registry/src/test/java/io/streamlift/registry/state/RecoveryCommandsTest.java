@@ -101,10 +101,11 @@ class RecoveryCommandsTest {
 
         assertThat(scene.status().degraded()).isZero();
         assertThat(scene.quorums(streams)).allMatch(quorum -> quorum.size() == 3);
-        assertThat(streams)
-                .allMatch(stream -> scene.record(stream).quorum().get(0)
-                        == scene.view().slotOf(stream).get(0));
-        assertThat(scene.quorums(streams)).map(quorum -> quorum.get(0)).contains(3, 4, 5);
+        for (int node : new int[] {3, 4, 5}) {
+            assertThat(scene.quorums(streams))
+                    .filteredOn(quorum -> quorum.get(0) == node)
+                    .hasSizeBetween(15, 45);
+        }
     }
 
     @Test
